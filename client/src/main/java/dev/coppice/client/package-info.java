@@ -1,0 +1,5 @@
+/** The routing client. */
+@NullMarked
+package dev.coppice.client;
+
+import org.jspecify.annotations.NullMarked;
