@@ -1,0 +1,49 @@
+package dev.coppice.raft;
+
+import java.util.List;
+
+/**
+ * The clock, network, storage and state machine of one {@link RaftNode}.
+ *
+ * <p>All methods are called synchronously on the owner thread. {@link #apply} and the {@code on...}
+ * callbacks are called only from {@link RaftNode#flush}, and may call any method of the node except
+ * {@code flush}; the running flush completes that work. {@link #send} and {@link #persist} must not
+ * call the node.
+ */
+public interface RaftHost {
+  /** Returns a monotonic time, which must keep advancing while the process is paused. */
+  long nanoTime();
+
+  /** Sends a message, which may be lost, duplicated or reordered. */
+  void send(long toMemberId, RaftMessage message);
+
+  /**
+   * Appends a record to the write-ahead log; the host later calls {@link RaftNode#onDurable}.
+   *
+   * @param entries consecutive entries, possibly none, that replace the log from their first index
+   * @return a positive sequence, greater than all those that this node has seen before
+   */
+  long persist(HardState hardState, List<Entry> entries);
+
+  /** Applies a committed entry. {@link RaftNode#getAppliedIndex} already includes it. */
+  void apply(Entry entry);
+
+  /** All reads with an id up to {@code readId} may now read the state machine. */
+  void onReadReady(long readId);
+
+  /**
+   * The leader no longer has the entries that this member lacks. The host fetches a snapshot with
+   * an index of at least {@code minIndex} from any replica, makes its files durable and calls
+   * {@link RaftNode#installSnapshot}. The callback repeats while a snapshot is required.
+   */
+  void onSnapshotRequired(long leaderId, long minIndex);
+
+  /** The leader changed or this member stepped down; {@code leaderId} is 0 if it is unknown. */
+  void onLeaderChange(long term, long leaderId);
+
+  /** {@link RaftNode#getReportableIndex} advanced: writes up to it may be acknowledged. */
+  void onReportable(long index);
+
+  /** A committed configuration excludes this member. The node is inactive from now on. */
+  void onRemoved();
+}
