@@ -1,0 +1,22 @@
+package dev.coppice.index;
+
+import java.lang.foreign.MemorySegment;
+
+/** Immutable files that hold segments. Implementations are thread-safe. */
+public interface SegmentStorage {
+  /**
+   * Stores a copy of {@code contents} durably and returns its file id, unique on this node.
+   *
+   * @throws java.io.UncheckedIOException if the file cannot be written, as when the disk is full
+   */
+  long write(MemorySegment contents);
+
+  /**
+   * Returns a read-only mapping that any thread may read until {@link #delete}. Scans are fastest
+   * when it is native memory aligned to 64 bytes.
+   */
+  MemorySegment map(long fileId);
+
+  /** Unmaps and deletes a file. */
+  void delete(long fileId);
+}

@@ -1,0 +1,45 @@
+package dev.coppice.index;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * The contents of a store at one moment: references to segment files, and the rows that are in no
+ * file yet.
+ *
+ * @param bufferedVectors row-major, one row per element of {@code bufferedIds}
+ */
+public record StoreManifest(
+    List<SegmentEntry> segments,
+    long[] bufferedIds,
+    long[] bufferedVersions,
+    float[] bufferedVectors) {
+  /** The manifest of a store without rows. */
+  public static final StoreManifest EMPTY =
+      new StoreManifest(List.of(), new long[0], new long[0], new float[0]);
+
+  /**
+   * One segment file of a store.
+   *
+   * @param checksum the CRC32C in the file's header, which detects a different file under this id
+   * @param deletedRows one bit per row of the file; empty if no row is deleted
+   */
+  public record SegmentEntry(long fileId, int checksum, long[] deletedRows) {}
+
+  /** Returns the distinct ids of the files that this manifest names. */
+  public long[] getFileIds() {
+    return segments.stream().mapToLong(SegmentEntry::fileId).distinct().toArray();
+  }
+
+  /** Returns the same contents with each file id replaced by {@code mapping}. */
+  public StoreManifest mapFileIds(LongUnaryOperator mapping) {
+    List<SegmentEntry> mapped =
+        segments.stream()
+            .map(
+                entry ->
+                    new SegmentEntry(
+                        mapping.applyAsLong(entry.fileId()), entry.checksum(), entry.deletedRows()))
+            .toList();
+    return new StoreManifest(mapped, bufferedIds, bufferedVersions, bufferedVectors);
+  }
+}
