@@ -1,0 +1,91 @@
+#!/usr/bin/env python3
+"""Extracts the `photos` data set: 64-dimensional KAZE descriptors of JPEG photographs.
+
+Writes base.npy, ordered by image, and queries.npy, which holds descriptors that are excluded from
+the base. Requires OpenCV and NumPy. docs/benchmarks.md lists the input images.
+"""
+
+import argparse
+import os
+import re
+from concurrent.futures import ProcessPoolExecutor
+from itertools import groupby
+from pathlib import Path
+
+import cv2
+import numpy as np
+from numpy.typing import NDArray
+
+DIMENSION = 64
+MIN_FILE_BYTES = 200_000
+MAX_SIDE_PIXELS = 2560
+MAX_DESCRIPTORS_PER_IMAGE = 40_000
+RESPONSE_THRESHOLD = 5e-5
+VARIANT_SUFFIX = re.compile(r"_?\d+x\d+|_dark")
+
+
+def get_image_key(path: Path) -> str:
+    """Returns a key that all resolutions and color variants of one photograph share."""
+    return VARIANT_SUFFIX.sub("", str(path))
+
+
+def get_file_size(path: Path) -> int:
+    return path.stat().st_size
+
+
+def list_photographs(image_directory: Path) -> list[Path]:
+    """Returns the largest variant of each photograph, without thumbnails and screenshots."""
+    paths = [
+        path
+        for path in image_directory.rglob("*.jpg")
+        if not path.is_symlink() and "screenshot" not in path.name and get_file_size(path) >= MIN_FILE_BYTES
+    ]
+    paths.sort(key=lambda path: (get_image_key(path), path))
+    return [max(variants, key=get_file_size) for _, variants in groupby(paths, get_image_key)]
+
+
+def extract_descriptors(path: Path) -> NDArray[np.float32]:
+    """Returns the distinct finite descriptors of the strongest keypoints in the image at path."""
+    cv2.setNumThreads(1)
+    image = cv2.imread(str(path), cv2.IMREAD_GRAYSCALE)
+    if image is None:
+        raise ValueError(f"path={path} is not a readable image")
+    if max(image.shape) > MAX_SIDE_PIXELS:
+        factor = MAX_SIDE_PIXELS / max(image.shape)
+        image = cv2.resize(image, None, fx=factor, fy=factor, interpolation=cv2.INTER_AREA)
+    keypoints, descriptors = cv2.KAZE_create(threshold=RESPONSE_THRESHOLD).detectAndCompute(image, None)
+    if not keypoints:
+        return np.empty((0, DIMENSION), np.float32)
+    responses = np.array([keypoint.response for keypoint in keypoints])
+    selected = descriptors[np.argsort(-responses)[:MAX_DESCRIPTORS_PER_IMAGE]]
+    distinct: NDArray[np.float32] = np.unique(selected[np.isfinite(selected).all(axis=1)], axis=0)
+    return distinct
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("image_directory", type=Path)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--query-count", type=int, default=20_000)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--process-count", type=int, default=len(os.sched_getaffinity(0)))
+    arguments = parser.parse_args()
+
+    paths = list_photographs(arguments.image_directory)
+    if not paths:
+        parser.error(f"image_directory={arguments.image_directory} has no JPEG file of {MIN_FILE_BYTES} bytes or more")
+    random = np.random.default_rng(arguments.seed)
+    with ProcessPoolExecutor(arguments.process_count) as executor:
+        vectors = np.concatenate([random.permutation(rows) for rows in executor.map(extract_descriptors, paths)])
+    if arguments.query_count >= len(vectors):
+        parser.error(f"query_count={arguments.query_count} is not less than descriptor_count={len(vectors)}")
+
+    query_rows = random.choice(len(vectors), arguments.query_count, replace=False)
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    np.save(arguments.output_directory / "base.npy", np.delete(vectors, query_rows, axis=0))
+    np.save(arguments.output_directory / "queries.npy", vectors[query_rows])
+    print(f"image_count={len(paths)} base_count={len(vectors) - len(query_rows)} query_count={len(query_rows)}")
+
+
+if __name__ == "__main__":
+    main()
