@@ -1,10 +1,86 @@
 package dev.coppice.raft;
 
+import java.util.List;
+
 /** A message between two members of one group. The host treats it as opaque data. */
 public sealed interface RaftMessage {
-  /** Returns the sender's term. */
+  /** Returns the sender's current term, in a pre-vote too. */
   long term();
 
-  /** Asks the leader for a sign of life. */
+  /**
+   * Replicates entries. Without entries it is a probe, which is answered at once.
+   *
+   * @param sequence increases with every append of this leader; responses echo it
+   * @param compactedIndex the leader has no entries up to this index
+   * @param leaseHorizonNanos the time until all leases that the leader knows of have expired
+   * @param isUrgent whether to respond before the entries are durable, as well as afterwards
+   */
+  record AppendRequest(
+      long term,
+      long sequence,
+      long previousIndex,
+      long previousTerm,
+      List<Entry> entries,
+      long commitIndex,
+      long compactedIndex,
+      long leaseHorizonNanos,
+      boolean isUrgent)
+      implements RaftMessage {}
+
+  /**
+   * Reports a follower's state; one response covers any number of appends.
+   *
+   * @param sequence the highest sequence accepted in this term
+   * @param receivedIndex the log equals the leader's up to this index
+   * @param matchIndex the durable prefix of {@code receivedIndex}
+   */
+  record AppendResponse(
+      long term, long sequence, long receivedIndex, long matchIndex, long appliedIndex)
+      implements RaftMessage {}
+
+  /** Rejects the append with {@code sequence}; the logs do not match after {@code hintIndex}. */
+  record AppendRejection(long term, long sequence, long hintIndex, long hintTerm)
+      implements RaftMessage {}
+
+  /** Asks for the vote of {@code term}, or whether a vote in the next term would be granted. */
+  record VoteRequest(long term, boolean isPreVote, long lastIndex, long lastTerm)
+      implements RaftMessage {}
+
+  /** Grants a vote, and tells when all leases that the voter knows of have expired. */
+  record VoteGrant(long term, boolean isPreVote, long leaseHorizonNanos) implements RaftMessage {}
+
+  /** Makes a leader send an append, and any other member probe the leader. */
   record Ping(long term) implements RaftMessage {}
+
+  /** States that the sender does not lead {@code term}. Also answers requests of older terms. */
+  record NotLeader(long term) implements RaftMessage {}
+
+  /** Makes the target of a leadership transfer start an election without a pre-vote. */
+  record TimeoutNow(long term) implements RaftMessage {}
+
+  /** Asks the leader for a read index, and optionally for a lease. */
+  record ReadRequest(long term, ReadContext context, long appliedIndex) implements RaftMessage {}
+
+  /** Carries a commit index that was confirmed after the request arrived. Valid in any term. */
+  record ReadResponse(long term, ReadContext context, long readIndex, boolean isLeaseGranted)
+      implements RaftMessage {}
+
+  /**
+   * The part of a read request that the leader echoes, so that the requester stores nothing.
+   *
+   * @param sessionId distinguishes the requester from its instances before a restart
+   * @param readId the latest read at the time of the request
+   * @param sentNanos the requester's time, from which a lease runs
+   */
+  record ReadContext(long sessionId, long readId, long sentNanos, boolean isLeaseRequested) {}
+
+  /**
+   * States that the committed configuration with {@code version} excludes the recipient.
+   *
+   * @param isFormerMember whether the sender knows that an earlier configuration included it
+   */
+  record RemovalNotice(long term, long version, boolean isFormerMember) implements RaftMessage {}
+
+  /** Confirms that the sender has stopped for good, which releases its lease. */
+  record RemovalResponse(long term) implements RaftMessage {}
 }

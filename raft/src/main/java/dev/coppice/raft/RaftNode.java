@@ -2,149 +2,383 @@ package dev.coppice.raft;
 
 import java.util.random.RandomGenerator;
 
-/** One member of a Raft group. */
-@SuppressWarnings("DoNotCallSuggester") // Signatures only.
+/**
+ * One member of a Raft group, without threads, clock or I/O of its own.
+ *
+ * <p>All methods must be called on one owner thread. After any number of inputs the host calls
+ * {@link #flush} and then reads {@link #getNextDeadlineNanos}. See the package documentation for
+ * the protocol.
+ */
 public final class RaftNode {
+  private final RaftHost host;
+  private final Replica replica;
+  private final Roles roles;
+
+  private boolean isFlushing;
+
+  /** Whether the running flush needs another pass. */
+  private boolean isPassRequired;
+
+  private boolean isSnapshotUnpersisted;
+  private long notifiedTerm;
+  private long notifiedLeaderId;
+  private long notifiedReportableIndex;
+  private boolean isRemovalNotified;
+
+  /**
+   * Starts a member from durable {@code state}. The host's state machine must be at {@code
+   * state.snapshot().index()}; the first flush applies the later entries known to be committed.
+   */
   public RaftNode(
       long memberId,
       PersistentState state,
       RaftOptions options,
       RaftHost host,
-      RandomGenerator random) {}
+      RandomGenerator random) {
+    if (memberId == 0) {
+      throw new IllegalArgumentException("memberId=0 is reserved for an unknown member");
+    }
+    this.host = host;
+    replica = new Replica(memberId, state, options, host);
+    roles = new Roles(replica, random, host.nanoTime());
+    notifiedTerm = replica.getTerm();
+  }
 
+  /** Processes a message from another member. */
   public void step(long fromMemberId, RaftMessage message) {
-    throw new UnsupportedOperationException();
+    roles.dispatch(fromMemberId, message, host.nanoTime());
   }
 
-  public void flush() {
-    throw new UnsupportedOperationException();
-  }
-
-  public long getNextDeadlineNanos() {
-    throw new UnsupportedOperationException();
-  }
-
-  public void tick() {
-    throw new UnsupportedOperationException();
-  }
-
+  /** Reports that all records up to {@code sequence} are durable. */
   public void onDurable(long sequence) {
-    throw new UnsupportedOperationException();
-  }
-
-  public long propose(byte[] command) {
-    throw new UnsupportedOperationException();
-  }
-
-  public boolean isReadyLeader() {
-    throw new UnsupportedOperationException();
-  }
-
-  public long getUncommittedBytes() {
-    throw new UnsupportedOperationException();
-  }
-
-  public long requestRead() {
-    throw new UnsupportedOperationException();
-  }
-
-  public void cancelReads() {
-    throw new UnsupportedOperationException();
-  }
-
-  public boolean hasReadLease() {
-    throw new UnsupportedOperationException();
-  }
-
-  public void requestLease() {
-    throw new UnsupportedOperationException();
-  }
-
-  public long getReportableIndex() {
-    throw new UnsupportedOperationException();
-  }
-
-  public boolean proposeConfiguration(long[] voters, long[] learners) {
-    throw new UnsupportedOperationException();
-  }
-
-  public void transferLeadership(long memberId) {
-    throw new UnsupportedOperationException();
-  }
-
-  public void campaign() {
-    throw new UnsupportedOperationException();
-  }
-
-  public void probeLeader() {
-    throw new UnsupportedOperationException();
-  }
-
-  public void suspectLeader() {
-    throw new UnsupportedOperationException();
-  }
-
-  public boolean installSnapshot(SnapshotMetadata snapshot) {
-    throw new UnsupportedOperationException();
+    replica.durability.onDurable(sequence);
   }
 
   /**
-   * Must directly follow a successful installSnapshot, with the WAL sequence of the checkpoint;
-   * onDurable follows later.
+   * Sends, persists and applies everything that the inputs since the last flush made due. Inside a
+   * callback it does nothing, because the running flush completes that work.
    */
-  public void onSnapshotPersisted(long sequence) {
-    throw new UnsupportedOperationException();
+  public void flush() {
+    if (isFlushing) {
+      return;
+    }
+    if (isSnapshotUnpersisted) {
+      throw new IllegalStateException("onSnapshotPersisted must directly follow installSnapshot");
+    }
+    isFlushing = true;
+    try {
+      do {
+        isPassRequired = false;
+        runPass();
+      } while (isPassRequired);
+    } finally {
+      isFlushing = false;
+    }
   }
 
+  /** Returns when {@link #tick} is due as of the last flush, or {@code Long.MAX_VALUE} if idle. */
+  public long getNextDeadlineNanos() {
+    return replica.nextDeadlineNanos;
+  }
+
+  /** Runs the expired timers and flushes. An early call is harmless. */
+  public void tick() {
+    flush();
+  }
+
+  /**
+   * Appends a command and returns its index. The entry may still be replaced by a later leader.
+   *
+   * @throws IllegalStateException unless {@link #isReadyLeader}
+   */
+  public long propose(byte[] command) {
+    Leader leader = roles.getLeader();
+    if (leader == null || !leader.isReady()) {
+      throw new IllegalStateException(
+          "memberId=%d is not a ready leader in term=%d (leaderId=%d)"
+              .formatted(replica.memberId, getTerm(), getLeaderId()));
+    }
+    return leader.append(command, null, host.nanoTime());
+  }
+
+  /**
+   * Proposes the next configuration. Learners may change freely; at most one voter may be added or
+   * removed.
+   *
+   * @return false unless this member is a ready leader and stays a voter, the previous change is
+   *     applied, an added voter is a learner that {@link #isCaughtUp}, and a majority of {@code
+   *     voters} {@link #isResponsive}
+   */
+  public boolean proposeConfiguration(long[] voters, long[] learners) {
+    Configuration proposed =
+        new Configuration(getConfiguration().version() + 1, voters.clone(), learners.clone());
+    Leader leader = roles.getLeader();
+    return leader != null && leader.proposeConfiguration(proposed, host.nanoTime());
+  }
+
+  /**
+   * Starts a transfer to a responsive voter; does nothing otherwise. Proposals stop until the
+   * transfer ends. If it times out, {@link #isReadyLeader} becomes true again without a callback.
+   */
+  public void transferLeadership(long memberId) {
+    Leader leader = roles.getLeader();
+    if (leader != null) {
+      leader.transferLeadership(memberId, host.nanoTime());
+    }
+  }
+
+  /** Starts an election at once. Only a group's first election skips the pre-vote. */
+  public void campaign() {
+    if (isLeader() || roles.isRemoved() || !roles.election.canCampaign()) {
+      return;
+    }
+    if (getTerm() == PersistentState.BOOTSTRAP_TERM) {
+      roles.election.startElection(host.nanoTime());
+    } else {
+      roles.election.probeLeader();
+      roles.election.startPreVote(host.nanoTime());
+    }
+  }
+
+  /**
+   * Creates demand for a leader until one is heard from; a leader verifies its quorum instead. The
+   * host repeats the call for as long as its own work is unfinished.
+   */
+  public void probeLeader() {
+    Leader leader = roles.getLeader();
+    if (leader != null) {
+      leader.onPing(replica.memberId, host.nanoTime());
+    } else {
+      roles.election.probeLeader();
+    }
+  }
+
+  /** Reports evidence that the leader failed, such as a closed connection. */
+  public void suspectLeader() {
+    if (!isLeader()) {
+      roles.election.suspectLeader(host.nanoTime());
+    }
+  }
+
+  /** Starts a linearizable read and returns its id for {@link RaftHost#onReadReady}. */
+  public long requestRead() {
+    return roles.reads.requestRead();
+  }
+
+  /** Abandons all pending reads. */
+  public void cancelReads() {
+    roles.reads.cancelReads();
+  }
+
+  /**
+   * Returns whether the state machine, as it is now, reflects every entry that any leader has
+   * declared reportable. Committed entries that are not yet reportable may be visible on one lease
+   * holder and not yet on another.
+   */
+  public boolean hasReadLease() {
+    return !roles.isRemoved() && roles.reads.hasLease(host.nanoTime());
+  }
+
+  /** Acquires a lease, or renews it if that is due. Intended to be called on every read. */
+  public void requestLease() {
+    roles.reads.requestLease(host.nanoTime());
+  }
+
+  /**
+   * Replaces the log up to a snapshot. If the result is true, the host must, before any other call
+   * except getters, replace its state machine, append {@link #getPersistentState} to its WAL as a
+   * checkpoint, and call {@link #onSnapshotPersisted}.
+   *
+   * @return false if the snapshot is obsolete
+   */
+  public boolean installSnapshot(SnapshotMetadata snapshot) {
+    if (isLeader() || roles.isRemoved() || snapshot.index() <= getCommitIndex()) {
+      return false;
+    }
+    Configuration previous = getAppliedConfiguration();
+    roles.observeTerm(snapshot.term());
+    roles.election.onTermAdvanced();
+    roles.follower.installSnapshot(snapshot, host.nanoTime());
+    roles.onConfigurationApplied(previous, snapshot.configuration());
+    isSnapshotUnpersisted = true;
+    return true;
+  }
+
+  /**
+   * Reports the WAL sequence of the checkpoint that follows {@link #installSnapshot}. No message is
+   * sent until {@link #onDurable} reaches it.
+   */
+  public void onSnapshotPersisted(long sequence) {
+    isSnapshotUnpersisted = false;
+    replica.durability.onSubmitted(sequence);
+  }
+
+  /**
+   * Returns a checkpoint for the state machine at the applied index. It supersedes the records
+   * persisted before this call; those persisted after this call must be replayed on top of it.
+   */
   public PersistentState getPersistentState() {
-    throw new UnsupportedOperationException();
+    long index = replica.appliedIndex;
+    return new PersistentState(
+        replica.getHardState(),
+        new SnapshotMetadata(index, replica.log.getTerm(index), getAppliedConfiguration()),
+        replica.log.getEntries(index + 1, Long.MAX_VALUE));
   }
 
   public long getMemberId() {
-    throw new UnsupportedOperationException();
+    return replica.memberId;
   }
 
   public long getTerm() {
-    throw new UnsupportedOperationException();
+    return replica.getTerm();
   }
 
+  /** Returns the last known leader of the current term, or 0. It may have failed since. */
   public long getLeaderId() {
-    throw new UnsupportedOperationException();
+    return replica.leaderId;
   }
 
   public boolean isLeader() {
-    throw new UnsupportedOperationException();
+    return roles.getLeader() != null;
+  }
+
+  /** Returns whether this member leads, has applied its first entry and is not transferring. */
+  public boolean isReadyLeader() {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isReady();
   }
 
   public long getAppliedIndex() {
-    throw new UnsupportedOperationException();
+    return replica.appliedIndex;
   }
 
   public long getCommitIndex() {
-    throw new UnsupportedOperationException();
+    return replica.getCommitIndex();
   }
 
   public long getLastIndex() {
-    throw new UnsupportedOperationException();
+    return replica.log.getLastIndex();
   }
 
+  /** Returns the highest index applied here and by every lease holder; 0 on a non-leader. */
+  public long getReportableIndex() {
+    Leader leader = roles.getLeader();
+    return leader == null ? 0 : leader.getReportableIndex();
+  }
+
+  /** Returns the size of the uncommitted entries, for the host's admission control. */
+  public long getUncommittedBytes() {
+    return replica.log.getSizeBytes(getCommitIndex(), getLastIndex());
+  }
+
+  /** Returns the size of all entries in memory. */
+  public long getLogBytes() {
+    return replica.log.getSizeBytes(0, getLastIndex());
+  }
+
+  /** Returns the latest configuration in the log, which may be uncommitted. */
   public Configuration getConfiguration() {
-    throw new UnsupportedOperationException();
+    return replica.getConfiguration();
   }
 
   public Configuration getAppliedConfiguration() {
-    throw new UnsupportedOperationException();
+    return replica.getAppliedConfiguration();
   }
 
+  /** On the leader, returns whether a member answers and lags by at most one window of appends. */
   public boolean isCaughtUp(long memberId) {
-    throw new UnsupportedOperationException();
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isCaughtUp(memberId, host.nanoTime());
   }
 
+  /** On the leader, returns the end of a member's durable matching log; otherwise 0. */
   public long getMatchIndex(long memberId) {
-    throw new UnsupportedOperationException();
+    Leader leader = roles.getLeader();
+    return leader == null ? 0 : leader.getMatchIndex(memberId);
   }
 
+  /**
+   * On the leader, returns false if a member has owed a response for an election timeout. A member
+   * of an idle group owes nothing; {@link #probeLeader} makes the leader test the voters.
+   */
   public boolean isResponsive(long memberId) {
-    throw new UnsupportedOperationException();
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isResponsive(memberId, host.nanoTime());
+  }
+
+  public RaftCounters getCounters() {
+    return replica.counters;
+  }
+
+  /** Every callback may change the node, so each one requires a further pass. */
+  private void runPass() {
+    replica.nextDeadlineNanos = Replica.NO_DEADLINE;
+    if (!roles.isRemoved()) {
+      roles.poll(host.nanoTime());
+      if (replica.durability.hasUnsubmittedState()) {
+        replica.durability.submit(replica.getHardState());
+      }
+    }
+    notifyLeaderChange();
+    applyCommittedEntries();
+    if (roles.isRemoved()) {
+      notifyRemoval();
+      return;
+    }
+    if (!isLeader()) {
+      roles.follower.poll();
+    }
+    notifyProgress();
+  }
+
+  private void applyCommittedEntries() {
+    while (!roles.isRemoved()
+        && replica.appliedIndex < getCommitIndex()
+        && replica.appliedIndex < replica.durability.getSubmittedIndex()) {
+      Entry entry = replica.log.getEntry(replica.appliedIndex + 1);
+      if (entry.configuration() != null) {
+        roles.onConfigurationApplied(getAppliedConfiguration(), entry.configuration());
+      }
+      replica.appliedIndex++;
+      isPassRequired = true;
+      host.apply(entry);
+    }
+  }
+
+  private void notifyLeaderChange() {
+    long leaderId = getLeaderId();
+    if (leaderId != notifiedLeaderId || (leaderId != 0 && getTerm() != notifiedTerm)) {
+      notifiedTerm = getTerm();
+      notifiedLeaderId = leaderId;
+      notifiedReportableIndex = 0;
+      isPassRequired = true;
+      host.onLeaderChange(notifiedTerm, leaderId);
+    }
+  }
+
+  private void notifyProgress() {
+    if (getReportableIndex() > notifiedReportableIndex) {
+      notifiedReportableIndex = getReportableIndex();
+      isPassRequired = true;
+      host.onReportable(notifiedReportableIndex);
+    }
+    long readId = roles.reads.pollReadyReadId();
+    if (readId != 0) {
+      isPassRequired = true;
+      host.onReadReady(readId);
+    }
+    long snapshotIndex = roles.follower.pollRequiredSnapshotIndex();
+    if (snapshotIndex != 0) {
+      isPassRequired = true;
+      host.onSnapshotRequired(roles.follower.getSourceId(), snapshotIndex);
+    }
+  }
+
+  private void notifyRemoval() {
+    notifyLeaderChange();
+    if (!isRemovalNotified) {
+      isRemovalNotified = true;
+      host.onRemoved();
+    }
   }
 }

@@ -1,0 +1,103 @@
+package dev.coppice.raft;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Tracks which part of the state is durable, and holds back all outgoing messages while a term, a
+ * vote or a snapshot is not. Entries hold nothing back: responses report {@link #getDurableIndex}.
+ */
+final class Durability {
+  private static final class PendingRecord {
+    final long sequence;
+    long lastIndex;
+
+    PendingRecord(long sequence, long lastIndex) {
+      this.sequence = sequence;
+      this.lastIndex = lastIndex;
+    }
+  }
+
+  private record HeldMessage(long toMemberId, RaftMessage message) {}
+
+  private final RaftHost host;
+  private final RaftLog log;
+  private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>();
+  private final List<HeldMessage> heldMessages = new ArrayList<>();
+
+  /** The log up to this index has been passed to the host. */
+  private long submittedIndex;
+
+  private long durableIndex;
+  private boolean isBarrierUnsubmitted;
+
+  /** The record that must be durable before any message is sent, or 0. */
+  private long barrierSequence;
+
+  Durability(RaftHost host, RaftLog log) {
+    this.host = host;
+    this.log = log;
+    submittedIndex = log.getLastIndex();
+    durableIndex = submittedIndex;
+  }
+
+  long getSubmittedIndex() {
+    return submittedIndex;
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  void send(long toMemberId, RaftMessage message) {
+    if (isBarrierUnsubmitted || barrierSequence != 0) {
+      heldMessages.add(new HeldMessage(toMemberId, message));
+    } else {
+      host.send(toMemberId, message);
+    }
+  }
+
+  /** Holds back messages until the next record is durable. */
+  void requireBarrier() {
+    isBarrierUnsubmitted = true;
+  }
+
+  /** Records that the entries after {@code lastIndex} were discarded. */
+  void onTruncated(long lastIndex) {
+    submittedIndex = Math.min(submittedIndex, lastIndex);
+    durableIndex = Math.min(durableIndex, lastIndex);
+    for (PendingRecord record : pendingRecords) {
+      record.lastIndex = Math.min(record.lastIndex, lastIndex);
+    }
+  }
+
+  boolean hasUnsubmittedState() {
+    return isBarrierUnsubmitted || submittedIndex < log.getLastIndex();
+  }
+
+  void submit(HardState hardState) {
+    onSubmitted(host.persist(hardState, log.getEntries(submittedIndex + 1, Long.MAX_VALUE)));
+  }
+
+  /** Records that the record with {@code sequence} completes the current state. */
+  void onSubmitted(long sequence) {
+    submittedIndex = log.getLastIndex();
+    pendingRecords.add(new PendingRecord(sequence, submittedIndex));
+    if (isBarrierUnsubmitted) {
+      isBarrierUnsubmitted = false;
+      barrierSequence = sequence;
+    }
+  }
+
+  void onDurable(long sequence) {
+    while (!pendingRecords.isEmpty() && pendingRecords.getFirst().sequence <= sequence) {
+      durableIndex = Math.max(durableIndex, pendingRecords.removeFirst().lastIndex);
+    }
+    if (sequence >= barrierSequence && !isBarrierUnsubmitted) {
+      barrierSequence = 0;
+      heldMessages.forEach(held -> host.send(held.toMemberId(), held.message()));
+      heldMessages.clear();
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package dev.coppice.raft;
+
+import static dev.coppice.raft.Replica.NO_DEADLINE;
+
+import dev.coppice.raft.RaftCounters.Event;
+import dev.coppice.raft.RaftMessage.Ping;
+import dev.coppice.raft.RaftMessage.VoteGrant;
+import dev.coppice.raft.RaftMessage.VoteRequest;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Failure detection and voting on a member that does not lead.
+ *
+ * <p>The timer runs only while the member has demand for a leader. It then pings the leader, and
+ * starts a pre-vote if the leader stays silent for the randomized timeout.
+ */
+final class Election {
+  private enum Phase {
+    FOLLOWING,
+    PRE_VOTING,
+    VOTING
+  }
+
+  /** After a leader's failure is known, voters start this fraction of a timeout apart. */
+  private static final int STAGGER_DIVISOR = 8;
+
+  private final Replica replica;
+  private final RandomGenerator random;
+  private final Set<Long> grantingMemberIds = new HashSet<>();
+
+  private Phase phase = Phase.FOLLOWING;
+
+  /** Demand that lasts until the next contact with a leader. */
+  private boolean isProbing;
+
+  private long timeoutDeadlineNanos = NO_DEADLINE;
+  private long pingDeadlineNanos = NO_DEADLINE;
+  private long lastPingNanos = Long.MIN_VALUE;
+  private long lastContactNanos = Long.MIN_VALUE;
+  private boolean isPingUnanswered;
+
+  Election(Replica replica, RandomGenerator random) {
+    this.replica = replica;
+    this.random = random;
+  }
+
+  /** Returns whether a quorum has voted for this member in the current term. */
+  boolean isWon() {
+    return phase == Phase.VOTING && hasQuorum();
+  }
+
+  /**
+   * Returns whether this member may stand for election. A voter whose demotion or removal is
+   * uncommitted may, because it can hold the longest log; its own vote does not count then.
+   */
+  boolean canCampaign() {
+    return replica.getConfiguration().isVoter(replica.memberId)
+        || replica.getCommittedConfiguration().isVoter(replica.memberId);
+  }
+
+  void probeLeader() {
+    isProbing = true;
+  }
+
+  void cancelProbe() {
+    isProbing = false;
+  }
+
+  /** Probes on behalf of another member, unless the leader was active a moment ago. */
+  void onPeerDemand(long nowNanos) {
+    isProbing |= !hasActiveLeader(nowNanos);
+  }
+
+  /** Shortens the timeout. Voters start in configuration order, which avoids split votes. */
+  void suspectLeader(long nowNanos) {
+    lastContactNanos = Long.MIN_VALUE;
+    int rank = 0;
+    for (long voterId : replica.getConfiguration().voters()) {
+      if (voterId == replica.memberId) {
+        break;
+      }
+      rank += voterId == replica.leaderId ? 0 : 1;
+    }
+    long staggerNanos = replica.options.minElectionTimeoutNanos() / STAGGER_DIVISOR;
+    expedite(nowNanos, rank * staggerNanos + random.nextLong(staggerNanos / 4, staggerNanos / 2));
+  }
+
+  /** Records that the leader of the current term, possibly this member, is active. */
+  void onLeaderContact(long leaderId, long nowNanos) {
+    replica.leaderId = leaderId;
+    lastContactNanos = nowNanos;
+    isProbing = false;
+    stopTimer();
+  }
+
+  void onTermAdvanced() {
+    phase = Phase.FOLLOWING;
+  }
+
+  void onVoteRequest(long candidateId, VoteRequest request, long nowNanos) {
+    long lastTerm = replica.log.getLastTerm();
+    boolean isLogLonger =
+        lastTerm != request.lastTerm()
+            ? lastTerm > request.lastTerm()
+            : replica.log.getLastIndex() > request.lastIndex();
+    if (request.isPreVote()) {
+      onPreVoteRequest(candidateId, isLogLonger, nowNanos);
+    } else if (!isLogLonger
+        && (replica.getVotedFor() == 0 || replica.getVotedFor() == candidateId)) {
+      replica.recordVote(candidateId);
+      stopTimer();
+      sendGrant(candidateId, false, nowNanos);
+    }
+  }
+
+  void onVoteGrant(long voterId, VoteGrant grant, long nowNanos) {
+    if (phase == (grant.isPreVote() ? Phase.PRE_VOTING : Phase.VOTING)) {
+      replica.leaseHorizon.extend(nowNanos, grant.leaseHorizonNanos());
+      grantingMemberIds.add(voterId);
+      if (grant.isPreVote() && hasQuorum()) {
+        startElection(nowNanos);
+      }
+    }
+  }
+
+  void startPreVote(long nowNanos) {
+    replica.counters.increment(Event.PRE_VOTE_STARTED);
+    replica.leaderId = 0;
+    requestVotes(Phase.PRE_VOTING, nowNanos);
+    if (hasQuorum()) {
+      startElection(nowNanos);
+    }
+  }
+
+  void startElection(long nowNanos) {
+    replica.counters.increment(Event.ELECTION_STARTED);
+    replica.advanceTerm(replica.getTerm() + 1);
+    replica.recordVote(replica.memberId);
+    // The new term may depose a leader, so this member is responsible for finding the next one.
+    isProbing = true;
+    requestVotes(Phase.VOTING, nowNanos);
+  }
+
+  /** Runs the timer if this member has demand, and stops it otherwise. */
+  void poll(long nowNanos, boolean hasReadDemand) {
+    boolean hasTailDemand = replica.log.getLastIndex() > replica.getCommitIndex() && canCampaign();
+    long[] voters = replica.getConfiguration().voters();
+    boolean hasPeer = voters.length > 0 || replica.leaderId != 0;
+    if (!hasPeer || !(isProbing || hasReadDemand || hasTailDemand)) {
+      stopTimer();
+      return;
+    }
+    if (timeoutDeadlineNanos == NO_DEADLINE) {
+      restartTimer(nowNanos);
+    }
+    if (isProbing || replica.leaderId == 0) {
+      pingDeadlineNanos = Math.min(pingDeadlineNanos, getEarliestPingNanos(nowNanos));
+    }
+    boolean isSoleVoter = voters.length == 1 && voters[0] == replica.memberId;
+    if (nowNanos >= timeoutDeadlineNanos || (isSoleVoter && phase == Phase.FOLLOWING)) {
+      onTimeout(nowNanos);
+    }
+    replica.scheduleTick(timeoutDeadlineNanos);
+    if (phase == Phase.FOLLOWING) {
+      if (nowNanos >= pingDeadlineNanos) {
+        sendPing(nowNanos);
+      }
+      replica.scheduleTick(pingDeadlineNanos);
+    }
+  }
+
+  private void onPreVoteRequest(long candidateId, boolean isLogLonger, long nowNanos) {
+    if (hasActiveLeader(nowNanos)) {
+      replica.counters.increment(Event.PRE_VOTE_REFUSED_FOR_ACTIVE_LEADER);
+    } else if (isLogLonger) {
+      replica.counters.increment(Event.PRE_VOTE_REFUSED_FOR_LONGER_LOG);
+      if (phase == Phase.FOLLOWING) {
+        long timeoutNanos = replica.options.minElectionTimeoutNanos();
+        expedite(nowNanos, random.nextLong(timeoutNanos / 4, timeoutNanos / 2));
+      }
+    } else {
+      // The candidate may be unable to receive, so its demand must not depend on it alone.
+      isProbing = true;
+      sendGrant(candidateId, true, nowNanos);
+    }
+  }
+
+  private void onTimeout(long nowNanos) {
+    if (canCampaign()) {
+      startPreVote(nowNanos);
+    } else {
+      replica.leaderId = 0;
+      phase = Phase.FOLLOWING;
+      timeoutDeadlineNanos = nowNanos + drawTimeoutNanos();
+    }
+  }
+
+  private void requestVotes(Phase newPhase, long nowNanos) {
+    phase = newPhase;
+    grantingMemberIds.clear();
+    grantingMemberIds.add(replica.memberId);
+    restartTimer(nowNanos);
+    replica.sendToVoters(
+        new VoteRequest(
+            replica.getTerm(),
+            newPhase == Phase.PRE_VOTING,
+            replica.log.getLastIndex(),
+            replica.log.getLastTerm()));
+  }
+
+  private void sendGrant(long candidateId, boolean isPreVote, long nowNanos) {
+    long horizonNanos = replica.leaseHorizon.getRemainingNanos(nowNanos);
+    replica.send(candidateId, new VoteGrant(replica.getTerm(), isPreVote, horizonNanos));
+  }
+
+  private void sendPing(long nowNanos) {
+    Ping ping = new Ping(replica.getTerm());
+    boolean isBroadcast = replica.leaderId == 0 || (isPingUnanswered && !canCampaign());
+    if (isBroadcast) {
+      replica.sendToVoters(ping);
+    }
+    if (replica.leaderId != 0
+        && !(isBroadcast && replica.getConfiguration().isVoter(replica.leaderId))) {
+      replica.send(replica.leaderId, ping);
+    }
+    isPingUnanswered = true;
+    lastPingNanos = nowNanos;
+    pingDeadlineNanos = nowNanos + replica.getRetryIntervalNanos();
+  }
+
+  private boolean hasQuorum() {
+    Configuration configuration = replica.getConfiguration();
+    return grantingMemberIds.stream().filter(configuration::isVoter).count()
+        >= configuration.getQuorumSize();
+  }
+
+  private boolean hasActiveLeader(long nowNanos) {
+    return replica.leaderId != 0
+        && nowNanos < lastContactNanos + replica.options.minElectionTimeoutNanos();
+  }
+
+  private void expedite(long nowNanos, long delayNanos) {
+    isProbing = true;
+    timeoutDeadlineNanos = Math.min(timeoutDeadlineNanos, nowNanos + delayNanos);
+    pingDeadlineNanos = nowNanos;
+  }
+
+  private long getEarliestPingNanos(long nowNanos) {
+    return Math.max(nowNanos, lastPingNanos + replica.getRetryIntervalNanos());
+  }
+
+  private long drawTimeoutNanos() {
+    return random.nextLong(
+        replica.options.minElectionTimeoutNanos(), replica.options.maxElectionTimeoutNanos());
+  }
+
+  private void restartTimer(long nowNanos) {
+    timeoutDeadlineNanos = nowNanos + drawTimeoutNanos();
+    pingDeadlineNanos = nowNanos + replica.getRetryIntervalNanos();
+  }
+
+  private void stopTimer() {
+    phase = Phase.FOLLOWING;
+    timeoutDeadlineNanos = NO_DEADLINE;
+    pingDeadlineNanos = NO_DEADLINE;
+    isPingUnanswered = false;
+  }
+}

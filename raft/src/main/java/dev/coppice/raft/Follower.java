@@ -1,0 +1,151 @@
+package dev.coppice.raft;
+
+import dev.coppice.raft.RaftCounters.Event;
+import dev.coppice.raft.RaftMessage.AppendRejection;
+import dev.coppice.raft.RaftMessage.AppendRequest;
+import dev.coppice.raft.RaftMessage.AppendResponse;
+
+/** The receiving side of replication, for voters and learners. */
+final class Follower {
+  private final Replica replica;
+  private final RaftLog log;
+
+  /** The term to which the next four fields refer. */
+  private long term;
+
+  private long sourceId;
+  private long acceptedSequence;
+
+  /** The log equals the leader's up to this index. */
+  private long receivedIndex;
+
+  private long reportedMatchIndex;
+  private boolean isResponseDue;
+  private long leaderCompactedIndex;
+
+  /** The minimum index of a required snapshot that the host has not been told of, or 0. */
+  private long unreportedSnapshotIndex;
+
+  Follower(Replica replica) {
+    this.replica = replica;
+    log = replica.log;
+  }
+
+  void onAppendRequest(long leaderId, AppendRequest request, long nowNanos) {
+    if (term != request.term()) {
+      term = request.term();
+      sourceId = leaderId;
+      acceptedSequence = 0;
+      receivedIndex = 0;
+      reportedMatchIndex = 0;
+    }
+    replica.leaseHorizon.extend(nowNanos, request.leaseHorizonNanos());
+    if (conflictsWithSnapshot(request)) {
+      return;
+    }
+    if (request.previousIndex() >= log.getCompactedIndex()
+        && !log.matches(request.previousIndex(), request.previousTerm())) {
+      reject(request);
+      return;
+    }
+    for (Entry entry : request.entries()) {
+      if (entry.index() > log.getCompactedIndex() && !log.matches(entry.index(), entry.term())) {
+        if (entry.index() <= log.getLastIndex()) {
+          replica.truncateLog(entry.index());
+        }
+        replica.appendEntry(entry, nowNanos);
+      }
+    }
+    long lastIndex = request.previousIndex() + request.entries().size();
+    acceptedSequence = Math.max(acceptedSequence, request.sequence());
+    receivedIndex = Math.max(receivedIndex, lastIndex);
+    leaderCompactedIndex = request.compactedIndex();
+    isResponseDue |=
+        request.isUrgent() || request.entries().isEmpty() || lastIndex <= reportedMatchIndex;
+    onLeaderCommit(request.commitIndex());
+  }
+
+  /** Takes a commit index from the leader of the current term. */
+  void onLeaderCommit(long commitIndex) {
+    if (term == replica.getTerm()) {
+      replica.advanceCommitIndex(Math.min(commitIndex, receivedIndex));
+    }
+  }
+
+  /** Replaces the log up to {@code snapshot}, whose index must exceed the commit index. */
+  void installSnapshot(SnapshotMetadata snapshot, long nowNanos) {
+    replica.counters.increment(Event.SNAPSHOT_INSTALLED);
+    if (log.matches(snapshot.index(), snapshot.term())) {
+      // The entries after the snapshot may have been acknowledged, so they must stay.
+      replica.counters.increment(Event.SNAPSHOT_RETAINED_SUFFIX);
+      log.compact(snapshot.index(), snapshot.index(), 0);
+    } else {
+      replica.durability.onTruncated(replica.getCommitIndex());
+      log.reset(snapshot);
+      receivedIndex = 0;
+    }
+    replica.advanceCommitIndex(snapshot.index());
+    replica.appliedIndex = snapshot.index();
+    replica.leaseHorizon.onHistoryLost(nowNanos);
+    replica.durability.requireBarrier();
+    unreportedSnapshotIndex = 0;
+    isResponseDue = true;
+  }
+
+  /** Returns the minimum index of a required snapshot once per rejected append, otherwise 0. */
+  long pollRequiredSnapshotIndex() {
+    long index = unreportedSnapshotIndex;
+    unreportedSnapshotIndex = 0;
+    return index > replica.getCommitIndex() ? index : 0;
+  }
+
+  /** Returns the sender of the latest append. */
+  long getSourceId() {
+    return sourceId;
+  }
+
+  /** Sends at most one response for everything since the previous flush, and compacts the log. */
+  void poll() {
+    long matchIndex = Math.min(receivedIndex, replica.durability.getDurableIndex());
+    if (sourceId != 0
+        && term == replica.getTerm()
+        && (isResponseDue || matchIndex > reportedMatchIndex)) {
+      replica.send(
+          sourceId,
+          new AppendResponse(
+              term, acceptedSequence, receivedIndex, matchIndex, replica.appliedIndex));
+      reportedMatchIndex = matchIndex;
+    }
+    isResponseDue = false;
+    // A voter keeps what the leader keeps, because it may have to serve the same members.
+    boolean isLearner = replica.getConfiguration().isLearner(replica.memberId);
+    log.compact(
+        replica.appliedIndex,
+        isLearner ? replica.appliedIndex : leaderCompactedIndex,
+        replica.options.maxSnapshotRetainedBytes());
+  }
+
+  /**
+   * A snapshot comes from any replica, so it can contradict a deposed leader whose term this member
+   * still follows. Nothing of such a leader's log may be placed after the snapshot.
+   */
+  private boolean conflictsWithSnapshot(AppendRequest request) {
+    long offset = log.getCompactedIndex() - request.previousIndex();
+    if (offset < 0 || offset > request.entries().size()) {
+      return false;
+    }
+    long leaderTerm =
+        offset == 0 ? request.previousTerm() : request.entries().get((int) offset - 1).term();
+    return !log.matches(log.getCompactedIndex(), leaderTerm);
+  }
+
+  private void reject(AppendRequest request) {
+    long hintIndex = log.findLastIndex(request.previousIndex() - 1, request.previousTerm());
+    replica.send(
+        sourceId, new AppendRejection(term, request.sequence(), hintIndex, log.getTerm(hintIndex)));
+    if (request.previousIndex() == request.compactedIndex()) {
+      replica.counters.increment(Event.SNAPSHOT_REQUIRED);
+      unreportedSnapshotIndex = request.compactedIndex();
+    }
+  }
+}

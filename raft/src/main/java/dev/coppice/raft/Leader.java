@@ -1,0 +1,185 @@
+package dev.coppice.raft;
+
+import dev.coppice.raft.RaftCounters.Event;
+import dev.coppice.raft.RaftMessage.AppendRejection;
+import dev.coppice.raft.RaftMessage.AppendResponse;
+import dev.coppice.raft.RaftMessage.ReadRequest;
+import dev.coppice.raft.RaftMessage.TimeoutNow;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one term of leadership: proposals, commitment, membership and transfer. */
+final class Leader {
+  private final Replica replica;
+  private final Replication replication;
+  private final LeaseTable leases;
+  private final ReadConfirmer readConfirmer;
+  private final RemovalNotifier removalNotifier;
+  private final long termStartIndex;
+
+  /** The target of the running leadership transfer, or 0. */
+  private long transfereeId;
+
+  private long transferDeadlineNanos;
+  private boolean isTransferSent;
+
+  Leader(Replica replica, ReadTracker localReads, long nowNanos) {
+    this.replica = replica;
+    replication = new Replication(replica);
+    leases = new LeaseTable(replica);
+    readConfirmer = new ReadConfirmer(replica, replication, leases, localReads);
+    removalNotifier = new RemovalNotifier(replica);
+    termStartIndex = append(Entry.EMPTY_COMMAND, null, nowNanos);
+    replication.updateMembers();
+  }
+
+  boolean isReady() {
+    return replica.appliedIndex >= termStartIndex && transfereeId == 0;
+  }
+
+  long getReportableIndex() {
+    return leases.getReportableIndex();
+  }
+
+  long getMatchIndex(long memberId) {
+    if (memberId == replica.memberId) {
+      return replica.durability.getDurableIndex();
+    }
+    Progress progress = replication.findProgress(memberId);
+    return progress == null ? 0 : progress.getMatchIndex();
+  }
+
+  boolean isCaughtUp(long memberId, long nowNanos) {
+    Progress progress = replication.findProgress(memberId);
+    return progress == null ? memberId == replica.memberId : progress.isCaughtUp(nowNanos);
+  }
+
+  boolean isResponsive(long memberId, long nowNanos) {
+    Progress progress = replication.findProgress(memberId);
+    return progress == null ? memberId == replica.memberId : progress.isResponsive(nowNanos);
+  }
+
+  long append(byte[] command, @Nullable Configuration configuration, long nowNanos) {
+    long index = replica.log.getLastIndex() + 1;
+    replica.appendEntry(new Entry(replica.getTerm(), index, command, configuration), nowNanos);
+    return index;
+  }
+
+  boolean proposeConfiguration(Configuration proposed, long nowNanos) {
+    if (!isReady()
+        || replica.log.getConfigurationIndex() > replica.appliedIndex
+        || !isSafeChange(proposed, nowNanos)) {
+      return false;
+    }
+    append(Entry.EMPTY_COMMAND, proposed, nowNanos);
+    replication.updateMembers();
+    leases.pruneRemovedMembers(nowNanos);
+    return true;
+  }
+
+  void transferLeadership(long memberId, long nowNanos) {
+    if (transfereeId == 0
+        && memberId != replica.memberId
+        && replica.getConfiguration().isVoter(memberId)
+        && isResponsive(memberId, nowNanos)) {
+      transfereeId = memberId;
+      transferDeadlineNanos = nowNanos + replica.options.maxElectionTimeoutNanos();
+      isTransferSent = false;
+    }
+  }
+
+  void onAppendResponse(long memberId, AppendResponse response, long nowNanos) {
+    Progress progress = replication.findProgress(memberId);
+    if (progress != null) {
+      progress.onResponse(response, nowNanos);
+      leases.onApplied(memberId, response.appliedIndex());
+    }
+  }
+
+  void onAppendRejection(long memberId, AppendRejection rejection, long nowNanos) {
+    Progress progress = replication.findProgress(memberId);
+    if (progress != null) {
+      progress.onRejection(rejection, nowNanos);
+    }
+  }
+
+  void onPing(long memberId, long nowNanos) {
+    Progress progress = replication.findProgress(memberId);
+    if (progress != null) {
+      progress.requestConfirmation();
+    }
+    replication.verifyQuorum(nowNanos);
+  }
+
+  void onReadRequest(long memberId, ReadRequest request, long nowNanos) {
+    readConfirmer.onRequest(memberId, request, nowNanos);
+  }
+
+  void onRemovalResponse(long memberId, long nowNanos) {
+    removalNotifier.onResponse(memberId);
+    leases.release(memberId, nowNanos);
+  }
+
+  void onConfigurationApplied(Configuration previous, Configuration current) {
+    removalNotifier.onConfigurationApplied(previous, current);
+  }
+
+  boolean hasLostQuorum(long nowNanos) {
+    return nowNanos >= replication.getQuorumDeadlineNanos();
+  }
+
+  /** Advances the commit and reportable indexes, and sends whatever is due. */
+  void poll(long nowNanos) {
+    long quorumIndex = replication.getQuorumMatchIndex();
+    if (quorumIndex >= termStartIndex) {
+      replica.advanceCommitIndex(quorumIndex);
+    }
+    if (replica.getCommitIndex() >= termStartIndex) {
+      readConfirmer.poll(nowNanos);
+    }
+    if (replica.appliedIndex >= termStartIndex) {
+      leases.poll(nowNanos);
+    }
+    replication.compactLog(nowNanos);
+    replication.sendAppends(nowNanos, leases);
+    removalNotifier.poll(nowNanos);
+    pollTransfer(nowNanos);
+    replica.scheduleTick(replication.getQuorumDeadlineNanos());
+  }
+
+  private void pollTransfer(long nowNanos) {
+    if (transfereeId == 0) {
+      return;
+    }
+    if (nowNanos >= transferDeadlineNanos) {
+      replica.counters.increment(Event.TRANSFER_TIMED_OUT);
+      transfereeId = 0;
+      return;
+    }
+    // Waiting for the reportable index lets the host acknowledge every write that it proposed.
+    long lastIndex = replica.log.getLastIndex();
+    if (!isTransferSent
+        && getMatchIndex(transfereeId) == lastIndex
+        && getReportableIndex() == lastIndex) {
+      replica.counters.increment(Event.TRANSFER_SENT);
+      replica.send(transfereeId, new TimeoutNow(replica.getTerm()));
+      isTransferSent = true;
+      transferDeadlineNanos = nowNanos + replica.options.maxElectionTimeoutNanos();
+    }
+    replica.scheduleTick(transferDeadlineNanos);
+  }
+
+  private boolean isSafeChange(Configuration proposed, long nowNanos) {
+    Configuration current = replica.getConfiguration();
+    long[] addedVoters =
+        Arrays.stream(proposed.voters()).filter(id -> !current.isVoter(id)).toArray();
+    long removedVoterCount =
+        Arrays.stream(current.voters()).filter(id -> !proposed.isVoter(id)).count();
+    long responsiveVoterCount =
+        Arrays.stream(proposed.voters()).filter(id -> isResponsive(id, nowNanos)).count();
+    return proposed.isVoter(replica.memberId)
+        && addedVoters.length + removedVoterCount <= 1
+        && Arrays.stream(addedVoters).allMatch(id -> isCaughtUp(id, nowNanos))
+        && responsiveVoterCount >= proposed.getQuorumSize();
+  }
+}

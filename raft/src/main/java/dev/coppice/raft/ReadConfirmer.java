@@ -1,0 +1,97 @@
+package dev.coppice.raft;
+
+import dev.coppice.raft.RaftCounters.Event;
+import dev.coppice.raft.RaftMessage.ReadRequest;
+import dev.coppice.raft.RaftMessage.ReadResponse;
+import java.util.ArrayDeque;
+
+/**
+ * The leader's side of ReadIndex and of lease requests. A request is answered only after a quorum
+ * has acknowledged an append that was sent after the request arrived.
+ */
+final class ReadConfirmer {
+  /** Requests beyond this limit are dropped; their senders retry. */
+  private static final int MAX_PENDING_REQUESTS = 16_384;
+
+  private record PendingRequest(
+      long memberId, ReadRequest request, long sequence, long leaseExpiryNanos) {}
+
+  private final Replica replica;
+  private final Replication replication;
+  private final LeaseTable leases;
+  private final ReadTracker localReads;
+  private final ArrayDeque<PendingRequest> pendingRequests = new ArrayDeque<>();
+
+  ReadConfirmer(
+      Replica replica, Replication replication, LeaseTable leases, ReadTracker localReads) {
+    this.replica = replica;
+    this.replication = replication;
+    this.leases = leases;
+    this.localReads = localReads;
+  }
+
+  void onRequest(long memberId, ReadRequest request, long nowNanos) {
+    if (pendingRequests.size() >= MAX_PENDING_REQUESTS) {
+      replica.counters.increment(Event.READ_QUEUE_OVERFLOWED);
+      return;
+    }
+    if (request.context().isLeaseRequested()) {
+      replica.leaseHorizon.onLeaseRequested(nowNanos);
+    }
+    pendingRequests.add(
+        new PendingRequest(
+            memberId,
+            request,
+            replication.startConfirmation(),
+            replica.leaseHorizon.computeExpiryNanos(nowNanos)));
+  }
+
+  /** Answers the confirmed requests. The leader must have committed an entry of its term. */
+  void poll(long nowNanos) {
+    if (pendingRequests.isEmpty()) {
+      return;
+    }
+    long confirmedSequence = replication.getQuorumSequence();
+    while (!pendingRequests.isEmpty()
+        && pendingRequests.getFirst().sequence() <= confirmedSequence) {
+      respond(pendingRequests.removeFirst(), nowNanos);
+    }
+  }
+
+  private void respond(PendingRequest pending, long nowNanos) {
+    long readIndex = replica.getCommitIndex();
+    boolean isLeaseGranted = false;
+    if (pending.request().context().isLeaseRequested()) {
+      isLeaseGranted = tryGrantLease(pending, readIndex);
+      replica.counters.increment(isLeaseGranted ? Event.LEASE_GRANTED : Event.LEASE_REFUSED);
+    }
+    ReadResponse response =
+        new ReadResponse(replica.getTerm(), pending.request().context(), readIndex, isLeaseGranted);
+    Progress progress = replication.findProgress(pending.memberId());
+    if (progress != null) {
+      progress.expediteEntries(readIndex, nowNanos);
+      replica.send(pending.memberId(), response);
+    } else if (pending.memberId() == replica.memberId) {
+      localReads.onResponse(response);
+    }
+  }
+
+  private boolean tryGrantLease(PendingRequest pending, long readIndex) {
+    long memberId = pending.memberId();
+    // Later leaders must find every holder in their configuration, or see its removal.
+    if (!replica.options.isLeaseEnabled()
+        || !replica.getConfiguration().contains(memberId)
+        || !replica.getCommittedConfiguration().contains(memberId)) {
+      return false;
+    }
+    Progress progress = replication.findProgress(memberId);
+    if (progress == null) {
+      // The leader needs no record of its own lease: it reports only what it has applied.
+      return true;
+    }
+    long appliedIndex = pending.request().appliedIndex();
+    leases.onApplied(memberId, appliedIndex);
+    return progress.isNear(appliedIndex)
+        && leases.tryGrant(memberId, readIndex, pending.leaseExpiryNanos());
+  }
+}

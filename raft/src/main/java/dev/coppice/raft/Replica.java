@@ -1,0 +1,142 @@
+package dev.coppice.raft;
+
+import dev.coppice.raft.RaftCounters.Event;
+
+/** The state that all roles of one member share. */
+final class Replica {
+  /** The deadline of a timer that is not running. */
+  static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  final long memberId;
+  final RaftOptions options;
+  final RaftLog log;
+  final Durability durability;
+  final LeaseHorizon leaseHorizon;
+  final RaftCounters counters = new RaftCounters();
+
+  /** The leader of the current term, or 0 if it is unknown or unresponsive. */
+  long leaderId;
+
+  long appliedIndex;
+
+  /** The earliest timer that the components registered during the latest pass of a flush. */
+  long nextDeadlineNanos = NO_DEADLINE;
+
+  private long term;
+  private long votedFor;
+  private long commitIndex;
+
+  Replica(long memberId, PersistentState state, RaftOptions options, RaftHost host) {
+    this.memberId = memberId;
+    this.options = options;
+    log = new RaftLog(state.snapshot(), state.entries());
+    durability = new Durability(host, log);
+    leaseHorizon = new LeaseHorizon(options);
+    term = state.hardState().term();
+    votedFor = state.hardState().votedFor();
+    appliedIndex = state.snapshot().index();
+    commitIndex = appliedIndex;
+    advanceCommitIndex(state.hardState().commitIndex());
+    if (term > PersistentState.BOOTSTRAP_TERM) {
+      leaseHorizon.onHistoryLost(host.nanoTime());
+    }
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  long getVotedFor() {
+    return votedFor;
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  HardState getHardState() {
+    return new HardState(term, votedFor, commitIndex);
+  }
+
+  Configuration getConfiguration() {
+    return log.getConfiguration();
+  }
+
+  Configuration getAppliedConfiguration() {
+    return log.getConfigurationAt(appliedIndex);
+  }
+
+  /**
+   * Returns the latest configuration that is known to be committed. A configuration entry proves
+   * that its predecessor is, because changes are made one at a time.
+   */
+  Configuration getCommittedConfiguration() {
+    return log.getConfigurationAt(Math.max(commitIndex, log.getConfigurationIndex() - 1));
+  }
+
+  /** Returns the interval between pings, and between attempts of an unanswered request. */
+  long getRetryIntervalNanos() {
+    return options.minElectionTimeoutNanos() / 3;
+  }
+
+  void advanceTerm(long newTerm) {
+    term = newTerm;
+    votedFor = 0;
+    leaderId = 0;
+    durability.requireBarrier();
+  }
+
+  void recordVote(long candidateId) {
+    if (votedFor != candidateId) {
+      votedFor = candidateId;
+      durability.requireBarrier();
+    }
+  }
+
+  void advanceCommitIndex(long index) {
+    if (index > log.getLastIndex()) {
+      throw new IllegalStateException(
+          "memberId=%d: commitIndex=%d exceeds lastIndex=%d"
+              .formatted(memberId, index, log.getLastIndex()));
+    }
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  void appendEntry(Entry entry, long nowNanos) {
+    if (entry.configuration() != null) {
+      for (long previousMemberId : getConfiguration().getMembers()) {
+        if (!entry.configuration().contains(previousMemberId)) {
+          leaseHorizon.onMemberRemoved(nowNanos);
+        }
+      }
+    }
+    log.append(entry);
+  }
+
+  void truncateLog(long firstIndex) {
+    if (firstIndex <= commitIndex) {
+      throw new IllegalStateException(
+          "memberId=%d: cannot truncate from index=%d with commitIndex=%d"
+              .formatted(memberId, firstIndex, commitIndex));
+    }
+    counters.increment(Event.LOG_TRUNCATED);
+    log.truncate(firstIndex);
+    durability.onTruncated(firstIndex - 1);
+  }
+
+  void send(long toMemberId, RaftMessage message) {
+    durability.send(toMemberId, message);
+  }
+
+  void sendToVoters(RaftMessage message) {
+    for (long voterId : getConfiguration().voters()) {
+      if (voterId != memberId) {
+        send(voterId, message);
+      }
+    }
+  }
+
+  void scheduleTick(long deadlineNanos) {
+    nextDeadlineNanos = Math.min(nextDeadlineNanos, deadlineNanos);
+  }
+}
