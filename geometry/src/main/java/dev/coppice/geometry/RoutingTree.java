@@ -1,0 +1,293 @@
+package dev.coppice.geometry;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of all or part of the routing tree. Every vector belongs to exactly one leaf; a child
+ * whose record is absent is a placeholder leaf, and so is the root of a new tree.
+ *
+ * <p>One thread owns a tree: searches write to caches. No operation recurses, so depth is not
+ * limited. Vectors must be finite.
+ */
+public final class RoutingTree {
+  private static final Comparator<TreeEntry> PARENTS_FIRST =
+      Comparator.<TreeEntry>comparingInt(entry -> entry.depth)
+          .thenComparingLong(entry -> entry.node.id());
+
+  private final int dimension;
+  private final TreeEntry root = new TreeEntry(TreeNode.ROOT_ID, null, false);
+  private final Long2ObjectOpenHashMap<TreeEntry> entriesById = new Long2ObjectOpenHashMap<>();
+  private final Traversal traversal;
+  private LongConsumer removalListener = _ -> {};
+  private int nodeCount;
+  private boolean isVisiting;
+
+  public RoutingTree(int dimension) {
+    if (dimension < 1) {
+      throw new IllegalArgumentException("dimension=%d is not positive".formatted(dimension));
+    }
+    this.dimension = dimension;
+    traversal = new Traversal(dimension);
+    entriesById.put(TreeNode.ROOT_ID, root);
+  }
+
+  /**
+   * Checks records from an untrusted source: they must be well formed and make up one subtree that
+   * starts at {@code nodes.get(0)}, parents first. Children may be absent.
+   *
+   * @throws IllegalArgumentException naming the first invalid record
+   */
+  public static void validate(List<TreeNode> nodes, int dimension) {
+    TreeValidator.validate(nodes, dimension);
+  }
+
+  public int getDimension() {
+    return dimension;
+  }
+
+  /**
+   * Sets the listener that {@link #merge} calls with the id of each node, placeholders included,
+   * that a rebuild made unreachable. The listener must not use this tree.
+   */
+  public void setRemovalListener(LongConsumer listener) {
+    removalListener = listener;
+  }
+
+  /**
+   * Keeps the highest version of each node. The records may be in any order. Those that are not
+   * reachable from the root afterwards are ignored.
+   *
+   * @return the records that changed the tree, parents first
+   * @throws IllegalArgumentException if the id of a new child is already in use; the records before
+   *     that one stay merged
+   */
+  public List<TreeNode> merge(Collection<TreeNode> nodes) {
+    checkNotVisiting();
+    Long2ObjectOpenHashMap<TreeNode> newestById = new Long2ObjectOpenHashMap<>(nodes.size());
+    List<TreeEntry> outdatedEntries = new ArrayList<>();
+    for (TreeNode node : nodes) {
+      newestById.merge(node.id(), node, (old, next) -> next.version() > old.version() ? next : old);
+      TreeEntry entry = entriesById.get(node.id());
+      if (entry != null && node.version() > entry.node.version()) {
+        outdatedEntries.add(entry);
+      }
+    }
+    outdatedEntries.sort(PARENTS_FIRST);
+    List<TreeNode> changes = new ArrayList<>();
+    ArrayDeque<TreeEntry> pending = new ArrayDeque<>(outdatedEntries);
+    while (!pending.isEmpty()) {
+      TreeEntry entry = pending.removeFirst();
+      long id = entry.node.id();
+      TreeNode node = newestById.get(id);
+      if (node != null && node.version() > entry.node.version() && entriesById.get(id) == entry) {
+        replaceNode(entry, node, pending);
+        changes.add(node);
+      }
+    }
+    return changes;
+  }
+
+  /** Returns the node, which may be a placeholder, or null if the tree has no such id. */
+  public @Nullable TreeNode getNode(long id) {
+    TreeEntry entry = entriesById.get(id);
+    return entry == null ? null : entry.node;
+  }
+
+  /**
+   * Returns the id of the parent; for the root, {@link TreeNode#ROOT_ID}.
+   *
+   * @throws IllegalArgumentException if the tree has no such id
+   */
+  public long getParentId(long id) {
+    TreeEntry parent = getEntry(id).parent;
+    return parent == null ? TreeNode.ROOT_ID : parent.node.id();
+  }
+
+  /** Returns the leaf that contains {@code vector}. */
+  public TreeNode findLeaf(float[] vector) {
+    checkLength(vector);
+    return findLeaf(vector, 0);
+  }
+
+  /** Returns the leaf that contains the row that starts at {@code rows[offset]}. */
+  public TreeNode findLeaf(float[] rows, int offset) {
+    checkNotVisiting();
+    traversal.start(rows, offset);
+    TreeEntry entry = root;
+    while (!entry.node.isLeaf()) {
+      entry = getRouter(entry).findChild(traversal);
+    }
+    return entry.node;
+  }
+
+  /**
+   * Visits every leaf that can contain a vector whose squared distance from {@code query} is at
+   * most {@code squaredRadius}, which may be infinite. The distances computed by the previous
+   * search are reused if it had an equal query. The visitor must not search or change this tree.
+   */
+  public void findLeaves(float[] query, double squaredRadius, LeafVisitor visitor) {
+    checkLength(query);
+    checkNotVisiting();
+    if (!(squaredRadius >= 0)) {
+      throw new IllegalArgumentException(
+          "squaredRadius=%s is negative or NaN".formatted(squaredRadius));
+    }
+    double radius = Math.sqrt(squaredRadius);
+    traversal.start(query, 0);
+    traversal.push(root, 0);
+    isVisiting = true;
+    try {
+      while (!traversal.isEmpty()) {
+        double lowerBound = traversal.peekLowerBound();
+        TreeEntry entry = traversal.pop();
+        if (entry.node.isLeaf()) {
+          visitor.visit(entry.node, lowerBound);
+        } else {
+          getRouter(entry).pushChildren(traversal, radius, lowerBound);
+        }
+      }
+    } finally {
+      isVisiting = false;
+    }
+  }
+
+  /**
+   * Returns the given nodes and their ancestors, parents first, without placeholders.
+   *
+   * @throws IllegalArgumentException if the tree lacks one of the ids
+   */
+  public List<TreeNode> getPathNodes(long[] leafIds) {
+    LongOpenHashSet addedIds = new LongOpenHashSet();
+    List<TreeNode> nodes = new ArrayList<>();
+    for (long leafId : leafIds) {
+      List<TreeNode> path = new ArrayList<>();
+      for (TreeEntry entry = getEntry(leafId);
+          entry != null && addedIds.add(entry.node.id());
+          entry = entry.parent) {
+        if (entry.node.version() > 0) {
+          path.add(entry.node);
+        }
+      }
+      nodes.addAll(path.reversed());
+    }
+    return nodes;
+  }
+
+  /** Returns all nodes except placeholders, parents first. */
+  public List<TreeNode> getNodes() {
+    List<TreeNode> nodes = new ArrayList<>(nodeCount);
+    for (TreeEntry entry : listSubtree(root)) {
+      if (entry.node.version() > 0) {
+        nodes.add(entry.node);
+      }
+    }
+    return nodes;
+  }
+
+  /** Returns the number of nodes that are not placeholders. */
+  public int getNodeCount() {
+    return nodeCount;
+  }
+
+  /** Installs {@code node}, and adds the children that this creates to {@code pending}. */
+  private void replaceNode(TreeEntry entry, TreeNode node, Collection<TreeEntry> pending) {
+    int childCount = node.getChildCount();
+    boolean hasSameChildren =
+        childCount == entry.children.length
+            && (childCount == 0 || node.firstChildId() == entry.node.firstChildId());
+    if (!hasSameChildren) {
+      checkChildIdsAreFree(node);
+      discardRouters(entry);
+      removeDescendants(entry);
+      entry.children = childCount == 0 ? TreeEntry.NO_CHILDREN : new TreeEntry[childCount];
+      for (int index = 0; index < childCount; index++) {
+        boolean isRemainder = node.division() instanceof Division.Balls && index == childCount - 1;
+        TreeEntry child = new TreeEntry(node.firstChildId() + index, entry, isRemainder);
+        entry.children[index] = child;
+        entriesById.put(child.node.id(), child);
+        pending.add(child);
+      }
+    }
+    if (entry.node.version() == 0) {
+      nodeCount++;
+    }
+    entry.node = node;
+  }
+
+  private void checkChildIdsAreFree(TreeNode node) {
+    for (int index = 0; index < node.getChildCount(); index++) {
+      if (entriesById.containsKey(node.firstChildId() + index)) {
+        throw new IllegalArgumentException(
+            "node id=%d: child id=%d is already in use"
+                .formatted(node.id(), node.firstChildId() + index));
+      }
+    }
+  }
+
+  /** Discards the router of {@code entry} and that of the chain of balls that it belongs to. */
+  private static void discardRouters(TreeEntry entry) {
+    entry.router = null;
+    entry.chainHead.router = null;
+  }
+
+  private void removeDescendants(TreeEntry entry) {
+    List<TreeEntry> subtree = listSubtree(entry);
+    for (TreeEntry descendant : subtree.subList(1, subtree.size())) {
+      entriesById.remove(descendant.node.id());
+      if (descendant.node.version() > 0) {
+        nodeCount--;
+      }
+      removalListener.accept(descendant.node.id());
+    }
+  }
+
+  private static List<TreeEntry> listSubtree(TreeEntry top) {
+    List<TreeEntry> entries = new ArrayList<>();
+    entries.add(top);
+    for (int index = 0; index < entries.size(); index++) {
+      for (TreeEntry child : entries.get(index).children) {
+        entries.add(child);
+      }
+    }
+    return entries;
+  }
+
+  private Router getRouter(TreeEntry entry) {
+    if (entry.router == null) {
+      entry.router =
+          entry.node.division() instanceof Division.NearestCenter division
+              ? new CenterRouter(dimension, division, entry.children)
+              : new BallRouter(dimension, entry);
+    }
+    return entry.router;
+  }
+
+  private TreeEntry getEntry(long id) {
+    TreeEntry entry = entriesById.get(id);
+    if (entry == null) {
+      throw new IllegalArgumentException("id=%d is not in the routing tree".formatted(id));
+    }
+    return entry;
+  }
+
+  private void checkLength(float[] vector) {
+    if (vector.length != dimension) {
+      throw new IllegalArgumentException(
+          "vector length=%d differs from dimension=%d".formatted(vector.length, dimension));
+    }
+  }
+
+  private void checkNotVisiting() {
+    if (isVisiting) {
+      throw new IllegalStateException("a LeafVisitor must not search or change the routing tree");
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package dev.coppice.geometry;
+
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+
+/** The current query of a {@link RoutingTree} and the entries that it has yet to expand. */
+final class Traversal {
+  private final float[] query;
+  private final ArrayList<TreeEntry> entries = new ArrayList<>();
+  private final DoubleArrayList lowerBounds = new DoubleArrayList();
+  private long queryNumber = 1;
+
+  Traversal(int dimension) {
+    query = new float[dimension];
+  }
+
+  /** Starts a traversal. A repeated query keeps its number, so cached distances stay valid. */
+  void start(float[] rows, int offset) {
+    if (!Arrays.equals(query, 0, query.length, rows, offset, offset + query.length)) {
+      System.arraycopy(rows, offset, query, 0, query.length);
+      queryNumber++;
+    }
+    entries.clear();
+    lowerBounds.clear();
+  }
+
+  float[] getQuery() {
+    return query;
+  }
+
+  /** Returns a positive number that changes whenever the query does. */
+  long getQueryNumber() {
+    return queryNumber;
+  }
+
+  void push(TreeEntry entry, double lowerBound) {
+    entries.add(entry);
+    lowerBounds.add(lowerBound);
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  /** Returns the lower bound of the entry that {@link #pop} returns next. */
+  double peekLowerBound() {
+    return lowerBounds.topDouble();
+  }
+
+  TreeEntry pop() {
+    lowerBounds.popDouble();
+    return entries.removeLast();
+  }
+}

@@ -1,0 +1,27 @@
+package dev.coppice.geometry;
+
+import org.jspecify.annotations.Nullable;
+
+/** The position of one node id in a {@link RoutingTree}. */
+final class TreeEntry {
+  static final TreeEntry[] NO_CHILDREN = {};
+
+  final @Nullable TreeEntry parent;
+  final int depth;
+
+  /** The first node of the chain of balls whose remainder this is; otherwise this entry. */
+  final TreeEntry chainHead;
+
+  TreeNode node;
+  TreeEntry[] children = NO_CHILDREN;
+
+  /** Built when a vector is first routed through this inner node. */
+  @Nullable Router router;
+
+  TreeEntry(long id, @Nullable TreeEntry parent, boolean isRemainder) {
+    this.parent = parent;
+    depth = parent == null ? 0 : parent.depth + 1;
+    chainHead = parent != null && isRemainder ? parent.chainHead : this;
+    node = TreeNode.createPlaceholder(id);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.coppice.geometry;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of one node of the routing tree. An id denotes one region of space for ever. Refine,
+ * handoff and rebuild each replace a node by one with the next version, so copies of the tree merge
+ * by keeping the highest version of each id.
+ *
+ * @param version 1 for a new node; 0 for a placeholder, which is a child whose record is absent
+ * @param owner the label of the cell that owns a leaf; routing ignores it in an inner node
+ * @param division null in a leaf
+ * @param firstChildId child {@code i} of an inner node has the id {@code firstChildId + i}
+ */
+public record TreeNode(
+    long id, long version, long owner, @Nullable Division division, long firstChildId) {
+  /** The id of the node whose region is all of space. */
+  public static final long ROOT_ID = 0;
+
+  /** The owner of a placeholder. No cell has this label. */
+  public static final long NO_OWNER = 0;
+
+  /** Returns the first version of a leaf. */
+  public static TreeNode createLeaf(long id, long owner) {
+    return new TreeNode(id, 1, owner, null, 0);
+  }
+
+  static TreeNode createPlaceholder(long id) {
+    return new TreeNode(id, 0, NO_OWNER, null, 0);
+  }
+
+  public boolean isLeaf() {
+    return division == null;
+  }
+
+  /** Returns the number of children, which is 0 for a leaf. */
+  public int getChildCount() {
+    return division == null ? 0 : division.getChildCount();
+  }
+
+  /** Returns the next version of this node, owned by {@code newOwner}. */
+  public TreeNode withOwner(long newOwner) {
+    return new TreeNode(id, version + 1, newOwner, division, firstChildId);
+  }
+}

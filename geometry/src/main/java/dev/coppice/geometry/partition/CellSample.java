@@ -1,0 +1,35 @@
+package dev.coppice.geometry.partition;
+
+import dev.coppice.geometry.TreeNode;
+import java.util.List;
+
+/**
+ * What the planners know about one cell.
+ *
+ * @param pathNodes the cell's leaves and their ancestors
+ * @param leafIds the leaves that the cell owns
+ * @param pointCount the number of points in the cell
+ * @param points a uniform sample without replacement, row-major, in any order, of up to {@link
+ *     #MAX_POINT_COUNT} rows
+ * @param queries a uniform sample of up to {@link #MAX_QUERY_COUNT} recent queries
+ */
+public record CellSample(
+    int dimension,
+    List<TreeNode> pathNodes,
+    long[] leafIds,
+    long pointCount,
+    float[] points,
+    List<QueryBall> queries) {
+  /** The number of points to sample from a cell that has more. */
+  public static final int MAX_POINT_COUNT = 16_384;
+
+  /** The number of queries to keep. */
+  public static final int MAX_QUERY_COUNT = 512;
+
+  public CellSample {
+    if (dimension < 1 || points.length % dimension != 0) {
+      throw new IllegalArgumentException(
+          "points.length=%d is not a multiple of dimension=%d".formatted(points.length, dimension));
+    }
+  }
+}
