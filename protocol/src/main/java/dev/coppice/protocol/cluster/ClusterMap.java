@@ -1,0 +1,256 @@
+package dev.coppice.protocol.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's copy of the cluster map. A stale copy is slow, never wrong: a cell's log is the
+ * only authority on what it owns.
+ *
+ * <p>The map holds every fact that the directory published up to {@link #getVersion}, or a newer
+ * one. It also holds facts that it learned from groups and peers before the directory published
+ * them, and passes those on, so that routing stays current while the directory is down.
+ */
+public final class ClusterMap {
+  private static final long UNPUBLISHED = 0;
+
+  private enum Kind {
+    NODE,
+    PLACEMENT,
+    REGION
+  }
+
+  private record Key(Kind kind, long id) {}
+
+  private final long clusterId;
+  private final ClusterSettings settings;
+  private final RoutingTree tree;
+  private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<Placement> placements = new Long2ObjectLinkedOpenHashMap<>();
+  private final LongArrayList nodeIds = new LongArrayList();
+  private final Map<Key, Long> publishedVersions = new HashMap<>();
+  private final NavigableMap<Long, Set<Key>> keysByPublishedVersion = new TreeMap<>();
+  private Consumer<List<Fact>> changeListener = _ -> {};
+  private long version;
+  private long treeChangeCount;
+
+  public ClusterMap(long clusterId, ClusterSettings settings) {
+    this.clusterId = clusterId;
+    this.settings = settings;
+    tree = new RoutingTree(settings.dimension());
+    tree.setRemovalListener(nodeId -> removeKey(new Key(Kind.REGION, nodeId)));
+  }
+
+  /** Returns the map that a complete delta describes. */
+  public static ClusterMap create(MapDelta delta) {
+    var map = new ClusterMap(delta.clusterId(), delta.settings());
+    map.merge(delta);
+    return map;
+  }
+
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the tree, which the caller must not modify. */
+  public RoutingTree getTree() {
+    return tree;
+  }
+
+  /** Returns a number that changes whenever the tree does. */
+  public long getTreeChangeCount() {
+    return treeChangeCount;
+  }
+
+  public @Nullable NodeRecord getNode(long nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public Collection<NodeRecord> getNodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  public @Nullable NodeRecord chooseRandomNode(RandomGenerator random) {
+    return nodeIds.isEmpty() ? null : nodes.get(nodeIds.getLong(random.nextInt(nodeIds.size())));
+  }
+
+  /** Returns the node's address, or null if the node is unknown or has been replaced. */
+  public @Nullable String getAddress(long nodeId) {
+    NodeRecord node = nodes.get(nodeId);
+    return node == null || node.state() == NodeState.REPLACED ? null : node.address();
+  }
+
+  public @Nullable Placement getPlacement(long groupId) {
+    return placements.get(groupId);
+  }
+
+  public List<Placement> getActivePlacements() {
+    return placements.values().stream().filter(placement -> !placement.isRetired()).toList();
+  }
+
+  /** Sets the listener that receives the facts that changed the map. */
+  public void setChangeListener(Consumer<List<Fact>> changeListener) {
+    this.changeListener = changeListener;
+  }
+
+  /** Merges the reply to a request for the facts since this map's version, or an earlier one. */
+  public void merge(MapDelta delta) {
+    if (delta.clusterId() != clusterId) {
+      throw new IllegalArgumentException(
+          "delta has clusterId=%x, expected %x".formatted(delta.clusterId(), clusterId));
+    }
+    version = Math.max(version, delta.version());
+    mergeFacts(delta.facts(), index -> delta.publishedVersions()[index]);
+  }
+
+  /** Merges facts that the directory may not have published. A region comes with its ancestors. */
+  public void learn(List<? extends Fact> facts) {
+    mergeFacts(facts, _ -> UNPUBLISHED);
+  }
+
+  /** Merges facts under the next version. Only the directory's own map does this. */
+  public void publish(List<? extends Fact> facts) {
+    long newVersion = ++version;
+    mergeFacts(facts, _ -> newVersion);
+  }
+
+  /** Returns whether {@code fact} is newer than the record that the map holds for its key. */
+  public boolean isNewer(Fact fact) {
+    Fact current = getFact(getKey(fact));
+    return current == null || getFactVersion(fact) > getFactVersion(current);
+  }
+
+  public List<Fact> getUnpublishedFacts() {
+    return createDelta(Long.MAX_VALUE).facts();
+  }
+
+  /** Returns what a map at {@code sinceVersion} may lack. */
+  public MapDelta createDelta(long sinceVersion) {
+    var facts = new ArrayList<Fact>();
+    var versions = new LongArrayList();
+    BiConsumer<Long, Set<Key>> addFacts =
+        (publishedVersion, keys) -> {
+          for (Key key : keys) {
+            facts.add(requireNonNull(getFact(key)));
+            versions.add(publishedVersion.longValue());
+          }
+        };
+    keysByPublishedVersion.tailMap(Math.max(sinceVersion, UNPUBLISHED), false).forEach(addFacts);
+    addFacts.accept(UNPUBLISHED, keysByPublishedVersion.getOrDefault(UNPUBLISHED, Set.of()));
+    return new MapDelta(clusterId, settings, version, facts, versions.toLongArray());
+  }
+
+  private void mergeFacts(List<? extends Fact> facts, IntToLongFunction getPublishedVersion) {
+    var changedFacts = new ArrayList<Fact>();
+    var treeNodes = new ArrayList<TreeNode>();
+    for (Fact fact : facts) {
+      if (fact instanceof Region region) {
+        treeNodes.add(region.node());
+      } else if (isNewer(fact)) {
+        changedFacts.add(fact);
+        if (fact instanceof Placement placement) {
+          placements.put(placement.groupId(), placement);
+        } else if (fact instanceof NodeRecord node && nodes.put(node.nodeId(), node) == null) {
+          nodeIds.add(node.nodeId());
+        }
+      }
+    }
+    if (!treeNodes.isEmpty()) {
+      for (TreeNode node : tree.merge(treeNodes)) {
+        changedFacts.add(new Region(node));
+        treeChangeCount++;
+      }
+    }
+    changedFacts.forEach(fact -> removeKey(getKey(fact)));
+    for (int index = 0; index < facts.size(); index++) {
+      recordPublication(facts.get(index), getPublishedVersion.applyAsLong(index));
+    }
+    if (!changedFacts.isEmpty()) {
+      changeListener.accept(changedFacts);
+    }
+  }
+
+  private void recordPublication(Fact fact, long publishedVersion) {
+    Key key = getKey(fact);
+    Fact current = getFact(key);
+    if (current == null || getFactVersion(current) != getFactVersion(fact)) {
+      return;
+    }
+    Long previous = publishedVersions.get(key);
+    if (previous == null || (previous == UNPUBLISHED && publishedVersion != UNPUBLISHED)) {
+      removeKey(key);
+      publishedVersions.put(key, publishedVersion);
+      keysByPublishedVersion.computeIfAbsent(publishedVersion, _ -> new LinkedHashSet<>()).add(key);
+    }
+  }
+
+  private void removeKey(Key key) {
+    Long publishedVersion = publishedVersions.remove(key);
+    if (publishedVersion != null) {
+      Set<Key> keys = requireNonNull(keysByPublishedVersion.get(publishedVersion));
+      keys.remove(key);
+      if (keys.isEmpty()) {
+        keysByPublishedVersion.remove(publishedVersion);
+      }
+    }
+  }
+
+  private @Nullable Fact getFact(Key key) {
+    return switch (key.kind()) {
+      case NODE -> nodes.get(key.id());
+      case PLACEMENT -> placements.get(key.id());
+      case REGION -> {
+        TreeNode node = tree.getNode(key.id());
+        yield node == null ? null : new Region(node);
+      }
+    };
+  }
+
+  private static Key getKey(Fact fact) {
+    return switch (fact) {
+      case NodeRecord node -> new Key(Kind.NODE, node.nodeId());
+      case Placement placement -> new Key(Kind.PLACEMENT, placement.groupId());
+      case Region region -> new Key(Kind.REGION, region.node().id());
+    };
+  }
+
+  private static long getFactVersion(Fact fact) {
+    return switch (fact) {
+      case NodeRecord node -> node.version();
+      case Placement placement -> placement.version();
+      case Region region -> region.node().version();
+    };
+  }
+}

@@ -1,0 +1,18 @@
+package dev.coppice.protocol.cluster;
+
+/**
+ * Settings that are fixed when a cluster is created.
+ *
+ * @param maxCellSize the point count above which a cell splits
+ * @param isBalancerEnabled whether the cluster reacts to query load
+ * @param isLeaseEnabled whether replicas read under leases instead of ReadIndex
+ */
+public record ClusterSettings(
+    int dimension,
+    int shardCount,
+    int maxCellSize,
+    boolean isBalancerEnabled,
+    boolean isLeaseEnabled) {
+  public static final int DEFAULT_SHARD_COUNT = 64;
+  public static final int DEFAULT_MAX_CELL_SIZE = 130_000;
+}

@@ -1,0 +1,33 @@
+package dev.coppice.protocol.cluster;
+
+import dev.coppice.geometry.TreeNode;
+
+/**
+ * One record of the cluster map. Each key has a single writer at a time, so copies merge by keeping
+ * the record with the highest version.
+ */
+public sealed interface Fact {
+  /** A node. The directory writes it. */
+  record NodeRecord(
+      long nodeId, long version, String address, String httpUrl, String zone, NodeState state)
+      implements Fact {
+    public NodeRecord withState(NodeState newState) {
+      return new NodeRecord(nodeId, version + 1, address, httpUrl, zone, newState);
+    }
+  }
+
+  /** The nodes that hold a group. The group's log writes it. A retired cell has no voters. */
+  record Placement(long groupId, long version, long[] voterNodeIds, long[] learnerNodeIds)
+      implements Fact {
+    public static Placement createRetired(long groupId) {
+      return new Placement(groupId, Long.MAX_VALUE, new long[0], new long[0]);
+    }
+
+    public boolean isRetired() {
+      return version == Long.MAX_VALUE;
+    }
+  }
+
+  /** A node of the routing tree. The log of the cell that owns its region writes it. */
+  record Region(TreeNode node) implements Fact {}
+}

@@ -1,0 +1,120 @@
+package dev.coppice.protocol.message;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.NodeStats;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The requests that a client may send to any node, and their replies. */
+public sealed interface ClientMessage extends Message {
+  /** The reply to a request that succeeded and has no result. */
+  record OkReply() implements ClientMessage {}
+
+  /** The reply to a request that failed and had no effect. */
+  record ErrorReply(ErrorCode code, String message) implements ClientMessage {
+    public CoppiceException toException() {
+      return new CoppiceException(code, message);
+    }
+  }
+
+  /**
+   * The reply of a node that cannot serve the group; the request had no effect.
+   *
+   * @param leaderNodeId the leader as far as the node knows, or 0
+   */
+  record RedirectReply(long leaderNodeId, @Nullable Placement placement) implements ClientMessage {}
+
+  /** Asks for an {@link OkReply}, to tell a slow node from a stopped one. */
+  record PingRequest() implements ClientMessage {}
+
+  /** Asks for the part of the cluster map that is newer than {@code sinceVersion}. */
+  record SyncRequest(long sinceVersion) implements ClientMessage {}
+
+  /**
+   * Every fact that the directory published after the requested version up to {@code version}, and
+   * every fact that the sender knows and the directory has not published.
+   *
+   * @param publishedVersions for each fact, the map version that published it, or 0
+   */
+  record MapDelta(
+      long clusterId,
+      ClusterSettings settings,
+      long version,
+      List<Fact> facts,
+      long[] publishedVersions)
+      implements ClientMessage {}
+
+  /** Asks the node to coordinate one query. */
+  record SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis)
+      implements ClientMessage {}
+
+  /**
+   * The neighbors in ascending order.
+   *
+   * @param missingCells the cells that the query needed and could not read; empty if it is exact
+   * @param mapVersion the version of the coordinator's map
+   */
+  record SearchReply(
+      long[] ids,
+      double[] squaredDistances,
+      long[] missingCells,
+      double exactWithinDistance,
+      int cellsVisited,
+      int nodesVisited,
+      long vectorsScanned,
+      long mapVersion)
+      implements ClientMessage {}
+
+  /**
+   * Upserts distinct ids of one ID shard, or deletes them if {@code vectors} is empty.
+   *
+   * @param minOpenSequence the client will never again wait for a lower sequence
+   */
+  record WriteRequest(
+      int shardIndex,
+      String clientId,
+      long sequence,
+      long minOpenSequence,
+      long[] ids,
+      float[] vectors,
+      int timeoutMillis)
+      implements ClientMessage {}
+
+  /** The outcome of a write. Ids in neither array are acknowledged. */
+  record WriteReply(long[] refusedIds, long[] unknownIds, String reason) implements ClientMessage {}
+
+  /** Reads one point from its ID shard. */
+  record GetRequest(long id) implements ClientMessage {}
+
+  /** The vector, or null if the id is absent. */
+  record GetReply(float @Nullable [] vector) implements ClientMessage {}
+
+  /** Reads the next page of an ID shard. {@code cursorId} 0 opens a snapshot of the shard. */
+  record ExportRequest(int shardIndex, long cursorId) implements ClientMessage {}
+
+  /** One page. {@code cursorId} is valid on the same node, and is 0 after the last page. */
+  record ExportReply(long cursorId, long[] ids, float[] vectors) implements ClientMessage {}
+
+  /** Asks for the state of the cluster. */
+  record StatusRequest() implements ClientMessage {}
+
+  /** The state of the cluster. */
+  record StatusReply(ClusterStatus status) implements ClientMessage {}
+
+  /** Asks for the counters of the receiving node. */
+  record StatsRequest() implements ClientMessage {}
+
+  /** The counters of one node. */
+  record StatsReply(NodeStats stats) implements ClientMessage {}
+
+  /** Starts or cancels moving all replicas off the node at {@code address}. */
+  record DrainRequest(String address, boolean isDraining) implements ClientMessage {}
+
+  /** Divides an empty cluster into the cells of a bulk import, before the points arrive. */
+  record PartitionRequest(long label, List<TreeNode> nodes, List<long[]> leafGroups)
+      implements ClientMessage {}
+}

@@ -1,0 +1,14 @@
+package dev.coppice.protocol.message;
+
+/** The kinds of failure that a caller sees. */
+public enum ErrorCode {
+  INVALID_ARGUMENT,
+  UNAUTHENTICATED,
+  NOT_FOUND,
+  TOO_LARGE,
+  OVERLOADED,
+  UNAVAILABLE,
+  DEADLINE_EXCEEDED,
+  OUTCOME_UNKNOWN,
+  PERMISSION_DENIED
+}

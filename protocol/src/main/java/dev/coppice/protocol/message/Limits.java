@@ -1,0 +1,96 @@
+package dev.coppice.protocol.message;
+
+/** The limits on requests, and the checks that clients and nodes both apply. */
+public final class Limits {
+  public static final int MAX_DIMENSION = 4096;
+  public static final int MAX_K = 10_000;
+  public static final int MAX_POINTS_PER_REQUEST = 100_000;
+  public static final int MAX_COMPONENTS_PER_REQUEST = 12 << 20;
+  public static final int MAX_TIMEOUT_MILLIS = 60_000;
+  public static final int MAX_CLIENT_ID_LENGTH = 128;
+
+  private Limits() {}
+
+  /** Throws a {@link CoppiceException} unless the arguments form a valid search. */
+  public static void checkSearch(float[] vector, int k, int dimension) {
+    if (k < 1 || k > MAX_K) {
+      throw createInvalidArgument("k=%d is outside the range 1 to %d".formatted(k, MAX_K));
+    }
+    if (vector.length != dimension) {
+      throw createInvalidArgument(
+          "vector has %d components, but the cluster has dimension=%d"
+              .formatted(vector.length, dimension));
+    }
+    int index = findNonFinite(vector);
+    if (index >= 0) {
+      throw createInvalidArgument("vector[%d]=%s is not finite".formatted(index, vector[index]));
+    }
+  }
+
+  /** Throws a {@link CoppiceException} unless {@code vectors} has one valid row per id. */
+  public static void checkPoints(long[] ids, float[] vectors, int dimension) {
+    checkPointCount(ids.length);
+    if (vectors.length > MAX_COMPONENTS_PER_REQUEST) {
+      throw new CoppiceException(
+          ErrorCode.TOO_LARGE,
+          "the request has %d vector components; the limit is %d"
+              .formatted(vectors.length, MAX_COMPONENTS_PER_REQUEST));
+    }
+    if (vectors.length != (long) ids.length * dimension) {
+      throw createInvalidArgument(
+          "vectors has %d components for %d ids, but the cluster has dimension=%d"
+              .formatted(vectors.length, ids.length, dimension));
+    }
+    int index = findNonFinite(vectors);
+    if (index >= 0) {
+      throw createInvalidArgument(
+          "point %d (id=%s): vector[%d]=%s is not finite"
+              .formatted(
+                  index / dimension,
+                  Long.toUnsignedString(ids[index / dimension]),
+                  index % dimension,
+                  vectors[index]));
+    }
+  }
+
+  public static void checkPointCount(int pointCount) {
+    if (pointCount > MAX_POINTS_PER_REQUEST) {
+      throw new CoppiceException(
+          ErrorCode.TOO_LARGE,
+          "the request has %d points; the limit is %d"
+              .formatted(pointCount, MAX_POINTS_PER_REQUEST));
+    }
+  }
+
+  public static void checkTimeout(long timeoutMillis) {
+    if (timeoutMillis < 1 || timeoutMillis > MAX_TIMEOUT_MILLIS) {
+      throw createInvalidArgument(
+          "timeout_ms=%d is outside the range 1 to %d"
+              .formatted(timeoutMillis, MAX_TIMEOUT_MILLIS));
+    }
+  }
+
+  public static void checkWriteIdentity(String clientId, long sequence) {
+    if (clientId.isEmpty() || clientId.length() > MAX_CLIENT_ID_LENGTH) {
+      throw createInvalidArgument(
+          "client_id has %d characters; it must have 1 to %d"
+              .formatted(clientId.length(), MAX_CLIENT_ID_LENGTH));
+    }
+    if (sequence < 0) {
+      throw createInvalidArgument("sequence=%d is negative".formatted(sequence));
+    }
+  }
+
+  public static CoppiceException createInvalidArgument(String message) {
+    return new CoppiceException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+
+  private static int findNonFinite(float[] values) {
+    for (int index = 0; index < values.length; index++) {
+      if (!Float.isFinite(values[index])) {
+        return index;
+      }
+    }
+    return -1;
+  }
+}

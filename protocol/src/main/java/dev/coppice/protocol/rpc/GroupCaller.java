@@ -1,0 +1,114 @@
+package dev.coppice.protocol.rpc;
+
+import dev.coppice.protocol.cluster.ClusterMap;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Calls Raft groups by id. It finds their nodes in the map, and repairs the map on a redirect. */
+public final class GroupCaller {
+  /** Each call earns this share of a hedge, so that hedges cannot feed an overload. */
+  private static final double HEDGE_TOKENS_PER_CALL = 0.05;
+
+  private static final double MAX_HEDGE_TOKENS = 50;
+
+  /**
+   * The end of a call.
+   *
+   * @param reply the group's answer; a {@code RedirectReply} if the cell has retired; an {@code
+   *     ErrorReply} if the call gave up
+   * @param address the node that sent the reply, if one did
+   * @param hasUnansweredAttempt an attempt may have taken effect although {@code reply} denies it
+   */
+  public record Outcome(Message reply, @Nullable String address, boolean hasUnansweredAttempt) {}
+
+  final Rpc rpc;
+  final Scheduler scheduler;
+  final ClusterMap map;
+  final MapSynchronizer synchronizer;
+  final Long2LongMap leaderHints = new Long2LongOpenHashMap();
+  private double hedgeTokens = MAX_HEDGE_TOKENS;
+  private long hedgeCount;
+
+  public GroupCaller(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
+    this.rpc = rpc;
+    this.scheduler = rpc.getScheduler();
+    this.map = map;
+    this.synchronizer = synchronizer;
+  }
+
+  /**
+   * Sends a request, which must be safe to repeat, to the group's leader until it answers or the
+   * deadline passes. {@code onDone} never runs from within this method.
+   */
+  public void callLeader(
+      long groupId, Supplier<Message> createRequest, long deadlineNanos, Consumer<Outcome> onDone) {
+    var call = new LeaderCall(this, groupId, createRequest, deadlineNanos, onDone);
+    scheduler.defer(call::attempt);
+  }
+
+  /**
+   * Sends a read to a lightly loaded replica, and to another one if that fails or is slow. {@code
+   * onDone} never runs from within this method.
+   */
+  public void callReplica(
+      long groupId,
+      ReplicaPreference preference,
+      Supplier<Message> createRequest,
+      long deadlineNanos,
+      Consumer<Outcome> onDone) {
+    hedgeTokens = Math.min(MAX_HEDGE_TOKENS, hedgeTokens + HEDGE_TOKENS_PER_CALL);
+    new ReplicaCall(this, groupId, preference, createRequest, deadlineNanos, onDone).start();
+  }
+
+  public long getHedgeCount() {
+    return hedgeCount;
+  }
+
+  boolean tryAcquireHedgeToken() {
+    if (hedgeTokens < 1) {
+      return false;
+    }
+    hedgeTokens--;
+    hedgeCount++;
+    return true;
+  }
+
+  /** Merges the placement in a redirect, and fetches the rest if the map may lack it. */
+  void learnRedirect(RedirectReply redirect, String address) {
+    Placement placement = redirect.placement();
+    if (placement != null && map.isNewer(placement)) {
+      map.learn(List.of(placement));
+      synchronizer.refresh(address);
+    }
+  }
+
+  boolean isRetired(long groupId) {
+    Placement placement = map.getPlacement(groupId);
+    return placement != null && placement.isRetired();
+  }
+
+  /** Returns the error of a call that reached its deadline. */
+  ErrorReply createTimeoutError(long groupId, boolean isUnreachable) {
+    ErrorReply rejection = rpc.getLastRejection();
+    if (rejection != null) {
+      return rejection;
+    }
+    String group = Ids.formatGroup(groupId);
+    return isUnreachable
+        ? new ErrorReply(
+            ErrorCode.UNAVAILABLE, group + " is unavailable: no majority of its replicas answered")
+        : new ErrorReply(
+            ErrorCode.DEADLINE_EXCEEDED, group + " did not answer before the deadline");
+  }
+}

@@ -1,0 +1,99 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.ClusterMap;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a cluster map current by fetching deltas from nodes. */
+public final class MapSynchronizer {
+  private static final long SYNC_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long MIN_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final int RANDOM_CHOICE_COUNT = 8;
+
+  private final Rpc rpc;
+  private final ClusterMap map;
+  private final List<String> seeds;
+
+  /** For each address with a request in flight, the callbacks that wait for it. */
+  private final Map<String, List<Runnable>> waitersByAddress = new HashMap<>();
+
+  private long nextRefreshNanos;
+  private long syncCount;
+  private long syncedFactCount;
+
+  public MapSynchronizer(Rpc rpc, ClusterMap map, List<String> seeds) {
+    this.rpc = rpc;
+    this.map = map;
+    this.seeds = seeds;
+    rpc.setClusterId(map.getClusterId());
+  }
+
+  /** Fetches what the node at {@code address} knows, then runs {@code onDone}, even on failure. */
+  public void sync(String address, Runnable onDone) {
+    List<Runnable> waiters = waitersByAddress.get(address);
+    if (waiters != null) {
+      waiters.add(onDone);
+      return;
+    }
+    waitersByAddress.put(address, new ArrayList<>(List.of(onDone)));
+    rpc.call(
+        address,
+        new SyncRequest(map.getVersion()),
+        SYNC_TIMEOUT_NANOS,
+        reply -> {
+          if (reply instanceof MapDelta delta && delta.clusterId() == map.getClusterId()) {
+            syncCount++;
+            syncedFactCount += delta.facts().size();
+            map.merge(delta);
+          }
+          requireNonNull(waitersByAddress.remove(address)).forEach(Runnable::run);
+        });
+  }
+
+  /** Syncs in the background with {@code address}, or with any node if null, at a bounded rate. */
+  public void refresh(@Nullable String address) {
+    long nowNanos = rpc.getScheduler().nanoTime();
+    if (nowNanos >= nextRefreshNanos) {
+      nextRefreshNanos = nowNanos + MIN_REFRESH_INTERVAL_NANOS;
+      sync(address == null ? chooseAnyAddress() : address, () -> {});
+    }
+  }
+
+  /**
+   * Returns a random other node, a responsive one if a few draws find one, and otherwise a seed.
+   */
+  public String chooseAnyAddress() {
+    Scheduler scheduler = rpc.getScheduler();
+    for (int draw = 0; draw < RANDOM_CHOICE_COUNT; draw++) {
+      NodeRecord node = map.chooseRandomNode(scheduler.getRandom());
+      if (node != null && node.state() != NodeState.REPLACED && !rpc.isLocal(node.address())) {
+        PeerState peer = rpc.getPeer(node.address());
+        if (!peer.isUnresponsive(scheduler.nanoTime())) {
+          return node.address();
+        }
+        rpc.ping(peer);
+      }
+    }
+    return seeds.get(scheduler.getRandom().nextInt(seeds.size()));
+  }
+
+  public long getSyncCount() {
+    return syncCount;
+  }
+
+  public long getSyncedFactCount() {
+    return syncedFactCount;
+  }
+}

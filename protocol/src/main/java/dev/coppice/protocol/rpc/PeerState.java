@@ -1,0 +1,61 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+
+/**
+ * What one process has observed of another.
+ *
+ * <p>A node reports its load in every envelope, as the microseconds that a new scan would expect to
+ * wait there.
+ */
+public final class PeerState {
+  static final long NOT_WAITING = Long.MAX_VALUE;
+
+  /** A peer that has not answered for this long, pings included, is avoided. */
+  static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(400);
+
+  /** A reported load loses half its weight in this time, so that an avoided peer is tried again. */
+  private static final double LOAD_HALF_LIFE_NANOS = SECONDS.toNanos(2);
+
+  /** Ordinary replies arrive within this time, so a shorter silence says nothing. */
+  private static final long NORMAL_SILENCE_NANOS = MILLISECONDS.toNanos(2);
+
+  final String address;
+  final Long2ObjectMap<Rpc.Call> calls = new Long2ObjectLinkedOpenHashMap<>();
+  int reportedLoad;
+  long lastReceiveNanos;
+  long lastPingNanos;
+  boolean isWatched;
+
+  /** When the first request since the last received envelope was sent. */
+  long silentSinceNanos = NOT_WAITING;
+
+  /** An envelope has arrived since the last disconnect. */
+  boolean isConnected;
+
+  /** A disconnect has happened since the last received envelope. */
+  boolean isDisconnected;
+
+  PeerState(String address) {
+    this.address = address;
+  }
+
+  long getSilenceNanos(long nowNanos) {
+    return silentSinceNanos == NOT_WAITING ? 0 : nowNanos - silentSinceNanos;
+  }
+
+  public boolean isUnresponsive(long nowNanos) {
+    return isDisconnected || getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS;
+  }
+
+  /** Returns the expected wait in microseconds for a request that is sent now. */
+  public double estimateWaitMicros(long nowNanos) {
+    double weight = LOAD_HALF_LIFE_NANOS / (LOAD_HALF_LIFE_NANOS + (nowNanos - lastReceiveNanos));
+    return reportedLoad * weight
+        + Math.max(0, getSilenceNanos(nowNanos) - NORMAL_SILENCE_NANOS) / 1e3;
+  }
+}

@@ -1,0 +1,11 @@
+package dev.coppice.protocol.rpc;
+
+/** How a read chooses among the replicas of a group. */
+public enum ReplicaPreference {
+  /** The less loaded of two random replicas; a local one wins unless it is clearly more loaded. */
+  LEAST_LOADED,
+  /** The local replica if there is one, because the sender already chose this node by load. */
+  LOCAL,
+  /** As {@code LEAST_LOADED}, but any node can serve the request if the replicas cannot. */
+  ANY_NODE
+}

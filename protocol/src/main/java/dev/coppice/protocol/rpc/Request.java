@@ -1,0 +1,23 @@
+package dev.coppice.protocol.rpc;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Role;
+
+/** A received request or one-way message, and the means to answer it. */
+public interface Request {
+  Message getMessage();
+
+  Role getRole();
+
+  /** Returns whether the request came from this process. */
+  boolean isLocal();
+
+  /** Sends the reply. Call it at most once; it does nothing for a one-way message. */
+  void reply(Message reply);
+
+  default void replyError(ErrorCode code, String message) {
+    reply(new ErrorReply(code, message));
+  }
+}

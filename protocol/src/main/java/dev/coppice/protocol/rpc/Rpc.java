@@ -1,0 +1,315 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.PingRequest;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Transport;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pairs requests with replies and watches the peers.
+ *
+ * <p>A call has no timer of its own. One timer per busy peer expires calls, and pings the peer when
+ * it falls silent, so that a call to a stopped process ends early while a slow request may take its
+ * whole timeout. A call to the local address skips the transport.
+ */
+public final class Rpc implements Transport.Listener {
+  private static final long WATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long MIN_SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The request id of pings, whose replies only refresh the peer's state. */
+  private static final long PING_REQUEST_ID = -1;
+
+  record Call(
+      long startNanos, long deadlineNanos, long silenceTimeoutNanos, Consumer<Message> onReply) {}
+
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final @Nullable String localAddress;
+  private final Map<String, PeerState> peersByAddress = new LinkedHashMap<>();
+  private final Map<Connection, PeerState> peersByConnection = new IdentityHashMap<>();
+  private Consumer<Request> requestHandler = _ -> {};
+  private Consumer<String> disconnectListener = _ -> {};
+  private IntSupplier loadSupplier = () -> 0;
+  private @Nullable ErrorReply lastRejection;
+  private long nextRequestId;
+  private long clusterId;
+
+  /**
+   * Takes over the listener of {@code transport}.
+   *
+   * @param localAddress the address of this node, or null in a client
+   */
+  public Rpc(Scheduler scheduler, Transport transport, @Nullable String localAddress) {
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.localAddress = localAddress;
+    // A reply to an earlier run of this process must not match a new request.
+    nextRequestId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+    transport.setListener(this);
+  }
+
+  /** Binds this process to a cluster, so that it ignores another one at a reused address. */
+  public void setClusterId(long clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  public void setRequestHandler(Consumer<Request> requestHandler) {
+    this.requestHandler = requestHandler;
+  }
+
+  /** Sets the listener that receives the address of a connected peer whose connection closed. */
+  public void setDisconnectListener(Consumer<String> disconnectListener) {
+    this.disconnectListener = disconnectListener;
+  }
+
+  public void setLoadSupplier(IntSupplier loadSupplier) {
+    this.loadSupplier = loadSupplier;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public boolean isLocal(String address) {
+    return address.equals(localAddress);
+  }
+
+  public int getLocalLoad() {
+    return loadSupplier.getAsInt();
+  }
+
+  /** Returns the reason for which a peer last refused this process's connection, if any. */
+  public @Nullable ErrorReply getLastRejection() {
+    return lastRejection;
+  }
+
+  public PeerState getPeer(String address) {
+    PeerState peer = peersByAddress.get(address);
+    if (peer == null) {
+      peer = new PeerState(address);
+      peersByAddress.put(address, peer);
+      if (isLocal(address)) {
+        peer.isConnected = true;
+      } else {
+        peersByConnection.put(transport.getConnection(address), peer);
+      }
+    }
+    return peer;
+  }
+
+  /** Sends a message that has no reply. */
+  public void send(String address, Message message) {
+    if (isLocal(address)) {
+      scheduler.defer(() -> requestHandler.accept(new LocalRequest(message, _ -> {})));
+    } else {
+      transmit(getPeer(address), 0, message);
+    }
+  }
+
+  /** Makes a first attempt; see the other overload. */
+  public void call(String address, Message request, long timeoutNanos, Consumer<Message> onReply) {
+    call(address, request, timeoutNanos, 0, onReply);
+  }
+
+  /**
+   * Sends {@code request}, and later passes the reply or a {@link NoReply} to {@code onReply},
+   * exactly once and never from within this method.
+   *
+   * @param failureCount earlier attempts that got no reply; each one allows a longer silence
+   */
+  public void call(
+      String address,
+      Message request,
+      long timeoutNanos,
+      int failureCount,
+      Consumer<Message> onReply) {
+    PeerState peer = getPeer(address);
+    long nowNanos = scheduler.nanoTime();
+    long requestId = nextRequestId++;
+    long silenceTimeoutNanos = MIN_SILENCE_TIMEOUT_NANOS << Math.min(failureCount / 2, 4);
+    peer.calls.put(
+        requestId, new Call(nowNanos, nowNanos + timeoutNanos, silenceTimeoutNanos, onReply));
+    watch(peer);
+    if (isLocal(address)) {
+      Consumer<Message> onLocalReply =
+          reply -> scheduler.defer(() -> complete(peer, requestId, reply));
+      scheduler.defer(() -> requestHandler.accept(new LocalRequest(request, onLocalReply)));
+    } else {
+      peer.silentSinceNanos = Math.min(peer.silentSinceNanos, nowNanos);
+      transmit(peer, requestId, request);
+    }
+  }
+
+  /** Asks the peer for a sign of life, at a bounded rate. */
+  public void ping(PeerState peer) {
+    long nowNanos = scheduler.nanoTime();
+    if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= PING_INTERVAL_NANOS) {
+      peer.lastPingNanos = nowNanos;
+      peer.silentSinceNanos = Math.min(peer.silentSinceNanos, nowNanos);
+      transmit(peer, PING_REQUEST_ID, new PingRequest());
+    }
+  }
+
+  @Override
+  public void onEnvelope(Connection connection, Envelope envelope) {
+    if (!envelope.isReply()) {
+      var request = new RemoteRequest(connection, envelope);
+      if (envelope.message() instanceof PingRequest) {
+        request.reply(new OkReply());
+      } else if (envelope.clusterId() != 0 && envelope.clusterId() != clusterId) {
+        request.reply(new RedirectReply(0, null));
+      } else {
+        requestHandler.accept(request);
+      }
+      return;
+    }
+    PeerState peer = peersByConnection.get(connection);
+    if (peer != null) {
+      peer.reportedLoad = envelope.load();
+      peer.lastReceiveNanos = scheduler.nanoTime();
+      peer.silentSinceNanos = PeerState.NOT_WAITING;
+      peer.isConnected = true;
+      peer.isDisconnected = false;
+      lastRejection = null;
+      complete(peer, envelope.requestId(), envelope.message());
+    }
+  }
+
+  @Override
+  public void onDisconnect(Connection connection, @Nullable ErrorReply rejection) {
+    PeerState peer = peersByConnection.get(connection);
+    if (peer == null) {
+      return;
+    }
+    boolean isFirstFailure = !peer.isDisconnected;
+    peer.isConnected = false;
+    peer.isDisconnected = true;
+    if (rejection != null) {
+      lastRejection = rejection;
+    }
+    failCalls(peer, _ -> true);
+    if (isFirstFailure) {
+      disconnectListener.accept(peer.address);
+    }
+  }
+
+  private void transmit(PeerState peer, long requestId, Message message) {
+    transport
+        .getConnection(peer.address)
+        .send(new Envelope(requestId, false, clusterId, 0, message));
+  }
+
+  private static void complete(PeerState peer, long requestId, Message reply) {
+    Call call = peer.calls.remove(requestId);
+    if (call != null) {
+      call.onReply().accept(reply);
+    }
+  }
+
+  private void watch(PeerState peer) {
+    if (!peer.isWatched) {
+      peer.isWatched = true;
+      scheduler.schedule(WATCH_INTERVAL_NANOS, () -> expireCalls(peer));
+    }
+  }
+
+  private void expireCalls(PeerState peer) {
+    peer.isWatched = false;
+    if (peer.calls.isEmpty()) {
+      return;
+    }
+    long nowNanos = scheduler.nanoTime();
+    long silenceNanos = peer.getSilenceNanos(nowNanos);
+    if (!isLocal(peer.address) && nowNanos - peer.lastReceiveNanos >= WATCH_INTERVAL_NANOS) {
+      ping(peer);
+    }
+    watch(peer);
+    failCalls(
+        peer,
+        call ->
+            nowNanos >= call.deadlineNanos()
+                || Math.min(silenceNanos, nowNanos - call.startNanos())
+                    > call.silenceTimeoutNanos());
+  }
+
+  private static void failCalls(PeerState peer, Predicate<Call> isFailed) {
+    var requestIds = new LongArrayList();
+    for (var entry : peer.calls.long2ObjectEntrySet()) {
+      if (isFailed.test(entry.getValue())) {
+        requestIds.add(entry.getLongKey());
+      }
+    }
+    requestIds.forEach((long requestId) -> complete(peer, requestId, new NoReply()));
+  }
+
+  private record LocalRequest(Message message, Consumer<Message> onReply) implements Request {
+    @Override
+    public Message getMessage() {
+      return message;
+    }
+
+    @Override
+    public Role getRole() {
+      return Role.NODE;
+    }
+
+    @Override
+    public boolean isLocal() {
+      return true;
+    }
+
+    @Override
+    public void reply(Message reply) {
+      onReply.accept(reply);
+    }
+  }
+
+  private final class RemoteRequest implements Request {
+    private final Connection connection;
+    private final Envelope envelope;
+
+    RemoteRequest(Connection connection, Envelope envelope) {
+      this.connection = connection;
+      this.envelope = envelope;
+    }
+
+    @Override
+    public Message getMessage() {
+      return envelope.message();
+    }
+
+    @Override
+    public Role getRole() {
+      return connection.getRole();
+    }
+
+    @Override
+    public boolean isLocal() {
+      return false;
+    }
+
+    @Override
+    public void reply(Message reply) {
+      if (envelope.requestId() != 0) {
+        connection.send(new Envelope(envelope.requestId(), true, 0, getLocalLoad(), reply));
+      }
+    }
+  }
+}

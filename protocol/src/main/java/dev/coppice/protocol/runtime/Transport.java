@@ -1,0 +1,30 @@
+package dev.coppice.protocol.runtime;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Message delivery between processes. A message may be lost, delayed or reordered, but is never
+ * duplicated or altered. The listener is never called from within {@link Connection#send}.
+ */
+public interface Transport {
+  /** Receives events on the owner thread. */
+  interface Listener {
+    void onEnvelope(Connection connection, Envelope envelope);
+
+    /**
+     * Reports that {@code connection} failed to open or was closed.
+     *
+     * @param rejection the reason, if the peer refused the credentials or the protocol version
+     */
+    void onDisconnect(Connection connection, @Nullable ErrorReply rejection);
+  }
+
+  void setListener(Listener listener);
+
+  /**
+   * Returns the outbound connection to {@code address} ({@code host:port}): the same object on each
+   * call. It opens on the first send, and again on a send after a disconnect.
+   */
+  Connection getConnection(String address);
+}

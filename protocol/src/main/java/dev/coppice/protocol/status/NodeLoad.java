@@ -1,0 +1,19 @@
+package dev.coppice.protocol.status;
+
+/**
+ * A node's load over its last report interval. Rates are per second.
+ *
+ * @param cpuUtilization the CPU time of the process as a share of {@code coreCount} cores
+ * @param queryRate the queries that the node was asked to coordinate
+ * @param shedRate the queries and scans that the node refused as overloaded
+ */
+public record NodeLoad(
+    int coreCount,
+    double cpuUtilization,
+    double queryRate,
+    double shedRate,
+    double writeRate,
+    double queryP50Millis,
+    double queryP99Millis,
+    long storedPointCount,
+    long storedBytes) {}

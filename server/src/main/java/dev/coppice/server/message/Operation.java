@@ -1,0 +1,43 @@
+package dev.coppice.server.message;
+
+/**
+ * An order from the planner to the leader of a group. A leader runs one operation at a time,
+ * ignores one that it cannot start, and forgets it when it loses leadership.
+ */
+public sealed interface Operation {
+  long groupId();
+
+  /**
+   * Converges the membership on the given nodes, one safe step at a time: a new voter first catches
+   * up as a learner. It replaces an earlier {@code Reconfigure}, and may be repeated.
+   *
+   * @param leaderNodeId the voter that should lead afterwards, or 0 for any
+   */
+  record Reconfigure(long groupId, long[] voterNodeIds, long[] learnerNodeIds, long leaderNodeId)
+      implements Operation {}
+
+  /**
+   * Hands at most half of a cell to a new cell, whose first voter leads. The leader declines if it
+   * finds no useful predicate.
+   */
+  record Split(long groupId, SplitCause cause, long newLabel, long[] voterNodeIds)
+      implements Operation {}
+
+  /** Hands all leaves of a cell to {@code recipientLabel}, and retires the cell. */
+  record Merge(long groupId, long recipientLabel) implements Operation {}
+
+  /**
+   * Hands the region of the queries that visit a cell in vain to the cell that holds their answers.
+   */
+  record RepairFanOut(long groupId) implements Operation {}
+
+  /** Why a cell splits. */
+  enum SplitCause {
+    /** Too many points or writes: divide the points. */
+    SIZE,
+    /** Too many queries: divide the sampled queries. */
+    QUERY_LOAD,
+    /** A bulk import reserved several cells: hand off half of them. */
+    PLANNED
+  }
+}
