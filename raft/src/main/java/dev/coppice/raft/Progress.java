@@ -181,6 +181,7 @@ final class Progress {
   void poll(long nowNanos, boolean isCoalesced, boolean isLeaseHolder) {
     if (nextIndex <= log.getCompactedIndex()) {
       nextIndex = log.getCompactedIndex() + 1;
+      isSendForced |= !isSearching;
       isSearching = true;
     }
     if (!isResponseOutstanding()) {
@@ -189,7 +190,7 @@ final class Progress {
       replica.counters.increment(Event.PROBE_SENT);
       probeIntervalNanos = Math.min(2 * probeIntervalNanos, options.maxProbeIntervalNanos());
       probeDeadlineNanos = NO_DEADLINE;
-      requestConfirmation();
+      isSendForced = true;
     }
     boolean hasEntries = canSendEntries(nowNanos);
     boolean hasCommit =
@@ -247,7 +248,7 @@ final class Progress {
             commitIndex,
             log.getCompactedIndex(),
             replica.leaseHorizon.getRemainingNanos(nowNanos),
-            isConfirmationRequested || (isLeaseHolder && commitIndex > sentCommitIndex)));
+            isSendForced || (isLeaseHolder && commitIndex > sentCommitIndex)));
     sentCommitIndex = commitIndex;
     isSendForced = false;
     isConfirmationRequested = false;

@@ -121,8 +121,11 @@ final class RaftLog {
    */
   void compact(long appliedIndex, long requiredAfterIndex, long maxRetainedBytes) {
     long index = Math.clamp(requiredAfterIndex, compactedIndex, appliedIndex);
-    while (getSizeBytes(index, appliedIndex) > maxRetainedBytes) {
-      index++;
+    if (getSizeBytes(index, appliedIndex) > maxRetainedBytes) {
+      // Removing a prefix shifts all slots, so a full log is trimmed in large steps.
+      while (getSizeBytes(index, appliedIndex) > maxRetainedBytes - maxRetainedBytes / 8) {
+        index++;
+      }
     }
     if (index == compactedIndex) {
       return;

@@ -1,0 +1,102 @@
+package dev.coppice.raft;
+
+import static dev.coppice.raft.Scheduler.MILLISECOND;
+import static dev.coppice.raft.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Failure detection, elections and transfers in a simulated group. Durations are virtual. */
+final class ElectionTest {
+
+  @Test
+  void idleGroupIgnoresFailedLeaderUntilThereIsDemand() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 1);
+    long messageCount = group.network.messageCount;
+    group.getMember(1).crash();
+    group.scheduler.runFor(600 * SECOND);
+    assertThat(group.network.messageCount).isEqualTo(messageCount);
+    assertThat(group.readUntilReady(4)).isLessThan(SECOND);
+  }
+
+  @Test
+  void suspicionShortensFailover() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    group.getMember(1).crash();
+    group.getMember(2).submit(RaftNode::suspectLeader);
+    group.getMember(3).submit(RaftNode::suspectLeader);
+    assertThat(group.writeUntilReported(2, 3)).isLessThan(50 * MILLISECOND);
+  }
+
+  @Test
+  void falseSuspicionKeepsLeader() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    long term = group.getNode(1).getTerm();
+    group.getMember(2).submit(RaftNode::suspectLeader);
+    group.waitUntilIdle();
+    assertThat(group.getNode(2).getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void returningVoterDoesNotDisruptLeader() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    long term = group.getNode(1).getTerm();
+    group.partition(3);
+    group.getMember(3).startRead();
+    group.writeUntilReported(1);
+    group.scheduler.runFor(10 * SECOND);
+    group.network.healLinks();
+    group.waitUntilIdle();
+    assertThat(group.getMember(3).hasPendingReads()).isFalse();
+    assertThat(group.getNode(3).getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void learnersDoNotPreventStepDown() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 2);
+    group.partition(1, 4, 5);
+    group.getMember(4).startRead();
+    group.getMember(1).submit(RaftNode::requestLease);
+    group.scheduler.runFor(900 * MILLISECOND);
+    assertThat(group.getNode(1).isLeader()).isFalse();
+    assertThat(group.getNode(1).hasReadLease()).isFalse();
+    assertThat(group.getMember(4).hasPendingReads()).isTrue();
+  }
+
+  @Test
+  void leaderIsElectedWithLogBeyondAllByteLimits() {
+    RaftOptions options = RaftOptions.createDefault().withByteLimits(100, 100, 100, 100);
+    SimulatedGroup group = SimulatedGroup.createIdle(1, options, 3, 0);
+    group.partition(1);
+    for (int i = 0; i < 100; i++) {
+      group.submitWrite(1, 10_000);
+    }
+    group.getMember(3).crash();
+    group.scheduler.runFor(2 * SECOND);
+    group.network.healLinks();
+    group.writeUntilReported(1, 2);
+    assertThat(group.checker.getReportedIndex()).isGreaterThan(102);
+  }
+
+  @Test
+  void transferReportsPendingWritesAndAvoidsLeaseWait() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 1);
+    group.acquireLease(4);
+    group.submitWrite(1, 10);
+    long lastIndex = group.getNode(1).getLastIndex();
+    group.getMember(1).submit(node -> node.transferLeadership(2));
+    group.waitUntil("step-down", () -> !group.getNode(1).isLeader());
+    assertThat(group.checker.getReportedIndex()).isEqualTo(lastIndex);
+    assertThat(group.writeUntilReported(2)).isLessThan(20 * MILLISECOND);
+  }
+
+  @Test
+  void transferToUnreachableVoterTimesOut() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    group.partition(2);
+    group.getMember(1).submit(node -> node.transferLeadership(2));
+    assertThat(group.getNode(1).isReadyLeader()).isFalse();
+    group.waitUntilIdle();
+    assertThat(group.getNode(1).isReadyLeader()).isTrue();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.coppice.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.raft.RaftCounters.Event;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@link RandomScenario}. {@code -Draft.firstSeed} and {@code -Draft.seedCount} vary it. */
+final class RaftSimulationTest {
+  private static final long FIRST_SEED = Long.getLong("raft.firstSeed", 0);
+  private static final long DEFAULT_SEED_COUNT = 1000;
+  private static final long SEED_COUNT = Long.getLong("raft.seedCount", DEFAULT_SEED_COUNT);
+
+  @Test
+  void keepsInvariantsUnderRandomFaults() {
+    Map<Event, Long> counts = new ConcurrentSkipListMap<>();
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        .parallel()
+        .mapToObj(RaftSimulationTest::runScenario)
+        .forEach(
+            group -> {
+              for (Event event : Event.values()) {
+                counts.merge(event, group.getCount(event), Long::sum);
+              }
+            });
+    if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
+      // A scripted test reaches the excluded event.
+      assertThat(EnumSet.complementOf(EnumSet.of(Event.READ_QUEUE_OVERFLOWED)))
+          .allSatisfy(event -> assertThat(counts.get(event)).as("%s", event).isPositive());
+    }
+  }
+
+  @Test
+  void repeatsTraceForEqualSeed() {
+    for (long seed = 0; seed < 20; seed++) {
+      assertThat(runScenario(seed).network.traceHash)
+          .isEqualTo(runScenario(seed).network.traceHash);
+    }
+  }
+
+  private static SimulatedGroup runScenario(long seed) {
+    RandomScenario scenario = new RandomScenario(seed);
+    try {
+      scenario.run();
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("failed with -Draft.firstSeed=%d".formatted(seed), e);
+    }
+    return scenario.group;
+  }
+}

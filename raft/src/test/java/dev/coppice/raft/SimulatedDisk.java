@@ -1,0 +1,86 @@
+package dev.coppice.raft;
+
+import static dev.coppice.raft.Scheduler.MICROSECOND;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/** A group-commit WAL of which a crash keeps a random prefix of the unsynced records. */
+final class SimulatedDisk {
+  /** Added to the duration of each sync. */
+  long delayNanos;
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final LongConsumer durabilityListener;
+  private final ArrayDeque<Runnable> unsyncedWrites = new ArrayDeque<>();
+  private PersistentState.Replayer durableState;
+  private long lastSequence;
+  private long crashCount;
+  private boolean isSyncing;
+
+  SimulatedDisk(
+      PersistentState state,
+      Scheduler scheduler,
+      RandomGenerator random,
+      LongConsumer durabilityListener) {
+    this.scheduler = scheduler;
+    this.random = random;
+    this.durabilityListener = durabilityListener;
+    durableState = new PersistentState.Replayer(state);
+  }
+
+  PersistentState getDurableState() {
+    return durableState.getState();
+  }
+
+  long appendRecord(HardState hardState, List<Entry> entries) {
+    return append(() -> durableState.replayRecord(hardState, entries));
+  }
+
+  long appendCheckpoint(PersistentState state) {
+    return append(() -> durableState = new PersistentState.Replayer(state));
+  }
+
+  void crash() {
+    completeWrites(random.nextBoolean() ? 0 : random.nextInt(unsyncedWrites.size() + 1));
+    unsyncedWrites.clear();
+    isSyncing = false;
+    crashCount++;
+  }
+
+  private long append(Runnable write) {
+    unsyncedWrites.add(write);
+    lastSequence++;
+    startSync();
+    return lastSequence;
+  }
+
+  private void startSync() {
+    if (isSyncing || unsyncedWrites.isEmpty()) {
+      return;
+    }
+    isSyncing = true;
+    int writeCount = unsyncedWrites.size();
+    long sequence = lastSequence;
+    long expectedCrashCount = crashCount;
+    scheduler.schedule(
+        delayNanos + random.nextLong(300 * MICROSECOND, 700 * MICROSECOND),
+        () -> {
+          if (crashCount == expectedCrashCount) {
+            completeWrites(writeCount);
+            isSyncing = false;
+            startSync();
+            durabilityListener.accept(sequence);
+          }
+        });
+  }
+
+  private void completeWrites(int writeCount) {
+    for (int i = 0; i < writeCount; i++) {
+      unsyncedWrites.removeFirst().run();
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package dev.coppice.raft;
+
+import static dev.coppice.raft.SafetyChecker.require;
+import static dev.coppice.raft.Scheduler.MICROSECOND;
+import static dev.coppice.raft.Scheduler.SECOND;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The host of one node: an event loop, a drifting clock, a disk and a checked state machine. */
+final class SimulatedMember implements RaftHost {
+  /** A read must observe every entry that was applied anywhere before it started. */
+  private record PendingRead(long readId, long minIndex) {}
+
+  /** Two clocks differ by at most twice this, which is just inside the core's margin. */
+  private static final double MAX_CLOCK_DRIFT = 0.03;
+
+  final long memberId;
+  final SimulatedDisk disk;
+  RaftNode node;
+
+  /** Runs inside the host callbacks, to exercise reentrant calls. */
+  Runnable callbackHook = () -> {};
+
+  long snapshotCount;
+
+  private final SimulatedGroup group;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final double clockRate;
+  private final long clockOffsetNanos;
+  private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
+  private final List<Consumer<RaftNode>> deferredInputs = new ArrayList<>();
+  private long stateMachineIndex;
+  private long tickDeadlineNanos;
+  private boolean isRunning;
+  private boolean isPaused;
+  private boolean isRemoved;
+  private boolean isFlushScheduled;
+  private boolean isFetchingSnapshot;
+
+  SimulatedMember(long memberId, PersistentState state, SimulatedGroup group) {
+    this.memberId = memberId;
+    this.group = group;
+    scheduler = group.scheduler;
+    random = group.random;
+    clockRate = 1 + MAX_CLOCK_DRIFT * random.nextInt(-1, 2);
+    clockOffsetNanos = random.nextLong(-1000 * SECOND, 1000 * SECOND);
+    disk =
+        new SimulatedDisk(
+            state, scheduler, random, sequence -> submit(node -> node.onDurable(sequence)));
+    restart();
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  boolean isRemoved() {
+    return isRemoved;
+  }
+
+  boolean hasPendingReads() {
+    return !pendingReads.isEmpty();
+  }
+
+  /** Runs an input on the event loop. Inputs that are close in time share one flush. */
+  void submit(Consumer<RaftNode> input) {
+    if (!isRunning) {
+      return;
+    }
+    if (isPaused) {
+      deferredInputs.add(input);
+      return;
+    }
+    input.accept(node);
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      scheduler.schedule(random.nextLong(50 * MICROSECOND), this::flush);
+    }
+  }
+
+  void crash() {
+    if (isRunning) {
+      isRunning = false;
+      isPaused = false;
+      deferredInputs.clear();
+      pendingReads.clear();
+      disk.crash();
+      group.addCounts(node.getCounters());
+    }
+  }
+
+  void restart() {
+    if (!isRunning && !isRemoved) {
+      PersistentState state = disk.getDurableState();
+      stateMachineIndex = state.snapshot().index();
+      tickDeadlineNanos = Long.MAX_VALUE;
+      node = new RaftNode(memberId, state, group.options, this, random);
+      isRunning = true;
+      submit(_ -> {});
+    }
+  }
+
+  void pause() {
+    isPaused = isRunning;
+  }
+
+  void resume() {
+    isPaused = false;
+    List<Consumer<RaftNode>> inputs = List.copyOf(deferredInputs);
+    deferredInputs.clear();
+    inputs.forEach(this::submit);
+  }
+
+  void startRead() {
+    submit(
+        node ->
+            pendingReads.add(new PendingRead(node.requestRead(), group.checker.getAppliedIndex())));
+  }
+
+  void cancelReads() {
+    submit(
+        node -> {
+          node.cancelReads();
+          pendingReads.clear();
+        });
+  }
+
+  void writeCheckpoint() {
+    submit(node -> disk.appendCheckpoint(node.getPersistentState()));
+  }
+
+  /** Checks that a lease read at this instant would see every reported write. */
+  void checkLease() {
+    if (isRunning && node.hasReadLease() && stateMachineIndex < group.checker.getReportedIndex()) {
+      throw new AssertionError(
+          "memberId=%d holds a lease at index=%d with reportedIndex=%d"
+              .formatted(memberId, stateMachineIndex, group.checker.getReportedIndex()));
+    }
+  }
+
+  @Override
+  public long nanoTime() {
+    return clockOffsetNanos + (long) (scheduler.getNowNanos() * clockRate);
+  }
+
+  @Override
+  public void send(long toMemberId, RaftMessage message) {
+    group.send(memberId, toMemberId, message);
+  }
+
+  @Override
+  public long persist(HardState hardState, List<Entry> entries) {
+    return disk.appendRecord(hardState, entries);
+  }
+
+  @Override
+  public void apply(Entry entry) {
+    require(entry.index() == ++stateMachineIndex, "memberId=%d skipped to %s", memberId, entry);
+    group.checker.checkApplied(memberId, entry);
+    callbackHook.run();
+  }
+
+  @Override
+  public void onReadReady(long readId) {
+    while (!pendingReads.isEmpty() && pendingReads.getFirst().readId() <= readId) {
+      PendingRead read = pendingReads.removeFirst();
+      require(
+          stateMachineIndex >= read.minIndex(),
+          "memberId=%d served %s at index=%d",
+          memberId,
+          read,
+          stateMachineIndex);
+    }
+    callbackHook.run();
+  }
+
+  @Override
+  public void onSnapshotRequired(long leaderId, long minIndex) {
+    SimulatedMember source =
+        group.getMember(random.nextBoolean() ? leaderId : group.pickMemberId());
+    if (isFetchingSnapshot || !source.isRunning || source.stateMachineIndex < minIndex) {
+      return;
+    }
+    isFetchingSnapshot = true;
+    SnapshotMetadata snapshot = source.node.getPersistentState().snapshot();
+    scheduler.schedule(
+        group.snapshotDurationNanos,
+        () -> {
+          isFetchingSnapshot = false;
+          submit(_ -> installSnapshot(snapshot));
+        });
+  }
+
+  @Override
+  public void onLeaderChange(long term, long leaderId) {
+    if (leaderId != 0) {
+      group.checker.checkSingleLeader(term, leaderId);
+    }
+    callbackHook.run();
+  }
+
+  @Override
+  public void onReportable(long index) {
+    group.checker.onReported(index);
+    group.getMembers().forEach(SimulatedMember::checkLease);
+    callbackHook.run();
+  }
+
+  @Override
+  public void onRemoved() {
+    require(
+        !group.checker.getCommittedConfiguration().contains(memberId),
+        "memberId=%d stopped although it is a member",
+        memberId);
+    isRemoved = true;
+    crash();
+  }
+
+  private void installSnapshot(SnapshotMetadata snapshot) {
+    if (node.installSnapshot(snapshot)) {
+      snapshotCount++;
+      stateMachineIndex = snapshot.index();
+      node.onSnapshotPersisted(disk.appendCheckpoint(node.getPersistentState()));
+    }
+  }
+
+  private void flush() {
+    isFlushScheduled = false;
+    if (isPaused) {
+      deferredInputs.add(_ -> {});
+    } else if (isRunning) {
+      node.flush();
+      checkLease();
+      scheduleTick();
+    }
+  }
+
+  private void scheduleTick() {
+    long deadlineNanos = node.getNextDeadlineNanos();
+    if (deadlineNanos >= tickDeadlineNanos) {
+      return;
+    }
+    require(deadlineNanos > nanoTime(), "memberId=%d has an expired deadline", memberId);
+    tickDeadlineNanos = deadlineNanos;
+    scheduler.schedule(
+        (long) ((deadlineNanos - nanoTime()) / clockRate) + 2,
+        () -> {
+          if (tickDeadlineNanos == deadlineNanos) {
+            tickDeadlineNanos = Long.MAX_VALUE;
+            submit(RaftNode::tick);
+          }
+        });
+  }
+}
