@@ -3,51 +3,138 @@ package dev.coppice.server.balancer;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.message.ReplicaReport;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides every structural change of the cluster from the nodes' reports.
+ * Decides every structural change of the cluster from the nodes' reports. {@code
+ * docs/rebalancing.md} describes the policies and their constants.
  *
  * <p>The planner is deterministic and holds only soft state: the directory leader creates one when
- * it is elected and calls it from its event loop.
+ * it is elected and calls it from its event loop. It decides nothing until every node that is up
+ * has sent a complete report, or three retry intervals have passed.
  */
 public final class Planner {
-  private final Map<Long, NodeLoad> nodeLoads = new HashMap<>();
+  private static final int WARM_UP_RETRY_INTERVALS = 3;
 
-  public Planner(ClusterSettings settings, PlannerOptions options, RandomGenerator random) {}
+  /**
+   * A round takes time linear in the group count, so rounds are at least this far apart per group.
+   */
+  private static final long MIN_ROUND_INTERVAL_NANOS_PER_GROUP = 15_000;
+
+  private final ClusterModel model;
+  private final LoadModel loadModel;
+  private final OperationTracker tracker;
+  private final MembershipPolicy membershipPolicy;
+  private final ReadReplicaPolicy readReplicaPolicy;
+  private final ReadReplicaRetention readReplicaRetention;
+  private final SplitPolicy splitPolicy;
+  private final MergePolicy mergePolicy;
+  private final MovePolicy movePolicy;
+  private final LeaderPolicy leaderPolicy;
+  private final FanOutPolicy fanOutPolicy;
+  private final ChurnPolicy churnPolicy;
+  private @Nullable Long originNanos;
+  private boolean isWarm;
+
+  public Planner(ClusterSettings settings, PlannerOptions options, RandomGenerator random) {
+    model = new ClusterModel(settings, options, random);
+    loadModel = new LoadModel(model);
+    CopyBudget budget = new CopyBudget(model);
+    LeafOwners leafOwners = new LeafOwners(model);
+    NodeSelector selector = new NodeSelector(model);
+    tracker = new OperationTracker(model, budget, leafOwners);
+    membershipPolicy = new MembershipPolicy(model, tracker, budget, selector);
+    readReplicaPolicy = new ReadReplicaPolicy(model, loadModel, tracker, budget, selector);
+    readReplicaRetention = new ReadReplicaRetention(model, loadModel, tracker);
+    splitPolicy = new SplitPolicy(model, loadModel, tracker, budget, selector);
+    mergePolicy = new MergePolicy(model, tracker, budget, leafOwners);
+    movePolicy = new MovePolicy(model, tracker, budget, selector);
+    leaderPolicy = new LeaderPolicy(model, tracker);
+    fanOutPolicy = new FanOutPolicy(model, tracker, budget);
+    churnPolicy = new ChurnPolicy(model, tracker, splitPolicy, mergePolicy);
+  }
 
   /**
    * Records a node's report.
    *
    * @param isComplete whether {@code replicas} lists all replicas of the node, or only those whose
-   *     figures changed. A new planner needs one complete report from every node.
+   *     figures changed. A new planner needs a complete report from every node. A replica that the
+   *     planner has no report of is replaced after the repair delay, so complete reports must be
+   *     more frequent than that if partial ones can be lost.
    */
   public void recordReport(
       long nodeId, NodeLoad load, List<ReplicaReport> replicas, boolean isComplete, long nowNanos) {
-    nodeLoads.put(nodeId, load);
+    model.recordReport(nodeId, load, replicas, isComplete, toModelTime(nowNanos));
   }
 
   /** Returns the operations to send now. Call it every 200 ms. */
   public List<Decision> plan(ClusterView view, long nowNanos) {
-    return List.of();
+    long modelNanos = toModelTime(nowNanos);
+    if (modelNanos - model.nowNanos < MIN_ROUND_INTERVAL_NANOS_PER_GROUP * model.groups.size()) {
+      return List.of();
+    }
+    model.refresh(view, modelNanos);
+    isWarm =
+        isWarm
+            || model.hasAllReports()
+            || modelNanos >= WARM_UP_RETRY_INTERVALS * model.options.retryIntervalNanos();
+    if (isWarm) {
+      runPolicies(view);
+    }
+    return tracker.takeDecisions();
   }
 
-  /** Returns the number of operations that are in flight or due. */
+  /**
+   * Returns the number of operations that are in flight or due; 1 until the first decisions are
+   * made.
+   */
   public int getPendingOperationCount() {
-    return 0;
+    return isWarm ? tracker.getPendingCount() : 1;
   }
 
   /** Returns the node's last reported load, or null if it has not reported. */
   public @Nullable NodeLoad getNodeLoad(long nodeId) {
-    return nodeLoads.get(nodeId);
+    NodeModel node = model.findNode(nodeId);
+    return node == null ? null : node.load;
   }
 
-  /** Returns the reported state of a group. */
+  /** Returns the state of a group as of the last call to {@link #plan}. */
   public GroupLoad getGroupLoad(long groupId) {
-    return GroupLoad.UNKNOWN;
+    GroupModel group = model.findGroup(groupId);
+    return group == null ? GroupLoad.UNKNOWN : group.toGroupLoad();
+  }
+
+  /** Runs the policies, the most urgent first: the first one to choose a group locks it. */
+  private void runPolicies(ClusterView view) {
+    tracker.startRound(view.getTree());
+    if (model.settings.isBalancerEnabled()) {
+      loadModel.update();
+    }
+    membershipPolicy.plan();
+    if (model.settings.isBalancerEnabled()) {
+      readReplicaPolicy.plan();
+    }
+    splitPolicy.plan(view);
+    if (model.isMassFailure()) {
+      return;
+    }
+    readReplicaRetention.plan();
+    movePolicy.planShardMoves();
+    mergePolicy.plan(view.getTree());
+    if (!splitPolicy.isGrowing() && !mergePolicy.isShrinking()) {
+      movePolicy.planCellMoves();
+    }
+    leaderPolicy.plan();
+    fanOutPolicy.plan();
+    churnPolicy.plan(view);
+  }
+
+  private long toModelTime(long nowNanos) {
+    if (originNanos == null) {
+      originNanos = nowNanos;
+    }
+    return nowNanos - originNanos;
   }
 }

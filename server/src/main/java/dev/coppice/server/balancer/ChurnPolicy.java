@@ -1,0 +1,110 @@
+package dev.coppice.server.balancer;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.server.message.Operation.SplitCause;
+import java.util.List;
+
+/** Issues random operations, so that fault tests meet every protocol in mid-flight. */
+final class ChurnPolicy {
+  private static final String REASON = "The operation was chosen at random.";
+  private static final int MAX_ATTEMPTS_PER_ROUND = 8;
+  private static final int MAX_LEARNER_COUNT = 3;
+
+  /** Random splits stop at this relative size, so the cell count stays bounded. */
+  private static final double MIN_SPLIT_SIZE = 0.2;
+
+  private final ClusterModel model;
+  private final OperationTracker tracker;
+  private final SplitPolicy splitPolicy;
+  private final MergePolicy mergePolicy;
+  private long lastOperationNanos;
+
+  ChurnPolicy(
+      ClusterModel model,
+      OperationTracker tracker,
+      SplitPolicy splitPolicy,
+      MergePolicy mergePolicy) {
+    this.model = model;
+    this.tracker = tracker;
+    this.splitPolicy = splitPolicy;
+    this.mergePolicy = mergePolicy;
+  }
+
+  void plan(ClusterView view) {
+    long intervalNanos = model.options.churnIntervalNanos();
+    if (intervalNanos == 0
+        || model.nowNanos - lastOperationNanos < intervalNanos
+        || model.cells.isEmpty()) {
+      return;
+    }
+    for (int attempt = 0; attempt < MAX_ATTEMPTS_PER_ROUND; attempt++) {
+      GroupModel group = pickRandom(model.random.nextInt(4) == 0 ? model.groups : model.cells);
+      if (group.isReady() && tracker.ensureLeader(group) && tryRandomOperation(group, view)) {
+        lastOperationNanos = model.nowNanos;
+        return;
+      }
+    }
+  }
+
+  private boolean tryRandomOperation(GroupModel group, ClusterView view) {
+    return switch (model.random.nextInt(group.isCell() ? 5 : 2)) {
+      case 0 -> tryTransferLeader(group);
+      case 1 -> tryAddMember(group, EventKind.MOVE);
+      case 2 ->
+          group.members.learners().size() < MAX_LEARNER_COUNT
+              && tryAddMember(group, EventKind.ADD_READ_REPLICA);
+      case 3 ->
+          model.getRelativeSize(group) >= MIN_SPLIT_SIZE
+              && splitPolicy.trySplit(
+                  group, SplitCause.SIZE, CopyPriority.BACKGROUND, view, _ -> {}, () -> {}, REASON);
+      default -> tryMerge(group, view.getTree());
+    };
+  }
+
+  private boolean tryTransferLeader(GroupModel group) {
+    ReplicaModel voter = pickRandom(group.members.voters());
+    if (!voter.isServing() || voter.node.equals(group.leader)) {
+      return false;
+    }
+    tracker.reconfigure(
+        group,
+        group.members,
+        voter.node,
+        EventKind.TRANSFER_LEADER,
+        CopyPriority.BACKGROUND,
+        REASON);
+    return true;
+  }
+
+  private boolean tryAddMember(GroupModel group, EventKind kind) {
+    Membership members = group.members;
+    List<NodeModel> candidates =
+        model.eligibleNodes.stream().filter(node -> !members.includes(node)).toList();
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    ReplicaModel added = pickRandom(candidates).getOrCreateReplica(group.id);
+    Membership target =
+        kind == EventKind.MOVE
+            ? members.remove(pickRandom(members.voters())).addVoter(added)
+            : members.addLearner(added);
+    tracker.reconfigure(group, target, null, kind, CopyPriority.BACKGROUND, REASON);
+    return true;
+  }
+
+  private boolean tryMerge(GroupModel donor, RoutingTree tree) {
+    for (GroupModel recipient : mergePolicy.findNeighbors(donor, tree)) {
+      if (recipient.isReady()
+          && donor.pointCount + recipient.pointCount <= model.settings.maxCellSize()) {
+        mergePolicy.startMerge(donor, recipient, REASON);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private <T> T pickRandom(List<T> values) {
+    return values.get(model.random.nextInt(values.size()));
+  }
+}

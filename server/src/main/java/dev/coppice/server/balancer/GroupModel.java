@@ -1,0 +1,200 @@
+package dev.coppice.server.balancer;
+
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.message.ReplicaReport;
+import dev.coppice.server.message.ReplicaReport.LeaderReport;
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the planner knows about one Raft group, and the policies' memory of it. */
+final class GroupModel {
+  private static final int CELL_VOTER_COUNT = 3;
+  private static final int SHARD_VOTER_COUNT = 5;
+
+  final long id;
+
+  /**
+   * The version of the placement, or -1 for the new cell of a split until its placement arrives.
+   */
+  long placementVersion = -1;
+
+  long lastPlacedRound;
+  Membership members = Membership.EMPTY;
+
+  /** The members once {@link #operation} has completed. */
+  Membership target = Membership.EMPTY;
+
+  /** The operation in flight that involves this group. There is at most one. */
+  @Nullable PendingOperation operation;
+
+  // Derived from the reports in every round.
+  @Nullable NodeModel leader;
+  @Nullable LeaderReport leaderReport;
+  long pointCount;
+  long byteCount;
+  int leafCount;
+  double scanRate;
+  double scanCores;
+  double writeRate;
+  int servingCount;
+  final DemandFilter demand;
+
+  /** The storage that a replica of this cell is expected to need, in units of maxCellSize. */
+  double weight;
+
+  /** The node that is counted as the leader in the nodes' totals. */
+  @Nullable NodeModel targetLeader;
+
+  // History.
+  long peakPointCount;
+  boolean isPlanned;
+
+  /**
+   * When the cell was last split or first seen or, if it is planned, when the import last
+   * progressed.
+   */
+  long lastSplitNanos;
+
+  long lastProbeNanos = ClusterModel.NEVER;
+  long lastLeaderTransferNanos = ClusterModel.NEVER;
+  final Long2LongMap departureNanosByNodeId = new Long2LongArrayMap();
+  final Backoff reconfigureBackoff = new Backoff();
+  final Backoff splitBackoff = new Backoff();
+  final Backoff loadSplitBackoff = new Backoff();
+  final Backoff mergeBackoff = new Backoff();
+  final ConditionTimer unsplittableTimer = new ConditionTimer();
+  final ConditionTimer writeLoadTimer = new ConditionTimer();
+  final ConditionTimer queryLoadTimer = new ConditionTimer();
+  final ConditionTimer mergeTimer = new ConditionTimer();
+  final ConditionTimer leaflessTimer = new ConditionTimer();
+  final ReadReplicaRetention.History readReplicaHistory = new ReadReplicaRetention.History();
+  final FanOutPolicy.History fanOutHistory = new FanOutPolicy.History();
+
+  private long highestTerm;
+
+  GroupModel(long id, long nowNanos) {
+    this.id = id;
+    demand = new DemandFilter(nowNanos);
+    lastSplitNanos = nowNanos;
+  }
+
+  boolean isCell() {
+    return Ids.isCell(id);
+  }
+
+  int getDesiredVoterCount() {
+    return isCell() ? CELL_VOTER_COUNT : SHARD_VOTER_COUNT;
+  }
+
+  int getPlannedCellCount() {
+    return leaderReport == null ? 1 : leaderReport.plannedCellCount();
+  }
+
+  boolean isLeaderBusy() {
+    return leaderReport != null && leaderReport.isBusy();
+  }
+
+  /** Returns whether the group could start an operation now. */
+  boolean isReady() {
+    return operation == null && !isLeaderBusy() && members.hasLiveMajority();
+  }
+
+  /** Returns whether the group could start an operation, and all of its members are serving. */
+  boolean isReadyAndHealthy() {
+    return operation == null
+        && !isLeaderBusy()
+        && servingCount > 0
+        && servingCount == members.getSize();
+  }
+
+  void setMembers(Membership newMembers, long nowNanos) {
+    members
+        .streamMembers()
+        .filter(member -> !newMembers.includes(member.node))
+        .forEach(
+            member -> {
+              member.report = null;
+              departureNanosByNodeId.put(member.node.id, nowNanos);
+            });
+    members = newMembers;
+    if (operation == null) {
+      target = newMembers;
+    }
+  }
+
+  /** Derives the group's figures from its members' reports, and adds its scans to their nodes. */
+  void aggregateReports(long round, long nowNanos) {
+    leader = null;
+    leaderReport = null;
+    scanRate = 0;
+    scanCores = 0;
+    writeRate = 0;
+    servingCount = 0;
+    ReplicaReport sizeReport = null;
+    for (int index = 0; index < members.getSize(); index++) {
+      ReplicaModel member = members.getMember(index);
+      member.markMember(round, nowNanos);
+      ReplicaReport report = member.report;
+      if (report == null || !member.isServing()) {
+        continue;
+      }
+      servingCount++;
+      scanRate += report.scanRate();
+      scanCores += report.scanCores();
+      member.node.scanCores += report.scanCores();
+      writeRate = Math.max(writeRate, report.writeRate());
+      LeaderReport claim = report.leader();
+      if (claim != null && claim.term() >= highestTerm) {
+        highestTerm = claim.term();
+        leader = member.node;
+        leaderReport = claim;
+        leafCount = claim.leafCount();
+        sizeReport = report;
+      } else if (leader == null
+          && (sizeReport == null || report.pointCount() > sizeReport.pointCount())) {
+        sizeReport = report;
+      }
+    }
+    if (operation != null) {
+      target.streamMembers().forEach(member -> member.markMember(round, nowNanos));
+    }
+    if (sizeReport != null) {
+      pointCount = sizeReport.pointCount();
+      byteCount = sizeReport.byteCount();
+      peakPointCount = Math.max(peakPointCount, pointCount);
+    }
+  }
+
+  /**
+   * Adds the group to the totals of its target voters if {@code sign} is 1, or removes it if -1.
+   */
+  void addToNodeTotals(int sign) {
+    for (ReplicaModel voter : target.voters()) {
+      if (isCell()) {
+        voter.node.cellWeight += sign * weight;
+      } else {
+        voter.node.shardCount += sign;
+      }
+    }
+    if (targetLeader != null && isCell()) {
+      targetLeader.cellLeaderCount += sign;
+    } else if (targetLeader != null) {
+      targetLeader.shardLeaderCount += sign;
+    }
+  }
+
+  /** Sets the state that an operation leads to, and updates the nodes' totals. */
+  void setTarget(Membership newTarget, @Nullable NodeModel newLeader, double newWeight) {
+    addToNodeTotals(-1);
+    target = newTarget;
+    targetLeader = newLeader;
+    weight = newWeight;
+    addToNodeTotals(1);
+  }
+
+  GroupLoad toGroupLoad() {
+    return new GroupLoad(
+        leader == null ? 0 : leader.id, pointCount, leafCount, scanRate, scanCores, writeRate);
+  }
+}

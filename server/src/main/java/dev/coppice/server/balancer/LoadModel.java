@@ -1,0 +1,165 @@
+package dev.coppice.server.balancer;
+
+import dev.coppice.protocol.status.NodeLoad;
+import java.util.Arrays;
+
+/**
+ * Predicts each node's utilization from the cells' demand, counting operations in flight as
+ * complete. Three corrections are learned from the reports: the CPU cost per reported scan core,
+ * each node's other work, and how well the routers steer.
+ */
+final class LoadModel {
+  private static final double CALIBRATION_TIME_CONSTANT_NANOS = 10e9;
+  private static final double MAX_COST_FACTOR = 2.5;
+
+  /** A node takes part in the calibration of the cost factor from this scan utilization on. */
+  private static final double MIN_CALIBRATION_UTILIZATION = 0.2;
+
+  /** Below the trigger's floor, so that other work alone never causes read replicas. */
+  private static final double MAX_BACKGROUND_UTILIZATION = 0.4;
+
+  /** Two random choices send at most 2/3 of the queries to one of three replicas. */
+  private static final double MIN_EVEN_SHARE = 1.0 / 3;
+
+  /** The sum of squared utilizations below which the reports say little about the even share. */
+  private static final double EVEN_SHARE_DAMPING = 0.02;
+
+  /** A replica that is not serving after this part of the copy timeout is no longer counted on. */
+  private static final int LATE_COPY_DIVISOR = 12;
+
+  private static final double MIN_DEMAND_CORES = 1e-5;
+
+  private final ClusterModel model;
+  private double costFactor = 1;
+  private double evenShare = MIN_EVEN_SHARE;
+  private double meanUtilization;
+  private LoadThresholds thresholds = LoadThresholds.fromMean(0);
+  private WaterFilling prediction;
+
+  LoadModel(ClusterModel model) {
+    this.model = model;
+    prediction = new WaterFilling(model.nodes, evenShare);
+  }
+
+  WaterFilling getPrediction() {
+    return prediction;
+  }
+
+  LoadThresholds getThresholds() {
+    return thresholds;
+  }
+
+  double getMeanUtilization() {
+    return meanUtilization;
+  }
+
+  double getDemandCores(GroupModel cell) {
+    return costFactor * cell.demand.getCores();
+  }
+
+  void update() {
+    double gain = DemandFilter.computeGain(model.elapsedNanos, CALIBRATION_TIME_CONSTANT_NANOS);
+    calibrateCosts(gain);
+    prediction = addCells(true);
+    double load = 0;
+    double capacity = 0;
+    for (NodeModel node : model.eligibleNodes) {
+      load += prediction.getUtilization(node) * node.getCoreCount();
+      capacity += node.getCoreCount();
+    }
+    meanUtilization = load / Math.max(1, capacity);
+    thresholds = LoadThresholds.fromMean(meanUtilization);
+    prediction.solve(thresholds.target());
+    model.nodes.forEach(node -> node.utilization = prediction.getUtilization(node));
+    if (model.cells.stream()
+        .allMatch(cell -> cell.operation == null || cell.target.learners().isEmpty())) {
+      calibrateEvenShare(gain);
+    }
+  }
+
+  /** Predicts the utilizations if there were no read replicas. */
+  WaterFilling predictWithoutReadReplicas() {
+    WaterFilling baseline = addCells(false);
+    baseline.solve(thresholds.target());
+    return baseline;
+  }
+
+  private WaterFilling addCells(boolean includesLearners) {
+    WaterFilling filling = new WaterFilling(model.nodes, evenShare);
+    for (GroupModel cell : model.cells) {
+      if (cell.demand.getCores() < MIN_DEMAND_CORES) {
+        continue;
+      }
+      int[] nodeIndexes =
+          new int[includesLearners ? cell.target.getSize() : cell.target.voters().size()];
+      int count = 0;
+      for (int index = 0; index < nodeIndexes.length; index++) {
+        ReplicaModel member = cell.target.getMember(index);
+        if (member.isServing() || isExpectedSoon(cell, member)) {
+          nodeIndexes[count++] = member.node.index;
+        }
+      }
+      if (count > 0) {
+        filling.addCell(
+            cell,
+            getDemandCores(cell),
+            count == nodeIndexes.length ? nodeIndexes : Arrays.copyOf(nodeIndexes, count));
+      }
+    }
+    return filling;
+  }
+
+  private boolean isExpectedSoon(GroupModel cell, ReplicaModel member) {
+    return member.node.isLive
+        && model.nowNanos - member.lastHealthyNanos
+            < model.getCopyTimeoutNanos(cell) / LATE_COPY_DIVISOR;
+  }
+
+  /**
+   * Fits CPU time to reported scan cores by least squares; the remainder is a node's other work.
+   */
+  private void calibrateCosts(double gain) {
+    double products = 0;
+    double squares = 0;
+    for (NodeModel node : model.nodes) {
+      NodeLoad load = node.load;
+      if (!node.isLive || load == null) {
+        node.backgroundCores = 0;
+        continue;
+      }
+      double cpuCores = load.cpuUtilization() * node.getCoreCount();
+      if (load.shedRate() == 0
+          && node.scanCores >= MIN_CALIBRATION_UTILIZATION * node.getCoreCount()) {
+        products += cpuCores * node.scanCores;
+        squares += node.scanCores * node.scanCores;
+      }
+      double otherCores =
+          Math.clamp(
+              cpuCores - costFactor * node.scanCores,
+              -MAX_BACKGROUND_UTILIZATION * node.getCoreCount(),
+              MAX_BACKGROUND_UTILIZATION * node.getCoreCount());
+      node.backgroundCores =
+          Math.max(0, node.backgroundCores + gain * (otherCores - node.backgroundCores));
+    }
+    if (squares > 0) {
+      costFactor += gain * (Math.clamp(products / squares, 1, MAX_COST_FACTOR) - costFactor);
+    }
+  }
+
+  /**
+   * Raises the even share if the reported loads lie nearer to an even division than predicted, and
+   * lowers it otherwise. Routers that steer badly therefore get more replicas.
+   */
+  private void calibrateEvenShare(double gain) {
+    double products = 0;
+    double squares = EVEN_SHARE_DAMPING;
+    for (NodeModel node : model.eligibleNodes) {
+      double measured = (costFactor * node.scanCores + node.backgroundCores) / node.getCoreCount();
+      double direction = prediction.getEvenUtilization(node) - node.utilization;
+      products += (measured - node.utilization) * direction;
+      squares += direction * direction;
+    }
+    evenShare =
+        Math.clamp(evenShare + gain * Math.clamp(products / squares, -1, 1), MIN_EVEN_SHARE, 1);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.coppice.server.balancer;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.partition.MergePartners;
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.server.message.Operation.Merge;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+
+/** Merges small cells with little load into a neighbor, and retires cells that own no leaf. */
+final class MergePolicy {
+  /** The relative size below which a cell is merged: a quarter of the size at which it splits. */
+  private static final double MAX_DONOR_SIZE = 0.25;
+
+  /** The largest relative size that a merge may produce. */
+  private static final double MAX_MERGED_SIZE = 0.7;
+
+  /**
+   * The largest demand that a merge may produce, as a share of the cores of the recipient's voters.
+   */
+  private static final double MAX_MERGED_UTILIZATION = 0.2;
+
+  private static final double MAX_MERGED_WRITE_RATE = SplitPolicy.MAX_WRITE_RATE / 4;
+
+  /**
+   * Finding the neighbors of a cell reads the whole tree, so the searches per round are limited.
+   */
+  private static final int MAX_TREE_NODES_READ_PER_ROUND = 40_000;
+
+  private final ClusterModel model;
+  private final OperationTracker tracker;
+  private final CopyBudget budget;
+  private final LeafOwners leafOwners;
+  private long lastLeaflessCheckNanos;
+  private long lastMergeNanos = ClusterModel.NEVER;
+
+  MergePolicy(
+      ClusterModel model, OperationTracker tracker, CopyBudget budget, LeafOwners leafOwners) {
+    this.model = model;
+    this.tracker = tracker;
+    this.budget = budget;
+    this.leafOwners = leafOwners;
+  }
+
+  /** Returns whether merges are under way, which would make moves for storage balance futile. */
+  boolean isShrinking() {
+    return model.nowNanos - lastMergeNanos < 2 * model.options.retryIntervalNanos();
+  }
+
+  void plan(RoutingTree tree) {
+    if (model.nowNanos - lastLeaflessCheckNanos >= model.options.retryIntervalNanos()) {
+      lastLeaflessCheckNanos = model.nowNanos;
+      retireLeaflessCells(tree);
+    }
+    List<GroupModel> donors = new ArrayList<>();
+    for (GroupModel cell : model.cells) {
+      boolean isSmallAndCold =
+          model.getRelativeSize(cell) < MAX_DONOR_SIZE
+              && cell.members.learners().isEmpty()
+              && cell.writeRate < MAX_MERGED_WRITE_RATE;
+      if (cell.mergeTimer.update(isSmallAndCold, model.nowNanos, model.options.settleTimeNanos())
+          && !model.isRecentlySplit(cell)
+          && cell.mergeBackoff.isElapsed(model.nowNanos)) {
+        donors.add(cell);
+      }
+    }
+    donors.sort(Comparator.comparingLong(cell -> cell.pointCount));
+    int remainingSearches =
+        Math.max(1, MAX_TREE_NODES_READ_PER_ROUND / Math.max(1, tree.getNodeCount()));
+    for (GroupModel donor : donors) {
+      if (remainingSearches > 0
+          && donor.isReadyAndHealthy()
+          && budget.canSend(CopyPriority.BACKGROUND, donor)) {
+        remainingSearches--;
+        planMerge(donor, tree);
+      }
+    }
+  }
+
+  /** Starts a merge of two cells that are ready. The donor's leader must be known. */
+  void startMerge(GroupModel donor, GroupModel recipient, String reason) {
+    double mergedSize = model.getRelativeSize(donor) + model.getRelativeSize(recipient);
+    donor.setTarget(donor.target, null, 0);
+    recipient.setTarget(
+        recipient.target, recipient.leader, model.computeWeight(recipient, mergedSize));
+    PendingHandoff.Listener listener =
+        isSuccess -> {
+          if (isSuccess) {
+            // The recipient's reported size lags behind the retirement of the donor.
+            recipient.mergeBackoff.reset(model.nowNanos + model.options.retryIntervalNanos());
+          } else {
+            donor.mergeBackoff.recordFailure(
+                model.nowNanos, model.options.retryIntervalNanos(), model.options.cooldownNanos());
+          }
+        };
+    tracker.handOff(
+        new PendingHandoff(
+            donor,
+            new Merge(donor.id, recipient.id),
+            recipient,
+            CopyPriority.BACKGROUND,
+            listener,
+            model.nowNanos),
+        EventKind.MERGE,
+        reason);
+  }
+
+  /** Returns the tree neighbors of {@code cell}, best first. */
+  List<GroupModel> findNeighbors(GroupModel cell, RoutingTree tree) {
+    List<GroupModel> neighbors = new ArrayList<>();
+    for (long label : MergePartners.findNeighbors(tree, cell.id)) {
+      GroupModel neighbor = model.findGroup(label);
+      if (neighbor != null && neighbor.lastPlacedRound == model.round) {
+        neighbors.add(neighbor);
+      }
+    }
+    return neighbors;
+  }
+
+  private void planMerge(GroupModel donor, RoutingTree tree) {
+    List<GroupModel> partners =
+        findNeighbors(donor, tree).stream()
+            .filter(neighbor -> isSuitable(donor, neighbor))
+            .toList();
+    if (partners.isEmpty()) {
+      donor.mergeBackoff.recordFailure(
+          model.nowNanos, model.options.settleTimeNanos() / 4, model.options.settleTimeNanos());
+      return;
+    }
+    // A busy neighbor is worth waiting for: a more distant one would raise the fan-out for good.
+    GroupModel recipient =
+        partners.stream().limit(2).filter(this::canReceive).findFirst().orElse(null);
+    if (recipient == null || !tracker.ensureLeader(donor)) {
+      donor.mergeBackoff.reset(model.nowNanos + model.options.retryIntervalNanos() / 2);
+      return;
+    }
+    lastMergeNanos = model.nowNanos;
+    startMerge(
+        donor,
+        recipient,
+        String.format(
+            Locale.ROOT,
+            "The cell holds %d points and joins cell %d, which holds %d.",
+            donor.pointCount,
+            recipient.id,
+            recipient.pointCount));
+  }
+
+  private boolean isSuitable(GroupModel donor, GroupModel recipient) {
+    int coreCount =
+        recipient.members.voters().stream().mapToInt(voter -> voter.node.getCoreCount()).sum();
+    return model.getRelativeSize(donor) + recipient.weight <= MAX_MERGED_SIZE
+        && donor.demand.getCores() + recipient.demand.getCores()
+            <= MAX_MERGED_UTILIZATION * coreCount
+        && donor.writeRate + recipient.writeRate <= MAX_MERGED_WRITE_RATE
+        && recipient.members.learners().isEmpty()
+        && recipient.members.hasLiveMajority()
+        && recipient.getPlannedCellCount() == 1;
+  }
+
+  private boolean canReceive(GroupModel recipient) {
+    Predicate<NodeModel> hasBudget = budget.createReceiverFilter(CopyPriority.BACKGROUND);
+    return recipient.isReadyAndHealthy()
+        && recipient.members.voters().stream().allMatch(voter -> hasBudget.test(voter.node));
+  }
+
+  /** An aborted split leaves its new cell without leaves. An empty merge retires it. */
+  private void retireLeaflessCells(RoutingTree tree) {
+    for (GroupModel cell : model.cells) {
+      boolean isLeafless =
+          cell.operation == null && cell.leafCount == 0 && !leafOwners.ownsLeaf(cell, tree);
+      if (cell.leaflessTimer.update(isLeafless, model.nowNanos, model.options.settleTimeNanos())
+          && cell.isReady()
+          && cell.mergeBackoff.isElapsed(model.nowNanos)
+          && tracker.ensureLeader(cell)) {
+        model.cells.stream()
+            .filter(recipient -> recipient.isReady() && leafOwners.ownsLeaf(recipient, tree))
+            .min(Comparator.comparingDouble(recipient -> recipient.demand.getCores()))
+            .ifPresent(recipient -> startMerge(cell, recipient, "The cell owns no leaf."));
+      }
+    }
+  }
+}

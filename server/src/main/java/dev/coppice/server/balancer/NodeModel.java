@@ -1,0 +1,98 @@
+package dev.coppice.server.balancer;
+
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.status.NodeLoad;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the planner knows about one node. Times are on the clock of {@link ClusterModel}. */
+final class NodeModel {
+  final long id;
+
+  /** The position in {@link ClusterModel#nodes}, which never changes. */
+  final int index;
+
+  String address = "an unknown node";
+  int zoneIndex;
+  NodeState state = NodeState.DOWN;
+  @Nullable NodeLoad load;
+  long lastReportNanos = ClusterModel.NEVER;
+  boolean hasCompleteReport;
+
+  /** Whether the node is reporting and the directory considers it up or draining. */
+  boolean isLive;
+
+  long lastLiveNanos;
+
+  /** Until this time the node is a destination of last resort, because it has just failed. */
+  long suspectUntilNanos = ClusterModel.NEVER;
+
+  /** Whether the node is a directory voter in a cluster that can spare it for that alone. */
+  boolean isDedicatedToDirectory;
+
+  // Totals for the current round. They count operations in flight as complete.
+  final List<GroupModel> votedGroups = new ArrayList<>();
+  double cellWeight;
+  int shardCount;
+  int cellLeaderCount;
+  int shardLeaderCount;
+
+  /** The cores that the scans offered to this node need, by its last report. */
+  double scanCores;
+
+  /** The cores that the node spends on work other than scans. */
+  double backgroundCores;
+
+  /** The utilization that {@link LoadModel} predicts. */
+  double utilization;
+
+  private final Long2ObjectMap<ReplicaModel> replicasByGroupId = new Long2ObjectOpenHashMap<>();
+
+  NodeModel(long id, int index, long nowNanos) {
+    this.id = id;
+    this.index = index;
+    lastLiveNanos = nowNanos;
+  }
+
+  int getCoreCount() {
+    return load == null ? 1 : Math.max(1, load.coreCount());
+  }
+
+  /** Returns whether the node may receive new replicas. */
+  boolean isEligible() {
+    return isLive && state == NodeState.UP && !isDedicatedToDirectory;
+  }
+
+  int getLeaderCount(GroupModel groupOfKind) {
+    return groupOfKind.isCell() ? cellLeaderCount : shardLeaderCount;
+  }
+
+  ReplicaModel getOrCreateReplica(long groupId) {
+    ReplicaModel replica = replicasByGroupId.get(groupId);
+    if (replica == null) {
+      replica = new ReplicaModel(this);
+      replicasByGroupId.put(groupId, replica);
+    }
+    return replica;
+  }
+
+  /**
+   * Forgets all replica reports, and the replicas that no group included in round {@code round}.
+   */
+  void clearReplicaReports(long round) {
+    replicasByGroupId.values().removeIf(replica -> replica.lastMemberRound < round);
+    replicasByGroupId.values().forEach(replica -> replica.report = null);
+  }
+
+  void resetTotals() {
+    votedGroups.clear();
+    cellWeight = 0;
+    shardCount = 0;
+    cellLeaderCount = 0;
+    shardLeaderCount = 0;
+    scanCores = 0;
+  }
+}

@@ -1,0 +1,219 @@
+package dev.coppice.server.balancer;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.server.message.Operation;
+import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.message.Operation.Split;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends operations and follows them to their end. Operations can be lost, declined or forgotten, so
+ * every outcome is read from placements, reports and the tree. A group is locked while an operation
+ * involves it, which keeps the policies from racing on one group.
+ */
+final class OperationTracker {
+  /** A leader that reports nothing for this many retry intervals has declined or lost a handoff. */
+  private static final int DECLINE_RETRY_INTERVALS = 2;
+
+  private static final int LEADER_TRANSFER_RETRY_INTERVALS = 5;
+
+  private final ClusterModel model;
+  private final PlannerOptions options;
+  private final CopyBudget budget;
+  private final LeafOwners leafOwners;
+  private final Set<PendingOperation> operations = new LinkedHashSet<>();
+  private List<Decision> decisions = new ArrayList<>();
+  private int waitingCount;
+
+  OperationTracker(ClusterModel model, CopyBudget budget, LeafOwners leafOwners) {
+    this.model = model;
+    this.options = model.options;
+    this.budget = budget;
+    this.leafOwners = leafOwners;
+  }
+
+  /** Ends, repeats or cancels the operations in flight, and charges the rest to the budget. */
+  void startRound(RoutingTree tree) {
+    waitingCount = 0;
+    for (PendingOperation operation : List.copyOf(operations)) {
+      switch (operation) {
+        case PendingReconfiguration reconfiguration -> updateReconfiguration(reconfiguration);
+        case PendingHandoff handoff -> updateHandoff(handoff, tree);
+      }
+    }
+    budget.clear();
+    operations.forEach(operation -> operation.chargeCopies(budget));
+  }
+
+  List<Decision> takeDecisions() {
+    List<Decision> result = decisions;
+    decisions = new ArrayList<>();
+    return result;
+  }
+
+  /** Counts an operation that is due but could not start in this round. */
+  void addWaitingOperation() {
+    waitingCount++;
+  }
+
+  int getPendingCount() {
+    return operations.size() + waitingCount;
+  }
+
+  /**
+   * Returns whether the leader of a group with a live majority is known. If not, sends a {@code
+   * Reconfigure} that changes nothing, which makes the group elect one.
+   */
+  boolean ensureLeader(GroupModel group) {
+    if (group.leader == null
+        && model.nowNanos - group.lastProbeNanos >= options.retryIntervalNanos()) {
+      group.lastProbeNanos = model.nowNanos;
+      send(group, createReconfigure(group, null), null, "No leader is known.");
+    }
+    return group.leader != null;
+  }
+
+  /**
+   * Starts a membership change, which replaces the group's pending one.
+   *
+   * @param newLeader the voter that must lead afterwards, or null for any
+   */
+  void reconfigure(
+      GroupModel group,
+      Membership target,
+      @Nullable NodeModel newLeader,
+      EventKind kind,
+      CopyPriority priority,
+      String reason) {
+    PendingReconfiguration operation =
+        startReconfiguration(group, target, newLeader, kind, priority);
+    if (priority != CopyPriority.QUERY_LOAD) {
+      operation.chargeCopies(budget); // Read replicas are charged one by one, as they are chosen.
+    }
+    send(group, operation.message, kind, reason);
+  }
+
+  /** Starts a handoff and locks both cells. The donor's leader must be known. */
+  void handOff(PendingHandoff handoff, EventKind kind, String reason) {
+    handoff.group.operation = handoff;
+    if (handoff.recipient != null) {
+      handoff.recipient.operation = handoff;
+    }
+    operations.add(handoff);
+    handoff.chargeCopies(budget);
+    send(handoff.group, handoff.message, kind, reason);
+  }
+
+  private PendingReconfiguration startReconfiguration(
+      GroupModel group,
+      Membership target,
+      @Nullable NodeModel newLeader,
+      EventKind kind,
+      CopyPriority priority) {
+    if (group.operation != null) {
+      operations.remove(group.operation);
+    }
+    target.streamMembers().forEach(member -> member.markMember(model.round, model.nowNanos));
+    group.setTarget(target, newLeader == null ? group.leader : newLeader, group.weight);
+    var operation =
+        new PendingReconfiguration(
+            group, createReconfigure(group, newLeader), kind, priority, model.nowNanos);
+    group.operation = operation;
+    operations.add(operation);
+    return operation;
+  }
+
+  private static Reconfigure createReconfigure(GroupModel group, @Nullable NodeModel newLeader) {
+    return new Reconfigure(
+        group.id,
+        Membership.getNodeIds(group.target.voters()),
+        Membership.getNodeIds(group.target.learners()),
+        newLeader == null ? 0 : newLeader.id);
+  }
+
+  private void updateReconfiguration(PendingReconfiguration operation) {
+    GroupModel group = operation.group;
+    long timeoutNanos =
+        operation.kind == EventKind.TRANSFER_LEADER
+            ? LEADER_TRANSFER_RETRY_INTERVALS * options.retryIntervalNanos()
+            : model.getCopyTimeoutNanos(group);
+    if (operation.isComplete() || group.lastPlacedRound < model.round) {
+      group.reconfigureBackoff.reset(model.nowNanos);
+      end(operation);
+    } else if (operation.hasFailedDestination()
+        || model.nowNanos - operation.startNanos > timeoutNanos) {
+      cancel(operation);
+    } else if (model.nowNanos - operation.lastSendNanos >= options.retryIntervalNanos()
+        && group.members.hasLiveMajority()) {
+      operation.lastSendNanos = model.nowNanos;
+      send(group, operation.message, null, "The membership change is not complete.");
+    }
+  }
+
+  /** Gives up a membership change, and orders the leader to stop the copies that it started. */
+  private void cancel(PendingReconfiguration operation) {
+    GroupModel group = operation.group;
+    end(operation);
+    group.reconfigureBackoff.recordFailure(
+        model.nowNanos, options.retryIntervalNanos(), options.operationTimeoutNanos());
+    if (operation.addedMembers.isEmpty() || !group.members.hasLiveMajority()) {
+      return;
+    }
+    for (ReplicaModel member : operation.addedMembers) {
+      if (!member.isServing()) {
+        member.node.suspectUntilNanos = model.nowNanos + options.operationTimeoutNanos();
+      }
+    }
+    Membership rollback = operation.computeRollback();
+    String reason = "The copy did not finish.";
+    if (rollback.hasSameMembers(group.members)) {
+      send(group, createReconfigure(group, null), null, reason);
+    } else {
+      send(
+          group,
+          startReconfiguration(group, rollback, null, EventKind.REPAIR, CopyPriority.REPAIR)
+              .message,
+          null,
+          reason);
+    }
+  }
+
+  private void updateHandoff(PendingHandoff handoff, RoutingTree tree) {
+    GroupModel donor = handoff.group;
+    GroupModel recipient = handoff.recipient;
+    boolean isDonorRetired = donor.lastPlacedRound < model.round;
+    boolean isOver =
+        isDonorRetired
+            || handoff.updateIdleTime(model.nowNanos)
+                >= DECLINE_RETRY_INTERVALS * options.retryIntervalNanos()
+            || model.nowNanos - handoff.startNanos > model.getCopyTimeoutNanos(donor);
+    boolean isSuccess =
+        (handoff.message instanceof Split && recipient != null)
+            ? (isOver || handoff.areReportsCurrent()) && leafOwners.ownsLeaf(recipient, tree)
+            : isDonorRetired;
+    if (isOver || isSuccess) {
+      end(handoff);
+      handoff.listener.onEnd(isSuccess);
+    }
+  }
+
+  private void end(PendingOperation operation) {
+    operations.remove(operation);
+    operation.release();
+  }
+
+  private void send(GroupModel group, Operation message, @Nullable EventKind kind, String reason) {
+    NodeModel recipient = group.leader;
+    if (recipient == null) {
+      List<ReplicaModel> liveVoters =
+          group.members.voters().stream().filter(voter -> voter.node.isLive).toList();
+      recipient = liveVoters.get(model.random.nextInt(liveVoters.size())).node;
+    }
+    decisions.add(new Decision(message, recipient.id, kind, reason));
+  }
+}

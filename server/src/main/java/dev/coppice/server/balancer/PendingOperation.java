@@ -1,0 +1,27 @@
+package dev.coppice.server.balancer;
+
+/** An operation that has been sent and whose outcome the planner has not seen yet. */
+abstract sealed class PendingOperation permits PendingReconfiguration, PendingHandoff {
+  final GroupModel group;
+  final CopyPriority priority;
+  final long startNanos;
+
+  PendingOperation(GroupModel group, CopyPriority priority, long startNanos) {
+    this.group = group;
+    this.priority = priority;
+    this.startNanos = startNanos;
+  }
+
+  /** Charges the copies that the operation still has to make. */
+  abstract void chargeCopies(CopyBudget budget);
+
+  /** Unlocks the groups that the operation involves. */
+  void release() {
+    unlock(group);
+  }
+
+  static void unlock(GroupModel lockedGroup) {
+    lockedGroup.operation = null;
+    lockedGroup.setTarget(lockedGroup.members, lockedGroup.leader, lockedGroup.weight);
+  }
+}

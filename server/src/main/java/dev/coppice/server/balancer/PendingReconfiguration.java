@@ -1,0 +1,65 @@
+package dev.coppice.server.balancer;
+
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.server.message.Operation.Reconfigure;
+import java.util.List;
+
+/**
+ * A {@code Reconfigure} in flight. It is idempotent, and is repeated until the group matches it.
+ */
+final class PendingReconfiguration extends PendingOperation {
+  final Reconfigure message;
+  final EventKind kind;
+  long lastSendNanos;
+
+  /** The members that the operation adds. */
+  final List<ReplicaModel> addedMembers;
+
+  PendingReconfiguration(
+      GroupModel group, Reconfigure message, EventKind kind, CopyPriority priority, long nowNanos) {
+    super(group, priority, nowNanos);
+    this.message = message;
+    this.kind = kind;
+    lastSendNanos = nowNanos;
+    addedMembers =
+        group
+            .target
+            .streamMembers()
+            .filter(
+                member ->
+                    !group.members.includes(member.node)
+                        || (member.node.isLive && !member.isServing()))
+            .toList();
+  }
+
+  boolean isComplete() {
+    return group.members.hasSameMembers(group.target)
+        && addedMembers.stream().allMatch(ReplicaModel::isServing)
+        && (message.leaderNodeId() == 0
+            || (group.leader != null && group.leader.id == message.leaderNodeId()));
+  }
+
+  /** Returns whether the operation waits for a node that has failed. */
+  boolean hasFailedDestination() {
+    NodeModel newLeader = group.targetLeader;
+    return addedMembers.stream().anyMatch(member -> !member.node.isLive)
+        || (message.leaderNodeId() != 0 && newLeader != null && !newLeader.isLive);
+  }
+
+  /** Returns the current members without the learners whose copy has not finished. */
+  Membership computeRollback() {
+    Membership members = group.members;
+    return new Membership(
+        members.voters(),
+        members.learners().stream()
+            .filter(learner -> learner.isServing() || !addedMembers.contains(learner))
+            .toList());
+  }
+
+  @Override
+  void chargeCopies(CopyBudget budget) {
+    addedMembers.stream()
+        .filter(member -> !member.isServing())
+        .forEach(member -> budget.charge(priority, group, member.node));
+  }
+}

@@ -1,0 +1,225 @@
+package dev.coppice.server.balancer;
+
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds read replicas to the cells of overloaded nodes.
+ *
+ * <p>Each replica is first added to the predicted water-filling, and is kept only if it relieves
+ * the node there. A cell has at most as many copies in flight as it has serving replicas, so its
+ * replica count doubles per copy time.
+ */
+final class ReadReplicaPolicy {
+  /** Bounds the replication and lease traffic of one leader. */
+  private static final int MAX_REPLICA_COUNT = 128;
+
+  /**
+   * The integral of a node's utilization above the trigger at which the planner acts. An excess of
+   * 0.5 reaches it in one round and an excess of 0.02 in 5 s, so noise is ignored and a hotspot is
+   * not.
+   */
+  private static final double MIN_EXCESS_SECONDS = 0.1;
+
+  /**
+   * The least load, as a share of the overloaded node, that a replica must be able to take off it.
+   */
+  private static final double MIN_MOVABLE_UTILIZATION = 0.01;
+
+  private static final double MIN_UTILIZATION_GAIN = 0.002;
+
+  /**
+   * While a cell that causes this share of a node's load is being copied, the node waits for it.
+   */
+  private static final double DOMINANT_SHARE = 0.25;
+
+  private static final int MAX_CELLS_TRIED_PER_NODE = 3;
+
+  /** Among equally utilized nodes, this weight prefers those whose other load can flow away. */
+  private static final double EVEN_UTILIZATION_WEIGHT = 0.25;
+
+  /** The replicas chosen for one cell in this round, and the node that they first relieved. */
+  private record Expansion(Membership target, NodeModel relievedNode) {}
+
+  private final ClusterModel model;
+  private final LoadModel loadModel;
+  private final OperationTracker tracker;
+  private final CopyBudget budget;
+  private final NodeSelector selector;
+  private final Map<GroupModel, Expansion> expansions = new LinkedHashMap<>();
+  private double[] excessSecondsByNode = new double[0];
+
+  ReadReplicaPolicy(
+      ClusterModel model,
+      LoadModel loadModel,
+      OperationTracker tracker,
+      CopyBudget budget,
+      NodeSelector selector) {
+    this.model = model;
+    this.loadModel = loadModel;
+    this.tracker = tracker;
+    this.budget = budget;
+    this.selector = selector;
+  }
+
+  void plan() {
+    WaterFilling prediction = loadModel.getPrediction();
+    List<NodeModel> overloadedNodes = findOverloadedNodes();
+    for (int step = 2 * selector.getSelectionLimit();
+        step > 0 && !overloadedNodes.isEmpty();
+        step--) {
+      NodeModel node =
+          Collections.max(overloadedNodes, Comparator.comparingDouble(prediction::getUtilization));
+      if (prediction.getUtilization(node) <= loadModel.getThresholds().target()
+          || !tryRelieve(node)) {
+        overloadedNodes.remove(node);
+      }
+    }
+    expansions.forEach(this::sendExpansion);
+    expansions.clear();
+  }
+
+  private List<NodeModel> findOverloadedNodes() {
+    LoadThresholds thresholds = loadModel.getThresholds();
+    excessSecondsByNode = Arrays.copyOf(excessSecondsByNode, model.nodes.size());
+    List<NodeModel> overloadedNodes = new ArrayList<>();
+    for (NodeModel node : model.nodes) {
+      double excessSeconds = excessSecondsByNode[node.index];
+      if (node.utilization <= thresholds.target()) {
+        excessSeconds = 0;
+      } else if (excessSeconds < MIN_EXCESS_SECONDS) {
+        excessSeconds =
+            Math.max(
+                0,
+                excessSeconds
+                    + (node.utilization - thresholds.trigger()) * model.elapsedNanos / 1e9);
+      }
+      excessSecondsByNode[node.index] = excessSeconds;
+      if (excessSeconds >= MIN_EXCESS_SECONDS) {
+        overloadedNodes.add(node);
+      }
+    }
+    return overloadedNodes;
+  }
+
+  /**
+   * Chooses one replica that relieves {@code node}. Returns false if there is none in this round.
+   */
+  private boolean tryRelieve(NodeModel node) {
+    WaterFilling prediction = loadModel.getPrediction();
+    double utilization = prediction.getUtilization(node);
+    List<WaterFilling.Flow> flows =
+        prediction.getFlows(node).stream()
+            .filter(
+                flow ->
+                    prediction.getMovableCores(flow, node)
+                        >= MIN_MOVABLE_UTILIZATION * node.getCoreCount())
+            .sorted(Comparator.comparingDouble(flow -> -prediction.getMovableCores(flow, node)))
+            .limit(MAX_CELLS_TRIED_PER_NODE)
+            .toList();
+    for (WaterFilling.Flow flow : flows) {
+      GroupModel cell = flow.cell;
+      Expansion expansion = expansions.getOrDefault(cell, new Expansion(cell.target, node));
+      if (!isExpandable(cell, expansion.target())) {
+        continue;
+      }
+      if (!canCopyNow(cell, expansion.target())) {
+        if (flow.getCores(node) >= DOMINANT_SHARE * utilization * node.getCoreCount()) {
+          return false;
+        }
+        continue;
+      }
+      NodeModel destination = selectDestination(expansion.target());
+      if (destination != null
+          && hasHeadroom(destination, utilization)
+          && prediction.tryAddReplica(
+              flow, node, destination, utilization - MIN_UTILIZATION_GAIN)) {
+        expansions.put(
+            cell,
+            new Expansion(
+                expansion.target().addLearner(destination.getOrCreateReplica(cell.id)),
+                expansion.relievedNode()));
+        budget.charge(CopyPriority.QUERY_LOAD, cell, destination);
+        return true;
+      }
+    }
+    excessSecondsByNode[node.index] = 0; // Nothing helps: the node has to pass the trigger again.
+    return false;
+  }
+
+  private boolean isExpandable(GroupModel cell, Membership target) {
+    return target.getSize() < Math.min(MAX_REPLICA_COUNT, model.eligibleNodes.size())
+        && cell.members.hasLiveMajority()
+        && cell.reconfigureBackoff.isElapsed(model.nowNanos);
+  }
+
+  private boolean canCopyNow(GroupModel cell, Membership target) {
+    boolean isUnlocked =
+        cell.isReady()
+            || (cell.operation instanceof PendingReconfiguration pending
+                && pending.kind == EventKind.ADD_READ_REPLICA);
+    long copyCount =
+        target.streamMembers().filter(member -> member.node.isLive && !member.isServing()).count();
+    return isUnlocked
+        && copyCount < cell.servingCount
+        && budget.canSend(CopyPriority.QUERY_LOAD, cell);
+  }
+
+  private boolean hasHeadroom(NodeModel destination, double sourceUtilization) {
+    LoadThresholds thresholds = loadModel.getThresholds();
+    double minDifference =
+        thresholds.target() - Math.max(loadModel.getMeanUtilization(), 0.9 * thresholds.target());
+    return sourceUtilization - loadModel.getPrediction().getUtilization(destination)
+        >= minDifference;
+  }
+
+  private @Nullable NodeModel selectDestination(Membership target) {
+    WaterFilling prediction = loadModel.getPrediction();
+    Predicate<NodeModel> hasBudget = budget.createReceiverFilter(CopyPriority.QUERY_LOAD);
+    NodeModel best = null;
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (NodeModel node : model.eligibleNodes) {
+      double cost =
+          prediction.getUtilization(node)
+              + EVEN_UTILIZATION_WEIGHT * prediction.getEvenUtilization(node)
+              + (model.nowNanos < node.suspectUntilNanos ? 1 : 0);
+      if (cost < bestCost && hasBudget.test(node) && !target.includes(node)) {
+        best = node;
+        bestCost = cost;
+      }
+    }
+    return best;
+  }
+
+  private void sendExpansion(GroupModel cell, Expansion expansion) {
+    double demandCores = loadModel.getDemandCores(cell);
+    cell.readReplicaHistory.recordAddition(demandCores);
+    String reason =
+        String.format(
+            Locale.ROOT,
+            "%s is offered %.0f%% CPU against a mean of %.0f%%. The cell needs %.2f cores and goes"
+                + " from %d to %d replicas.",
+            expansion.relievedNode().address,
+            100 * expansion.relievedNode().utilization,
+            100 * loadModel.getMeanUtilization(),
+            demandCores,
+            cell.target.getSize(),
+            expansion.target().getSize());
+    tracker.reconfigure(
+        cell,
+        expansion.target(),
+        null,
+        EventKind.ADD_READ_REPLICA,
+        CopyPriority.QUERY_LOAD,
+        reason);
+  }
+}
