@@ -7,9 +7,9 @@ import java.util.Arrays;
  * parallel lanes. Each lane adds in dimension order, so the results equal those of {@link Distance}
  * bit for bit.
  */
-final class CenterTable {
+public final class CenterTable {
   /** Below this count the entry and exit of a vectorized loop cost more than the loop saves. */
-  private static final int MIN_COLUMN_LENGTH = 48;
+  private static final int MIN_COLUMN_LENGTH = 24;
 
   private final int dimension;
   private final int centerCount;
@@ -18,7 +18,8 @@ final class CenterTable {
   /** One array per dimension, or no arrays for a table shorter than {@link #MIN_COLUMN_LENGTH}. */
   private final float[][] columns;
 
-  CenterTable(int dimension, float[] rows) {
+  /** Keeps a reference to {@code rows}, the centers in row-major order. */
+  public CenterTable(int dimension, float[] rows) {
     this.dimension = dimension;
     this.rows = rows;
     centerCount = rows.length / dimension;
@@ -30,12 +31,12 @@ final class CenterTable {
     }
   }
 
-  int getCenterCount() {
+  public int getCenterCount() {
     return centerCount;
   }
 
   /** Sets {@code result[i]} to the squared distance from {@code vector} to center {@code i}. */
-  void computeSquaredDistances(float[] vector, double[] result) {
+  public void computeSquaredDistances(float[] vector, double[] result) {
     if (columns.length == 0) {
       computeByRow(vector, result);
     } else {
@@ -44,7 +45,7 @@ final class CenterTable {
   }
 
   /** Returns the index of the smallest value; a tie goes to the lowest index. */
-  static int findMinimumIndex(double[] values) {
+  public static int findMinimumIndex(double[] values) {
     int minimumIndex = 0;
     double minimum = values[0];
     for (int index = 1; index < values.length; index++) {

@@ -1,23 +1,102 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.TreeNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Plans the routing tree for a bulk import into an empty cluster. */
+/**
+ * Plans the routing tree for a bulk import into an empty cluster: it separates the clusters of a
+ * sample, cuts those that exceed a cell, and packs the parts into cells by the queries they share.
+ */
 public final class BulkPlanner {
+  /** Estimates the size of a cell with a standard deviation of 5%. */
+  private static final int SAMPLE_SIZE_PER_CELL = 400;
+
+  /** Resolves a few thousand clusters, however few cells there are. */
+  private static final int MIN_SAMPLE_SIZE = 100_000;
+
+  private static final int MAX_SAMPLE_SIZE = 1_000_000;
+
+  /** A cluster of more cells than this is cut by k-means first; binary cuts balance better. */
+  private static final int MAX_BINARY_PART_COUNT = 8;
+
+  /** The mean size of a k-means part, as a share of a cell. */
+  private static final double K_MEANS_FILL = 0.75;
+
   private BulkPlanner() {}
 
   /** Returns the number of rows to sample, which is at most {@code totalCount}. */
   public static int getSampleSize(long totalCount, int targetCellSize) {
-    return (int) Math.min(totalCount, 65_536);
+    checkTargetCellSize(targetCellSize);
+    double size = (double) totalCount / targetCellSize * SAMPLE_SIZE_PER_CELL;
+    return (int) Math.min(totalCount, Math.clamp((long) size, MIN_SAMPLE_SIZE, MAX_SAMPLE_SIZE));
   }
 
-  /** Plans cells of at most about {@code targetCellSize} points from a uniform sample. */
+  /**
+   * Plans cells of at most about {@code targetCellSize} points. Identical vectors stay in one cell,
+   * whatever their number. The root has the id {@link TreeNode#ROOT_ID}, the other ids are
+   * consecutive from 1, and no node has an owner.
+   *
+   * @param sample rows chosen uniformly from the {@code totalCount} points, in any order
+   */
   public static BulkPlan plan(
       int dimension, float[] sample, long totalCount, int targetCellSize, RandomGenerator random) {
-    return new BulkPlan(
-        List.of(TreeNode.createLeaf(TreeNode.ROOT_ID, TreeNode.NO_OWNER)),
-        List.of(new long[] {TreeNode.ROOT_ID}));
+    checkTargetCellSize(targetCellSize);
+    if (dimension < 1 || sample.length % dimension != 0) {
+      throw new IllegalArgumentException(
+          "sample.length=%d is not a multiple of dimension=%d".formatted(sample.length, dimension));
+    }
+    long[] rootIds = {TreeNode.ROOT_ID};
+    BulkPlan singleCell =
+        new BulkPlan(
+            List.of(TreeNode.createLeaf(TreeNode.ROOT_ID, TreeNode.NO_OWNER)), List.of(rootIds));
+    if (totalCount <= targetCellSize || sample.length == 0) {
+      return singleCell;
+    }
+    List<float[]> points = Vectors.sampleRows(dimension, sample, MAX_SAMPLE_SIZE, random);
+    double capacity = Math.max(1, (double) targetCellSize * points.size() / totalCount);
+    List<Probe> probes = ClusterFinder.createProbes(points, true);
+    DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
+    List<List<Region>> parts = new ArrayList<>();
+    for (ClusterSeparator.Unit unit : new ClusterSeparator(probes).separate(draft)) {
+      cutToCapacity(unit.leaves(), capacity, parts, random);
+    }
+    List<List<Region>> groups = new AffinityGraph(parts).packGroups(capacity);
+    if (groups.size() == 1) {
+      return singleCell;
+    }
+    DraftTree.Result result = draft.build(groups, TreeNode.NO_OWNER, 1);
+    return new BulkPlan(result.refinements(), result.leafGroups());
+  }
+
+  private static void cutToCapacity(
+      List<Region> leaves, double capacity, List<List<Region>> parts, RandomGenerator random) {
+    int weight = Region.computeWeight(leaves);
+    if (weight <= capacity) {
+      parts.add(leaves);
+      return;
+    }
+    // The margin keeps the error of each cut from forcing one more.
+    int partCount = (int) Math.ceil(1.03 * weight / capacity);
+    List<List<Region>> pieces =
+        partCount > MAX_BINARY_PART_COUNT
+            ? ClusterCutter.cutInMany(leaves, (int) (partCount / K_MEANS_FILL), random)
+            : ClusterCutter.cutInTwo(
+                leaves, (double) Math.floorDiv(partCount, 2) / partCount, random);
+    for (List<Region> piece : pieces) {
+      if (Region.computeWeight(piece) > 0.99 * weight) {
+        parts.add(piece);
+      } else if (!piece.isEmpty()) {
+        cutToCapacity(piece, capacity, parts, random);
+      }
+    }
+  }
+
+  private static void checkTargetCellSize(int targetCellSize) {
+    if (targetCellSize < 1) {
+      throw new IllegalArgumentException(
+          "targetCellSize=%d is not positive".formatted(targetCellSize));
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.TreeNode;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * What the planners know about one cell.
@@ -21,7 +22,7 @@ public record CellSample(
     float[] points,
     List<QueryBall> queries) {
   /** The number of points to sample from a cell that has more. */
-  public static final int MAX_POINT_COUNT = 16_384;
+  public static final int MAX_POINT_COUNT = 32_768;
 
   /** The number of queries to keep. */
   public static final int MAX_QUERY_COUNT = 512;
@@ -31,5 +32,17 @@ public record CellSample(
       throw new IllegalArgumentException(
           "points.length=%d is not a multiple of dimension=%d".formatted(points.length, dimension));
     }
+  }
+
+  /** Returns up to {@code maxCount} points in random order; fewer in high dimensions. */
+  List<float[]> selectPoints(int maxCount, RandomGenerator random) {
+    int affordableCount = (int) ((long) maxCount * 64 / Math.max(64, dimension));
+    return Vectors.sampleRows(dimension, points, Math.max(affordableCount, 2048), random);
+  }
+
+  /** Returns the share of {@code sampleSize} points that is safely at most half of the cell. */
+  double computeMaxMovedShare(int sampleSize) {
+    double unsampledShare = Math.max(0, 1 - (double) sampleSize / pointCount);
+    return 0.5 - 4 * Math.sqrt(0.25 * unsampledShare / sampleSize);
   }
 }

@@ -1,0 +1,106 @@
+package dev.coppice.geometry.partition;
+
+import dev.coppice.geometry.CenterTable;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the clusters of a sample at any scale: the connected components of its neighbor graph,
+ * without the edges that are long for the density at either end.
+ */
+final class ClusterFinder {
+  private static final int MIN_CLUSTER_SIZE = 6;
+
+  /** The neighbor whose distance measures the density at a point. */
+  private static final int DENSITY_RANK = 3;
+
+  private static final double MAX_EDGE_RATIO = 1.25;
+
+  /** A component that surrounds this many much smaller ones is background, not a cluster. */
+  private static final int MIN_SURROUNDED_COUNT = 3;
+
+  private ClusterFinder() {}
+
+  /**
+   * Returns one probe for each point, in no particular order. Its radius, the distance to the
+   * nearest other point of the sample, estimates that of a query; it is 0 outside the clusters.
+   *
+   * @param points one or more points in random order
+   */
+  static List<Probe> createProbes(List<float[]> points, boolean isCounted) {
+    NeighborGraph graph = new NeighborGraph(points);
+    List<List<Probe>> components = new ArrayList<>();
+    List<Probe> unclustered = new ArrayList<>();
+    for (IntList component : findComponents(graph, points.size())) {
+      boolean isLarge = component.size() >= MIN_CLUSTER_SIZE;
+      List<Probe> members = new ArrayList<>();
+      for (int point : component) {
+        double radius = isLarge ? graph.getDistance(point, 0) : 0;
+        members.add(new Probe(points.get(point), radius, Probe.NO_CLUSTER, isCounted));
+      }
+      if (isLarge) {
+        components.add(members);
+      } else {
+        unclustered.addAll(members);
+      }
+    }
+    boolean[] isBackground = findBackground(components);
+    List<Probe> probes = new ArrayList<>(unclustered);
+    int clusterCount = 0;
+    for (int component = 0; component < components.size(); component++) {
+      int cluster = isBackground[component] ? Probe.NO_CLUSTER : clusterCount++;
+      for (Probe member : components.get(component)) {
+        double radius = isBackground[component] ? 0 : member.radius();
+        probes.add(new Probe(member.center(), radius, cluster, isCounted));
+      }
+    }
+    return probes;
+  }
+
+  private static List<IntList> findComponents(NeighborGraph graph, int pointCount) {
+    DisjointSets sets = new DisjointSets(pointCount);
+    for (int point = 0; point < pointCount; point++) {
+      for (int rank = 0; rank < NeighborGraph.NEIGHBOR_COUNT; rank++) {
+        int neighbor = graph.getNeighbor(point, rank);
+        double first = graph.getDistance(point, DENSITY_RANK);
+        double second = graph.getDistance(neighbor, DENSITY_RANK);
+        if (Double.isFinite(first + second)
+            && graph.getDistance(point, rank) <= MAX_EDGE_RATIO * Math.min(first, second)) {
+          sets.unite(point, neighbor);
+        }
+      }
+    }
+    return sets.listSets();
+  }
+
+  /**
+   * Outliers and the points of thinly sampled clusters link to each other across the whole data
+   * set. They are left in the remainder, where a later, denser sample can resolve them.
+   */
+  private static boolean[] findBackground(List<List<Probe>> components) {
+    boolean[] isBackground = new boolean[components.size()];
+    if (components.isEmpty()) {
+      return isBackground;
+    }
+    List<Enclosure> balls = components.stream().map(Enclosure::fit).toList();
+    CenterTable table = Vectors.createTable(balls.stream().map(Enclosure::center).toList());
+    double[] squaredDistances = new double[balls.size()];
+    for (int outer = 0; outer < balls.size(); outer++) {
+      Enclosure ball = balls.get(outer);
+      table.computeSquaredDistances(ball.center(), squaredDistances);
+      int surroundedCount = 0;
+      int surroundedSize = 0;
+      for (int inner = 0; inner < balls.size(); inner++) {
+        if (2 * balls.get(inner).radius() < ball.radius()
+            && ball.containsMostOf(balls.get(inner), squaredDistances[inner])) {
+          surroundedCount++;
+          surroundedSize += components.get(inner).size();
+        }
+      }
+      isBackground[outer] =
+          surroundedCount >= MIN_SURROUNDED_COUNT || surroundedSize > components.get(outer).size();
+    }
+    return isBackground;
+  }
+}

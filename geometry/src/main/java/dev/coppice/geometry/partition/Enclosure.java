@@ -1,0 +1,39 @@
+package dev.coppice.geometry.partition;
+
+import dev.coppice.geometry.Distance;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A ball that wholly contains nearly all the queries of a cluster, so that they skip the later
+ * balls and the remainder.
+ *
+ * @param medianDistance the median distance from the center to a member
+ */
+record Enclosure(float[] center, double radius, double medianDistance) {
+  private static final double COVERED_SHARE = 0.99;
+  private static final double INFLATION = 1.03;
+
+  static Enclosure fit(List<Probe> members) {
+    float[] center = Vectors.computeMean(Probe.listCenters(members));
+    int count = members.size();
+    double[] distances = new double[count];
+    double[] extents = new double[count];
+    for (int index = 0; index < count; index++) {
+      Probe member = members.get(index);
+      distances[index] = Math.sqrt(Distance.computeSquaredDistance(center, member.center()));
+      extents[index] = distances[index] + member.radius();
+    }
+    Arrays.sort(distances);
+    Arrays.sort(extents);
+    // A mean is nearer to the few points that it was computed from than to new ones.
+    double inflation = INFLATION + 1.0 / count;
+    return new Enclosure(
+        center, inflation * extents[(int) (COVERED_SHARE * count)], distances[count / 2]);
+  }
+
+  /** Returns whether most members of {@code other}, whose center is this far away, are inside. */
+  boolean containsMostOf(Enclosure other, double squaredCenterDistance) {
+    return squaredCenterDistance + other.medianDistance * other.medianDistance < radius * radius;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.coppice.geometry.partition;
+
+import dev.coppice.geometry.CenterTable;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The approximate nearest neighbors of each point of a sample, found with O(n^1.5) distances. Each
+ * point is stored in the buckets of its few nearest pivots and searches the bucket of the nearest.
+ */
+final class NeighborGraph {
+  static final int NEIGHBOR_COUNT = 6;
+  private static final int BUCKETS_PER_POINT = 3;
+
+  /** Bounds the time spent on duplicates, which all share a bucket. */
+  private static final int MAX_BUCKET_SIZE = 4096;
+
+  private final int[][] neighbors;
+  private final double[][] squaredDistances;
+
+  /** The points must be in random order, because the first ones become the pivots. */
+  NeighborGraph(List<float[]> points) {
+    neighbors = new int[points.size()][NEIGHBOR_COUNT];
+    squaredDistances = new double[points.size()][NEIGHBOR_COUNT];
+    int pivotCount = Math.max(1, (int) Math.sqrt(2.0 * points.size()) - 32);
+    IntList[] storedPoints = Vectors.createIndexLists(pivotCount);
+    IntList[] searchingPoints = Vectors.createIndexLists(pivotCount);
+    CenterTable pivots = Vectors.createTable(points.subList(0, pivotCount));
+    double[] pivotDistances = new double[pivotCount];
+    int[] buckets = new int[Math.min(BUCKETS_PER_POINT, pivotCount)];
+    double[] bucketDistances = new double[buckets.length];
+    for (int point = 0; point < points.size(); point++) {
+      pivots.computeSquaredDistances(points.get(point), pivotDistances);
+      selectSmallest(pivotDistances, buckets, bucketDistances);
+      searchingPoints[buckets[0]].add(point);
+      for (int bucket : buckets) {
+        if (storedPoints[bucket].size() < MAX_BUCKET_SIZE) {
+          storedPoints[bucket].add(point);
+        }
+      }
+    }
+    for (int bucket = 0; bucket < pivotCount; bucket++) {
+      if (!searchingPoints[bucket].isEmpty()) {
+        searchBucket(points, storedPoints[bucket].toIntArray(), searchingPoints[bucket]);
+      }
+    }
+  }
+
+  /** Returns the neighbor of the given rank, from 0; meaningless if its distance is infinite. */
+  int getNeighbor(int point, int rank) {
+    return neighbors[point][rank];
+  }
+
+  /** Returns the distance to the neighbor of the given rank, or infinity if none was found. */
+  double getDistance(int point, int rank) {
+    return Math.sqrt(squaredDistances[point][rank]);
+  }
+
+  private void searchBucket(List<float[]> points, int[] stored, IntList searching) {
+    CenterTable table = Vectors.createTable(Arrays.stream(stored).mapToObj(points::get).toList());
+    double[] distances = new double[stored.length];
+    for (int point : searching) {
+      table.computeSquaredDistances(points.get(point), distances);
+      int ownIndex = Arrays.binarySearch(stored, point);
+      if (ownIndex >= 0) {
+        distances[ownIndex] = Double.POSITIVE_INFINITY;
+      }
+      selectSmallest(distances, neighbors[point], squaredDistances[point]);
+      for (int rank = 0; rank < NEIGHBOR_COUNT; rank++) {
+        neighbors[point][rank] = stored[neighbors[point][rank]];
+      }
+    }
+  }
+
+  /** Fills {@code smallest} with the smallest values, ascending, and {@code indexes} to match. */
+  private static void selectSmallest(double[] values, int[] indexes, double[] smallest) {
+    Arrays.fill(smallest, Double.POSITIVE_INFINITY);
+    int last = smallest.length - 1;
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] < smallest[last]) {
+        int rank = last;
+        for (; rank > 0 && values[index] < smallest[rank - 1]; rank--) {
+          smallest[rank] = smallest[rank - 1];
+          indexes[rank] = indexes[rank - 1];
+        }
+        smallest[rank] = values[index];
+        indexes[rank] = index;
+      }
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.coppice.geometry.partition;
+
+import java.util.List;
+
+/**
+ * A ball that a plan is fitted to: a sampled query, or a sampled point that stands for the queries
+ * near it.
+ *
+ * @param cluster an index into the list of clusters, or {@link #NO_CLUSTER}
+ * @param isCounted whether the probe counts toward the quantity that the plan balances
+ */
+record Probe(float[] center, double radius, int cluster, boolean isCounted) {
+  static final int NO_CLUSTER = -1;
+
+  /** Returns a probe for a sampled query that belongs to no cluster. */
+  static Probe fromQuery(QueryBall query, boolean isCounted) {
+    return new Probe(query.center(), query.radius(), NO_CLUSTER, isCounted);
+  }
+
+  static List<float[]> listCenters(List<Probe> probes) {
+    return probes.stream().map(Probe::center).toList();
+  }
+
+  Probe withCluster(int newCluster) {
+    return new Probe(center, radius, newCluster, isCounted);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.coppice.geometry.partition;
+
+import dev.coppice.geometry.Division;
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A node of a {@link DraftTree}, with the probes that intersect it. Compared by identity. */
+final class Region {
+  /** The radius of the smallest ball that this region descends from, or infinity. */
+  final double enclosingRadius;
+
+  /** The probes whose centers are in this region. */
+  final List<Probe> members = new ArrayList<>();
+
+  /** The probes that a router would send here, members included. */
+  final List<Probe> visitors = new ArrayList<>();
+
+  private @Nullable Division division;
+  private List<Region> children = List.of();
+
+  Region(double enclosingRadius) {
+    this.enclosingRadius = enclosingRadius;
+  }
+
+  @Nullable Division getDivision() {
+    return division;
+  }
+
+  List<Region> getChildren() {
+    return children;
+  }
+
+  /** Returns the number of counted members. */
+  int computeWeight() {
+    return (int) members.stream().filter(Probe::isCounted).count();
+  }
+
+  static int computeWeight(List<Region> regions) {
+    return regions.stream().mapToInt(Region::computeWeight).sum();
+  }
+
+  /** Divides this leaf, routes its probes to the children, and returns the children. */
+  List<Region> refine(Division newDivision) {
+    division = newDivision;
+    children = new ArrayList<>();
+    for (int index = 0; index < newDivision.getChildCount(); index++) {
+      children.add(new Region(computeChildRadius(enclosingRadius, newDivision, index)));
+    }
+    RoutingTree tree = new RoutingTree(newDivision.centers().length / newDivision.centerCount());
+    tree.merge(List.of(new TreeNode(TreeNode.ROOT_ID, 1, TreeNode.NO_OWNER, newDivision, 1)));
+    LongFunction<Region> getChild = id -> children.get((int) id - 1);
+    int memberIndex = 0;
+    for (Probe probe : visitors) {
+      // The members are a subsequence of the visitors.
+      if (memberIndex < members.size() && members.get(memberIndex).equals(probe)) {
+        memberIndex++;
+        getChild.apply(tree.findLeaf(probe.center()).id()).members.add(probe);
+      }
+      tree.findLeaves(
+          probe.center(),
+          probe.radius() * probe.radius(),
+          (leaf, _) -> getChild.apply(leaf.id()).visitors.add(probe));
+    }
+    return children;
+  }
+
+  /** Returns the enclosing radius of a child, given that of its parent. */
+  static double computeChildRadius(double parentRadius, Division division, int childIndex) {
+    return division instanceof Division.Balls balls && childIndex < balls.centerCount()
+        ? Math.min(parentRadius, balls.radii()[childIndex])
+        : parentRadius;
+  }
+
+  /** Returns the leaves at or below this region, in child order. */
+  List<Region> listLeaves() {
+    return children.isEmpty()
+        ? List.of(this)
+        : children.stream().flatMap(child -> child.listLeaves().stream()).toList();
+  }
+}

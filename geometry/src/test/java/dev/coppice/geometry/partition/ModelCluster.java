@@ -1,0 +1,232 @@
+package dev.coppice.geometry.partition;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** A cluster in one thread that applies the planners' plans as the server does. */
+final class ModelCluster {
+  /** A query with its exact neighbors and the distance to the farthest of them. */
+  record Query(float[] center, double radius, List<float[]> neighbors) {}
+
+  private static final class Cell {
+    final LongSortedSet leafIds = new LongRBTreeSet();
+    final List<float[]> points = new ArrayList<>();
+    int sizeAtLastRefusal;
+  }
+
+  private final int dimension;
+  private final int maxCellSize;
+  private final SplittableRandom random;
+  private final RoutingTree tree;
+  private final Map<Long, Cell> cells = new TreeMap<>();
+  private long nextNodeId = 1;
+  private long nextLabel = 2;
+  private double maxMovedShare;
+  private long maxSplitNanos;
+
+  ModelCluster(int dimension, int maxCellSize, long seed) {
+    this.dimension = dimension;
+    this.maxCellSize = maxCellSize;
+    random = new SplittableRandom(seed);
+    tree = new RoutingTree(dimension);
+    tree.merge(List.of(TreeNode.createLeaf(TreeNode.ROOT_ID, 1)));
+    cells.put(1L, new Cell());
+    cells.get(1L).leafIds.add(TreeNode.ROOT_ID);
+  }
+
+  RoutingTree getTree() {
+    return tree;
+  }
+
+  List<Long> getLabels() {
+    return List.copyOf(cells.keySet());
+  }
+
+  int getCellSize(long label) {
+    return cells.get(label).points.size();
+  }
+
+  int getLargestCellSize() {
+    return cells.keySet().stream().mapToInt(this::getCellSize).max().orElseThrow();
+  }
+
+  /** Returns the largest share of a cell's points that a size split moved. */
+  double getMaxMovedShare() {
+    return maxMovedShare;
+  }
+
+  long getMaxSplitNanos() {
+    return maxSplitNanos;
+  }
+
+  /** Stores a point, and splits its cell if that is then too large. */
+  void insert(float[] point) {
+    long label = tree.findLeaf(point).owner();
+    Cell cell = cells.get(label);
+    cell.points.add(point);
+    int size = cell.points.size();
+    if (size > maxCellSize && size > 1.25 * cell.sizeAtLastRefusal) {
+      CellSample sample = sampleCell(label, List.of());
+      long startNanos = System.nanoTime();
+      Optional<SplitPlan> plan =
+          SplitPlanner.planSizeSplit(sample, label, nextNodeId, maxCellSize, random);
+      maxSplitNanos = Math.max(maxSplitNanos, System.nanoTime() - startNanos);
+      plan.ifPresentOrElse(each -> split(label, each), () -> cell.sizeAtLastRefusal = size);
+      maxMovedShare = Math.max(maxMovedShare, 1 - (double) cell.points.size() / size);
+    }
+  }
+
+  /** Loads an empty cluster by a bulk plan, without splitting afterwards. */
+  void importPoints(List<float[]> points, int targetCellSize) {
+    int sampleSize = BulkPlanner.getSampleSize(points.size(), targetCellSize);
+    BulkPlan plan =
+        BulkPlanner.plan(
+                dimension, samplePoints(points, sampleSize), points.size(), targetCellSize, random)
+            .rebase(tree.getNode(TreeNode.ROOT_ID), 1, nextNodeId);
+    refine(1, plan.nodes());
+    for (long[] group : plan.leafGroups().subList(1, plan.leafGroups().size())) {
+      split(1, new SplitPlan(List.of(), group));
+    }
+    points.forEach(point -> cells.get(tree.findLeaf(point).owner()).points.add(point));
+  }
+
+  /** Applies {@code plan} to a cell, moves its leaves to a new cell, and returns the new label. */
+  long split(long label, SplitPlan plan) {
+    cells.put(nextLabel, new Cell());
+    refine(label, plan.refinements());
+    handOff(label, plan.movedLeafIds(), nextLabel);
+    return nextLabel++;
+  }
+
+  Optional<SplitPlan> planLoadSplit(long label, List<QueryBall> queries) {
+    return SplitPlanner.planLoadSplit(
+        sampleCell(label, queries), label, nextNodeId, maxCellSize, random);
+  }
+
+  /** Lets each cell make one fan-out repair, and returns the number of repairs. */
+  int repairFanOut(List<Query> queries) {
+    Map<Long, List<Query>> queriesByCell = new TreeMap<>();
+    for (Query query : queries) {
+      for (long label : findVisitedCells(query)) {
+        queriesByCell.computeIfAbsent(label, _ -> new ArrayList<>()).add(query);
+      }
+    }
+    int repairCount = 0;
+    for (Map.Entry<Long, List<Query>> entry : queriesByCell.entrySet()) {
+      long label = entry.getKey();
+      Collections.shuffle(entry.getValue(), random);
+      List<QueryBall> balls =
+          entry.getValue().stream()
+              .limit(CellSample.MAX_QUERY_COUNT)
+              .map(query -> new QueryBall(query.center(), query.radius(), isUseful(label, query)))
+              .toList();
+      long[] homeLabels =
+          balls.stream().mapToLong(ball -> tree.findLeaf(ball.center()).owner()).toArray();
+      Optional<RepairPlan> repair =
+          SplitPlanner.planFanOutRepair(
+              sampleCell(label, balls), homeLabels, label, nextNodeId, maxCellSize, random);
+      if (repair.isPresent()) {
+        refine(label, repair.get().plan().refinements());
+        handOff(label, repair.get().plan().movedLeafIds(), repair.get().recipientLabel());
+        repairCount++;
+      }
+    }
+    return repairCount;
+  }
+
+  /** Deletes each point with the given probability. */
+  void deletePoints(double probability) {
+    cells.values().forEach(cell -> cell.points.removeIf(_ -> random.nextDouble() < probability));
+  }
+
+  /** Merges each cell under a quarter of the maximum size into its best partner that has room. */
+  void mergeSmallCells() {
+    for (long label : getLabels()) {
+      int size = getCellSize(label);
+      MergePartners.findNeighbors(tree, label).stream()
+          .filter(
+              partner -> 4 * size < maxCellSize && 2 * (size + getCellSize(partner)) < maxCellSize)
+          .findFirst()
+          .ifPresent(partner -> merge(label, partner));
+    }
+  }
+
+  double computeMeanVisits(List<Query> queries) {
+    return queries.stream().mapToInt(query -> findVisitedCells(query).size()).average().orElse(0);
+  }
+
+  private void merge(long label, long partner) {
+    handOff(label, cells.get(label).leafIds.toLongArray(), partner);
+    cells.remove(label);
+    LongSortedSet leafIds = cells.get(partner).leafIds;
+    long[] ids = leafIds.toLongArray();
+    tree.setRemovalListener(leafIds::remove);
+    tree.merge(RebuildPlanner.planCollapse(tree.getPathNodes(ids), ids, partner))
+        .forEach(leaf -> leafIds.add(leaf.id()));
+  }
+
+  private boolean isUseful(long label, Query query) {
+    return query.neighbors().stream().anyMatch(point -> tree.findLeaf(point).owner() == label);
+  }
+
+  private LongSortedSet findVisitedCells(Query query) {
+    LongSortedSet labels = new LongRBTreeSet();
+    tree.findLeaves(
+        query.center(), query.radius() * query.radius(), (leaf, _) -> labels.add(leaf.owner()));
+    return labels;
+  }
+
+  private void refine(long label, List<TreeNode> refinements) {
+    if (tree.merge(refinements).size() != refinements.size()) {
+      throw new AssertionError("a refinement of label=%d did not apply".formatted(label));
+    }
+    for (TreeNode node : refinements) {
+      cells.get(label).leafIds.remove(node.id());
+      nextNodeId += node.getChildCount();
+      if (node.isLeaf()) {
+        cells.get(label).leafIds.add(node.id());
+      }
+    }
+  }
+
+  private void handOff(long donorLabel, long[] leafIds, long recipientLabel) {
+    Cell donor = cells.get(donorLabel);
+    for (long id : leafIds) {
+      if (!donor.leafIds.remove(id)) {
+        throw new AssertionError("label=%d does not own leaf id=%d".formatted(donorLabel, id));
+      }
+      cells.get(recipientLabel).leafIds.add(id);
+    }
+    tree.merge(
+        Arrays.stream(leafIds).mapToObj(id -> tree.getNode(id).withOwner(recipientLabel)).toList());
+    List<float[]> points = List.copyOf(donor.points);
+    donor.points.clear();
+    points.forEach(point -> cells.get(tree.findLeaf(point).owner()).points.add(point));
+  }
+
+  private CellSample sampleCell(long label, List<QueryBall> queries) {
+    Cell cell = cells.get(label);
+    long[] leafIds = cell.leafIds.toLongArray();
+    float[] points = samplePoints(cell.points, CellSample.MAX_POINT_COUNT);
+    return new CellSample(
+        dimension, tree.getPathNodes(leafIds), leafIds, cell.points.size(), points, queries);
+  }
+
+  private float[] samplePoints(List<float[]> points, int maxCount) {
+    List<float[]> shuffled = new ArrayList<>(points);
+    Collections.shuffle(shuffled, random);
+    return points.isEmpty()
+        ? new float[0]
+        : Vectors.concatenate(shuffled.subList(0, Math.min(maxCount, points.size())));
+  }
+}
