@@ -1,0 +1,255 @@
+package dev.coppice.bench.workload;
+
+import dev.coppice.bench.data.Dataset;
+import dev.coppice.bench.data.Points;
+import dev.coppice.bench.data.RandomStream;
+import dev.coppice.bench.data.Rows;
+import dev.coppice.bench.workload.Writes.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+
+/** Composes the phases of one scenario. */
+final class ScenarioBuilder {
+  private static final int QUERY_ROW_COUNT = 100_000;
+  private static final double HOT_QUERY_SHARE = 0.4;
+  private static final double HOT_DATA_FRACTION = 0.005;
+  private static final int RAMP_STEP_COUNT = 8;
+  private static final double ALTERNATION_SECONDS = 10;
+  private static final double MAX_COOL_DOWN_SECONDS = 120;
+  private static final int IDENTICAL_VECTOR_COUNT = 200_000;
+  private static final double IDENTICAL_QUERY_SHARE = 0.01;
+  private static final double MOVING_CELL_QUERY_SHARE = 0.1;
+  private static final int GROWTH_STEP_COUNT = 5;
+  private static final int INITIAL_SIZE_DIVISOR = 100;
+  private static final int STALE_CLIENT_COUNT = 2_000;
+
+  /** A region and the queries of which a share falls into it. */
+  private record Hotspot(Rows region, Rows queries) {}
+
+  private final WorkloadSpec spec;
+  private final Dataset dataset;
+  private final RandomStream stream;
+  private final Rows base;
+  private final Rows uniformQueries;
+  private final WritePatterns patterns;
+  private final List<Phase> phases = new ArrayList<>();
+  private long writeCount;
+
+  ScenarioBuilder(WorkloadSpec spec, Dataset dataset) {
+    this.spec = spec;
+    this.dataset = dataset;
+    stream = new RandomStream(spec.seed()).derive("scenario");
+    base = createBase();
+    uniformQueries = dataset.uniformQueries().limit(QUERY_ROW_COUNT);
+    patterns = new WritePatterns(dataset, base.count(), stream.derive("writes"));
+  }
+
+  Workload buildWorkload() {
+    double seconds = spec.durationSeconds();
+    switch (spec.scenario()) {
+      case STEADY ->
+          addMixedPhase("steady", seconds, dataset.skewedQueries().limit(QUERY_ROW_COUNT));
+      case UNIFORM -> addMixedPhase("uniform", seconds, uniformQueries);
+      case HOTSPOT -> {
+        addMixedPhase("uniform", seconds, uniformQueries);
+        addHotPhase("hotspot-1", seconds, createHotspot(findRegion(0), HOT_QUERY_SHARE));
+        addHotPhase("hotspot-2", seconds, createHotspot(findRegion(1), HOT_QUERY_SHARE));
+      }
+      case HOTSPOT_RAMP -> addRampPhases();
+      case HOTSPOT_ALTERNATING -> addAlternatingPhases();
+      case REPEATED_QUERY -> {
+        addMixedPhase("uniform", seconds, uniformQueries);
+        addMixedPhase(
+            "repeated-query", seconds, mixQueries(uniformQueries.limit(1), HOT_QUERY_SHARE));
+      }
+      case IDENTICAL_VECTORS ->
+          addMixedPhase(
+              "identical-vectors",
+              seconds,
+              mixQueries(dataset.base().limit(1), IDENTICAL_QUERY_SHARE));
+      case MOVING_CELL -> addMovingCellPhases();
+      case STALE_ROUTERS -> {
+        addGrowthPhases();
+        addShrinkPhase();
+        addSettledPhase();
+      }
+      case GROWTH -> {
+        addGrowthPhases();
+        addSettledPhase();
+      }
+      case SHRINK -> {
+        addShrinkPhase();
+        addSettledPhase();
+      }
+      case CHURN ->
+          addPhase("churn", seconds, uniformQueries, spec.writeRate(), patterns.createChurn());
+    }
+    int staleClientCount = spec.scenario() == Scenario.STALE_ROUTERS ? STALE_CLIENT_COUNT : 0;
+    return new Workload(
+        spec.k(), Points.createWithRowIds(base), List.copyOf(phases), staleClientCount);
+  }
+
+  private Rows createBase() {
+    long count = dataset.base().count();
+    return switch (spec.scenario()) {
+      case IDENTICAL_VECTORS ->
+          dataset.base().select(count + IDENTICAL_VECTOR_COUNT, row -> row < count ? row : 0);
+      case GROWTH, STALE_ROUTERS -> getArrivals().limit(Math.ceilDiv(count, INITIAL_SIZE_DIVISOR));
+      default -> dataset.base();
+    };
+  }
+
+  private Rows getArrivals() {
+    return spec.isDrifting() ? dataset.orderedBase() : dataset.shuffledBase();
+  }
+
+  private void addRampPhases() {
+    Rows region = findRegion(0);
+    addMixedPhase("uniform", spec.durationSeconds(), uniformQueries);
+    for (int step = 1; step <= RAMP_STEP_COUNT; step++) {
+      Hotspot hotspot = createHotspot(region, HOT_QUERY_SHARE * step / (RAMP_STEP_COUNT + 1));
+      addHotPhase("ramp-" + step, spec.durationSeconds() / RAMP_STEP_COUNT, hotspot);
+    }
+    addHotPhase("hotspot", spec.durationSeconds(), createHotspot(region, HOT_QUERY_SHARE));
+  }
+
+  private void addAlternatingPhases() {
+    List<Hotspot> hotspots =
+        List.of(
+            createHotspot(findRegion(0), HOT_QUERY_SHARE),
+            createHotspot(findRegion(1), HOT_QUERY_SHARE));
+    addMixedPhase("uniform", ALTERNATION_SECONDS, uniformQueries);
+    for (int index = 0; index * ALTERNATION_SECONDS < spec.durationSeconds(); index++) {
+      addHotPhase(
+          "hotspot-%d-round-%d".formatted(index % 2 + 1, index / 2 + 1),
+          ALTERNATION_SECONDS,
+          hotspots.get(index % 2));
+    }
+    addMixedPhase(
+        "cool-down", Math.min(spec.durationSeconds(), MAX_COOL_DOWN_SECONDS), uniformQueries);
+  }
+
+  private void addMovingCellPhases() {
+    Rows region = findRegion(0);
+    Rows queries = mixQueries(region, MOVING_CELL_QUERY_SHARE);
+    addPhase(
+        "grow",
+        spec.durationSeconds(),
+        queries,
+        spec.writeRate(),
+        patterns.createRegionWrites(region));
+    addBatchPhase(
+        "shrink",
+        queries,
+        new Writes(writeCount, row -> Mutation.createDelete(base.count() + row)));
+    addPhase(
+        "rewrite",
+        spec.durationSeconds(),
+        queries,
+        spec.writeRate(),
+        patterns.createRegionUpdates(region));
+  }
+
+  private void addGrowthPhases() {
+    Rows arrivals = getArrivals();
+    long addedCount = arrivals.count() - base.count();
+    for (int step = 0; step < GROWTH_STEP_COUNT; step++) {
+      long firstRow = base.count() + addedCount * step / GROWTH_STEP_COUNT;
+      long endRow = base.count() + addedCount * (step + 1) / GROWTH_STEP_COUNT;
+      Rows queries =
+          spec.isDrifting()
+              ? createEarlyQueries((double) firstRow / arrivals.count())
+              : uniformQueries;
+      addBatchPhase(
+          "growth-" + (step + 1),
+          queries,
+          new Writes(
+              endRow - firstRow, row -> new Mutation(firstRow + row, arrivals, firstRow + row)));
+    }
+  }
+
+  /** Deletes the ids that are not multiples of 10. */
+  private void addShrinkPhase() {
+    long count = dataset.base().count();
+    addBatchPhase(
+        "shrink",
+        uniformQueries,
+        new Writes(
+            count - Math.ceilDiv(count, 10), row -> Mutation.createDelete(row + row / 9 + 1)));
+  }
+
+  private void addSettledPhase() {
+    phases.add(
+        new Phase(
+            "settled", spec.durationSeconds(), spec.queryRate(), uniformQueries, 0, Writes.NONE));
+  }
+
+  private void addMixedPhase(String name, double seconds, Rows queries) {
+    addPhase(name, seconds, queries, spec.writeRate(), patterns.createMixedWrites());
+  }
+
+  private void addHotPhase(String name, double seconds, Hotspot hotspot) {
+    double rate = spec.writeRate() + spec.hotWriteRate();
+    LongFunction<Mutation> hotWrites = patterns.createRegionWrites(hotspot.region());
+    LongFunction<Mutation> mixedWrites = patterns.createMixedWrites();
+    RandomStream choices = stream.derive("hot writes");
+    addPhase(
+        name,
+        seconds,
+        hotspot.queries(),
+        rate,
+        index ->
+            (choices.createGenerator(index).nextDouble(rate) < spec.hotWriteRate()
+                    ? hotWrites
+                    : mixedWrites)
+                .apply(index));
+  }
+
+  /** Adds a phase that takes the next {@code seconds * writeRate} writes from {@code pattern}. */
+  private void addPhase(
+      String name, double seconds, Rows queries, double writeRate, LongFunction<Mutation> pattern) {
+    long firstIndex = writeCount;
+    var writes = new Writes((long) (seconds * writeRate), row -> pattern.apply(firstIndex + row));
+    writeCount += writes.count();
+    phases.add(new Phase(name, seconds, spec.queryRate(), queries, writeRate, writes));
+  }
+
+  /** Adds a phase that lasts as long as {@code writes} need. */
+  private void addBatchPhase(String name, Rows queries, Writes writes) {
+    Ranges.checkRange("write_rate", spec.writeRate(), 1, Ranges.MAX_RATE);
+    double seconds = Math.max(Ranges.MIN_DURATION_SECONDS, writes.count() / spec.writeRate());
+    phases.add(new Phase(name, seconds, spec.queryRate(), queries, spec.writeRate(), writes));
+  }
+
+  private Rows findRegion(int index) {
+    return dataset.findRegion(HOT_DATA_FRACTION, stream.derive("regions").createGenerator(index));
+  }
+
+  private Hotspot createHotspot(Rows region, double share) {
+    return new Hotspot(region, mixQueries(region, share));
+  }
+
+  private Rows mixQueries(Rows hotQueries, double share) {
+    RandomStream choices = stream.derive("hot queries");
+    return new Rows(
+        base.dimension(),
+        QUERY_ROW_COUNT,
+        row -> {
+          RandomGenerator random = choices.createGenerator(row);
+          return random.nextDouble() < share
+              ? hotQueries.readRow(random.nextLong(hotQueries.count()))
+              : uniformQueries.readRow(row % uniformQueries.count());
+        });
+  }
+
+  /** Returns queries on the first {@code fraction} of the data in drifting order. */
+  private Rows createEarlyQueries(double fraction) {
+    RandomStream choices = stream.derive("early queries");
+    long rowCount = (long) Math.ceil(fraction * dataset.orderedQueries().count());
+    return dataset
+        .orderedQueries()
+        .select(QUERY_ROW_COUNT, row -> choices.createGenerator(row).nextLong(rowCount));
+  }
+}
