@@ -1,0 +1,87 @@
+package dev.coppice.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** Untrusted bytes. Every read is checked against what remains. */
+final class Input {
+  private final ByteBuffer bytes;
+  private int remainingElementCount;
+
+  /**
+   * Views the readable bytes of {@code buffer}, without advancing it.
+   *
+   * @param maxElementCount the limit on the elements of all lists together
+   */
+  Input(ByteBuf buffer, int maxElementCount) {
+    bytes = buffer.nioBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
+    remainingElementCount = Math.min(maxElementCount, bytes.remaining());
+  }
+
+  int getPosition() {
+    return bytes.position();
+  }
+
+  /** Returns the buffer, from which the caller must consume exactly {@code byteCount} bytes. */
+  ByteBuffer require(long byteCount) {
+    if (byteCount > bytes.remaining()) {
+      throw new MalformedDataException(
+          "expected %d bytes at offset=%d, but %d remain"
+              .formatted(byteCount, bytes.position(), bytes.remaining()));
+    }
+    return bytes;
+  }
+
+  /** Consumes {@code byteCount} bytes and returns a little-endian view of them. */
+  ByteBuffer readSlice(long byteCount) {
+    int start = require(byteCount).position();
+    bytes.position(start + (int) byteCount);
+    return bytes.slice(start, (int) byteCount).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  boolean readBoolean() {
+    return toBoolean(require(1).get());
+  }
+
+  static boolean toBoolean(byte value) {
+    if (value != 0 && value != 1) {
+      throw new MalformedDataException("boolean=%d is neither 0 nor 1".formatted(value));
+    }
+    return value == 1;
+  }
+
+  /** Reads what {@link Lengths#write} wrote. */
+  int readLength() {
+    long length = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+      byte next = require(1).get();
+      length |= (long) (next & 0x7f) << shift;
+      if (next >= 0 && length <= Integer.MAX_VALUE) {
+        return (int) length;
+      }
+    }
+    throw new MalformedDataException(
+        "the length before offset=%d exceeds 31 bits".formatted(bytes.position()));
+  }
+
+  /** Reads the size of a list. Nested lists share one limit, which bounds their total memory. */
+  int readElementCount() {
+    int elementCount = readLength();
+    require(elementCount);
+    if (elementCount > remainingElementCount) {
+      throw new MalformedDataException(
+          "elementCount=%d exceeds the remaining limit of %d list elements"
+              .formatted(elementCount, remainingElementCount));
+    }
+    remainingElementCount -= elementCount;
+    return elementCount;
+  }
+
+  void checkConsumed() {
+    if (bytes.hasRemaining()) {
+      throw new MalformedDataException(
+          "%d bytes follow the end of the value".formatted(bytes.remaining()));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.coppice.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lists: the size, then the elements. A decoded list is unmodifiable. */
+record ListCodec(Member element) implements ValueCodec {
+  @Override
+  public void write(Object value, ByteBuf output, int depth) {
+    List<?> elements = (List<?>) value;
+    Lengths.write(elements.size(), output);
+    for (Object next : elements) {
+      element.write(next, output, depth);
+    }
+  }
+
+  @Override
+  public Object read(Input input, int depth) {
+    int elementCount = input.readElementCount();
+    List<@Nullable Object> elements = new ArrayList<>(elementCount);
+    for (int index = 0; index < elementCount; index++) {
+      elements.add(element.read(input, depth));
+    }
+    return Collections.unmodifiableList(elements);
+  }
+
+  @Override
+  public Object getDefault() {
+    return List.of();
+  }
+}

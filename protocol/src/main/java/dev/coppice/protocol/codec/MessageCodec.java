@@ -1,0 +1,72 @@
+package dev.coppice.protocol.codec;
+
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Envelope;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+
+/**
+ * Encodes envelopes. Thread-safe. The tag of a message does not depend on the other roots, so a
+ * client and a node agree on the messages that both know.
+ *
+ * <pre>
+ * i64 requestId | u8 isReply | i64 clusterId | i32 load | i32 tag | the message as a record
+ * </pre>
+ */
+public final class MessageCodec {
+  /** Bounds the heap that one message can take, since a one-byte element decodes to an object. */
+  private static final int MAX_LIST_ELEMENT_COUNT = 1 << 21;
+
+  private final UnionCodec messages = new UnionCodec("message");
+
+  private MessageCodec(List<Class<? extends Message>> sealedRoots) {
+    var builder = new CodecBuilder();
+    sealedRoots.forEach(root -> builder.addAlternatives(messages, root));
+  }
+
+  /** Derives a codec for the records below {@code sealedRoots}, as {@link RecordCodec#of} does. */
+  public static MessageCodec of(List<Class<? extends Message>> sealedRoots) {
+    return new MessageCodec(sealedRoots);
+  }
+
+  public byte[] encode(Envelope envelope) {
+    ByteBuf output = Unpooled.buffer();
+    write(envelope, output);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  /** Decodes all of {@code bytes}, as {@link #read} does. */
+  public Envelope decode(byte[] bytes) {
+    return read(Unpooled.wrappedBuffer(bytes));
+  }
+
+  /** Appends {@code envelope} to {@code output}, which must not be a composite buffer. */
+  public void write(Envelope envelope, ByteBuf output) {
+    output
+        .writeLongLE(envelope.requestId())
+        .writeBoolean(envelope.isReply())
+        .writeLongLE(envelope.clusterId())
+        .writeIntLE(envelope.load());
+    messages.write(envelope.message(), output, 0);
+  }
+
+  /**
+   * Consumes all of {@code frame}.
+   *
+   * @throws MalformedDataException unless it is exactly one valid envelope
+   */
+  public Envelope read(ByteBuf frame) {
+    var input = new Input(frame, MAX_LIST_ELEMENT_COUNT);
+    long requestId = input.require(Long.BYTES).getLong();
+    boolean isReply = input.readBoolean();
+    long clusterId = input.require(Long.BYTES).getLong();
+    int load = input.require(Integer.BYTES).getInt();
+    var envelope =
+        new Envelope(requestId, isReply, clusterId, load, (Message) messages.read(input, 0));
+    input.checkConsumed();
+    frame.skipBytes(input.getPosition());
+    return envelope;
+  }
+}

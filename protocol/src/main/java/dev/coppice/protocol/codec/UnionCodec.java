@@ -1,0 +1,48 @@
+package dev.coppice.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Sealed interfaces: the tag of the record's simple name, then the record. */
+final class UnionCodec implements ValueCodec {
+  private record Alternative(Class<?> type, int tag, ValueCodec codec) {
+    @Override
+    public String toString() {
+      return type.getName();
+    }
+  }
+
+  private final String typeName;
+  private final Map<Class<?>, Alternative> alternativesByType = new HashMap<>();
+  private final TagTable<Alternative> alternativesByTag;
+
+  UnionCodec(String typeName) {
+    this.typeName = typeName;
+    alternativesByTag = new TagTable<>(typeName);
+  }
+
+  /** Adds a record, unless another branch of the hierarchy has already added it. */
+  void add(Class<?> type, ValueCodec codec) {
+    var alternative = new Alternative(type, TagTable.computeTag(type.getSimpleName()), codec);
+    if (alternativesByType.putIfAbsent(type, alternative) == null) {
+      alternativesByTag.add(type.getSimpleName(), alternative);
+    }
+  }
+
+  @Override
+  public void write(Object value, ByteBuf output, int depth) {
+    Alternative alternative = alternativesByType.get(value.getClass());
+    if (alternative == null) {
+      throw new IllegalArgumentException(
+          "%s is not a known %s".formatted(value.getClass().getName(), typeName));
+    }
+    output.writeIntLE(alternative.tag());
+    alternative.codec().write(value, output, depth);
+  }
+
+  @Override
+  public Object read(Input input, int depth) {
+    return alternativesByTag.read(input).codec().read(input, depth);
+  }
+}

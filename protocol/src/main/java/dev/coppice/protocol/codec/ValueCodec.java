@@ -1,0 +1,20 @@
+package dev.coppice.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** The encoding of one type. Every encoded value takes at least one byte. */
+interface ValueCodec {
+  /** The limit on nested records, which keeps a recursive type from overflowing the stack. */
+  int MAX_DEPTH = 200;
+
+  /** Appends {@code value}, which is enclosed by {@code depth} records. */
+  void write(Object value, ByteBuf output, int depth);
+
+  Object read(Input input, int depth);
+
+  /** Returns the value of a component that the writer did not have, or null if there is none. */
+  default @Nullable Object getDefault() {
+    return null;
+  }
+}
