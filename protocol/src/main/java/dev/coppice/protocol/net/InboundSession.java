@@ -1,0 +1,131 @@
+package dev.coppice.protocol.net;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.charset.StandardCharsets;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** A connection that a peer has opened. The listener learns of it only after authentication. */
+final class InboundSession extends Session implements Connection {
+  private final String peerAddress;
+  private Role role = Role.READ_ONLY;
+
+  InboundSession(NettyTransport transport, Channel channel) {
+    super(transport);
+    peerAddress = String.valueOf(channel.remoteAddress());
+    // A peer without TLS gets as far as the handshake, only to be told why it is refused.
+    transport
+        .getSecurity()
+        .getBinaryServerContext()
+        .ifPresent(context -> channel.pipeline().addLast(new OptionalSslHandler(context)));
+    attach(channel);
+  }
+
+  @Override
+  public void send(Envelope envelope) {
+    enqueue(envelope);
+  }
+
+  @Override
+  public Role getRole() {
+    return role;
+  }
+
+  @Override
+  Connection getConnection() {
+    return this;
+  }
+
+  @Override
+  void onHandshakeFrame(ByteBuf frame) {
+    Handshake.readPreamble(frame);
+    role = authenticate(frame.toString(StandardCharsets.UTF_8));
+    writeVerdict(new OkReply());
+    open(role);
+    transport.endHandshake(this);
+  }
+
+  private Role authenticate(String token) {
+    TransportSecurity security = transport.getSecurity();
+    if (!security.isPlaintext()) {
+      SslHandler tls = getChannel().pipeline().get(SslHandler.class);
+      if (tls == null) {
+        throw new CoppiceException(
+            ErrorCode.UNAUTHENTICATED,
+            "the node requires TLS: provide the cluster's CA certificate and a token");
+      }
+      if (hasVerifiedCertificate(tls)) {
+        return Role.NODE;
+      }
+    }
+    return security
+        .authenticate(token)
+        .orElseThrow(
+            () ->
+                new CoppiceException(
+                    ErrorCode.UNAUTHENTICATED, "the token is not valid for this cluster"));
+  }
+
+  private static boolean hasVerifiedCertificate(SslHandler tls) {
+    try {
+      return tls.engine().getSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
+    }
+  }
+
+  @Override
+  void onEnvelope(Envelope envelope) {
+    transport.deliverEnvelope(this, envelope);
+  }
+
+  @Override
+  void onViolation(ErrorReply error) {
+    flushOutput();
+    writeVerdict(error);
+    closeAfterLinger(error.message());
+  }
+
+  /** Sends a reply with request id 0, which concerns the connection as a whole. */
+  private void writeVerdict(Message verdict) {
+    writeControlFrame(
+        frame -> {
+          if (!isOpen()) {
+            Handshake.writePreamble(frame);
+          }
+          transport.getCodec().write(new Envelope(0, true, 0, 0, verdict), frame);
+        });
+  }
+
+  @Override
+  void onEnd(boolean wasOpen) {
+    transport.endHandshake(this);
+    if (wasOpen) {
+      loop.defer(() -> transport.reportDisconnect(this, null));
+    }
+  }
+
+  /** Stops reading the requests of a client that does not read its replies. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (isOpen() && role != Role.NODE) {
+      getChannel().config().setAutoRead(getChannel().isWritable());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return peerAddress;
+  }
+}

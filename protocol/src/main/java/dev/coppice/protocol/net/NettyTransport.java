@@ -1,0 +1,234 @@
+package dev.coppice.protocol.net;
+
+import dev.coppice.protocol.codec.MessageCodec;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Transport} over TCP. The envelopes of one turn go out in one write per connection.
+ * Several transports may share an event loop.
+ *
+ * <p>The constructor, {@link #setListener}, {@link #listen} and {@link #close} may be called on any
+ * thread; all else only on the event loop.
+ */
+public final class NettyTransport implements Transport, AutoCloseable {
+  /**
+   * The limit on an encoded envelope. A request or reply beyond it fails with {@code TOO_LARGE}.
+   */
+  public static final int MAX_FRAME_BYTES = 64 << 20;
+
+  private final EventLoop loop;
+  private final MessageCodec codec;
+  private final TransportSecurity security;
+  private final TransportLimits limits;
+  private final MemoryBudget nodeFrameBudget;
+  private final MemoryBudget clientFrameBudget;
+  private final Map<String, OutboundConnection> outboundConnections = new HashMap<>();
+  private final Set<Session> sessions = new LinkedHashSet<>();
+  private final SequencedSet<InboundSession> unauthenticatedSessions = new LinkedHashSet<>();
+  private final List<Channel> serverChannels = new ArrayList<>();
+  private volatile @Nullable Listener listener;
+  private long droppedEnvelopeCount;
+  private boolean isClosed;
+
+  public NettyTransport(EventLoop loop, MessageCodec codec, TransportSecurity security) {
+    this(loop, codec, security, TransportLimits.DEFAULT);
+  }
+
+  NettyTransport(
+      EventLoop loop, MessageCodec codec, TransportSecurity security, TransportLimits limits) {
+    this.loop = loop;
+    this.codec = codec;
+    this.security = security;
+    this.limits = limits;
+    nodeFrameBudget = new MemoryBudget(limits.partialFrameBytes());
+    clientFrameBudget = new MemoryBudget(limits.partialFrameBytes());
+  }
+
+  /** Sets the listener. Events before this call are dropped. */
+  @Override
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public Connection getConnection(String address) {
+    loop.checkOwnerThread();
+    OutboundConnection connection = outboundConnections.get(address);
+    if (connection == null) {
+      connection = new OutboundConnection(this, address);
+      outboundConnections.put(address, connection);
+    }
+    return connection;
+  }
+
+  /**
+   * Starts accepting connections, and returns {@code address} with the port that was bound; port 0
+   * selects a free one.
+   *
+   * @throws IllegalArgumentException if the address is invalid, or is not loopback and there are no
+   *     credentials
+   * @throws UncheckedIOException if it cannot be resolved or bound
+   */
+  public String listen(String address) {
+    HostAndPort endpoint = HostAndPort.parse(address);
+    InetSocketAddress socketAddress;
+    try {
+      socketAddress = endpoint.resolve();
+    } catch (UnknownHostException cause) {
+      throw createListenFailure(address, cause);
+    }
+    security.checkListenAddress(socketAddress);
+    ChannelFuture binding = loop.call(() -> bind(socketAddress));
+    if (!binding.isSuccess()) {
+      throw createListenFailure(address, binding.cause());
+    }
+    return new HostAndPort(
+            endpoint.host(), ((InetSocketAddress) binding.channel().localAddress()).getPort())
+        .toString();
+  }
+
+  private ChannelFuture bind(InetSocketAddress address) {
+    ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loop.getIoLoop())
+            .channelFactory(channelFactory)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptChannel(channel);
+                  }
+                })
+            .bind(address);
+    loop.awaitOperation(binding);
+    if (binding.isSuccess()) {
+      serverChannels.add(binding.channel());
+    }
+    return binding;
+  }
+
+  private static UncheckedIOException createListenFailure(String address, Throwable cause) {
+    return new UncheckedIOException(
+        "cannot listen on %s: %s".formatted(address, cause.getMessage()), new IOException(cause));
+  }
+
+  private void acceptChannel(Channel channel) {
+    if (unauthenticatedSessions.size() >= limits.maxHandshakeCount()) {
+      unauthenticatedSessions.getFirst().close("too many connections are unauthenticated");
+    }
+    unauthenticatedSessions.add(new InboundSession(this, channel));
+  }
+
+  /**
+   * Returns how many envelopes were not sent: the queue was full, the peer unreachable or the frame
+   * too large.
+   */
+  public long getDroppedEnvelopeCount() {
+    return droppedEnvelopeCount;
+  }
+
+  /**
+   * Writes what is queued, as far as the sockets take it, and closes them. The listener hears
+   * nothing more.
+   */
+  @Override
+  public void close() {
+    listener = null;
+    try {
+      loop.call(this::closeSockets);
+    } catch (RejectedExecutionException _) {
+      // The event loop closed the sockets when it stopped.
+    }
+  }
+
+  private boolean closeSockets() {
+    isClosed = true;
+    serverChannels.forEach(channel -> loop.awaitOperation(channel.close()));
+    for (Session session : List.copyOf(sessions)) {
+      loop.runGuarded(session::flushOutput);
+      session.close("the transport was closed");
+    }
+    return isClosed;
+  }
+
+  void deliverEnvelope(Connection connection, Envelope envelope) {
+    Listener current = listener;
+    if (current != null) {
+      loop.runGuarded(() -> current.onEnvelope(connection, envelope));
+    }
+  }
+
+  void reportDisconnect(Connection connection, @Nullable ErrorReply rejection) {
+    Listener current = listener;
+    if (current != null) {
+      current.onDisconnect(connection, rejection);
+    }
+  }
+
+  void addSession(Session session) {
+    sessions.add(session);
+  }
+
+  void removeSession(Session session) {
+    sessions.remove(session);
+  }
+
+  void endHandshake(InboundSession session) {
+    unauthenticatedSessions.remove(session);
+  }
+
+  void countDroppedEnvelope() {
+    droppedEnvelopeCount++;
+  }
+
+  /** Clients and nodes have separate budgets, so that clients cannot stop replication. */
+  MemoryBudget getFrameBudget(Role peerRole) {
+    return peerRole == Role.NODE ? nodeFrameBudget : clientFrameBudget;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  MessageCodec getCodec() {
+    return codec;
+  }
+
+  TransportSecurity getSecurity() {
+    return security;
+  }
+
+  TransportLimits getLimits() {
+    return limits;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+}

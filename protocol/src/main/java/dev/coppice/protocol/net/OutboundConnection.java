@@ -1,0 +1,88 @@
+package dev.coppice.protocol.net;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one address, across reconnects.
+ *
+ * <p>No new session starts while a disconnect is still to be reported. So a report concerns exactly
+ * the envelopes sent before it, and a caller that resends on each report cannot spin.
+ */
+final class OutboundConnection implements Connection {
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final NettyTransport transport;
+  private final EventLoop loop;
+  private final String address;
+  private @Nullable OutboundSession session;
+  private @Nullable ErrorReply lastRejection;
+  private boolean isReportPending;
+  private long backoffNanos;
+  private long nextAttemptNanos;
+
+  OutboundConnection(NettyTransport transport, String address) {
+    this.transport = transport;
+    this.address = address;
+    loop = transport.getLoop();
+  }
+
+  @Override
+  public void send(Envelope envelope) {
+    if (session != null) {
+      session.send(envelope);
+    } else if (isReportPending || transport.isClosed() || loop.nanoTime() < nextAttemptNanos) {
+      transport.countDroppedEnvelope();
+      scheduleReport();
+    } else {
+      var newSession = new OutboundSession(transport, this);
+      session = newSession;
+      loop.defer(() -> newSession.start(address));
+      newSession.send(envelope);
+    }
+  }
+
+  @Override
+  public Role getRole() {
+    return Role.NODE;
+  }
+
+  /** Forgets an idle session, so that its end is not reported as a disconnect. */
+  void detachSession() {
+    session = null;
+    backoffNanos = 0;
+  }
+
+  void onSessionEnd(boolean wasOpen, @Nullable ErrorReply rejection) {
+    if (session == null) {
+      return;
+    }
+    session = null;
+    lastRejection = rejection;
+    backoffNanos = wasOpen ? 0 : Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    nextAttemptNanos = loop.nanoTime() + backoffNanos;
+    scheduleReport();
+  }
+
+  private void scheduleReport() {
+    if (!isReportPending) {
+      isReportPending = true;
+      loop.schedule(
+          0,
+          () -> {
+            isReportPending = false;
+            transport.reportDisconnect(this, lastRejection);
+          });
+    }
+  }
+
+  @Override
+  public String toString() {
+    return address;
+  }
+}

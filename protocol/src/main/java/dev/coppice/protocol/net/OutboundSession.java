@@ -1,0 +1,198 @@
+package dev.coppice.protocol.net;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Scheduler.Timer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to connect to a node, and the connection if it succeeds. Envelopes wait for the
+ * handshake.
+ */
+final class OutboundSession extends Session {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutboundSession.class);
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver-", 0).daemon().factory());
+
+  private final OutboundConnection connection;
+  private @Nullable ErrorReply rejection;
+  private @Nullable Timer idleTimer;
+  private boolean wasUsed;
+
+  OutboundSession(NettyTransport transport, OutboundConnection connection) {
+    super(transport);
+    this.connection = connection;
+  }
+
+  void start(String address) {
+    HostAndPort endpoint;
+    try {
+      endpoint = HostAndPort.parse(address);
+    } catch (IllegalArgumentException invalid) {
+      reject(ErrorCode.INVALID_ARGUMENT, String.valueOf(invalid.getMessage()));
+      return;
+    }
+    if (NetUtil.isValidIpV4Address(endpoint.host())) {
+      resolve(endpoint).run();
+      return;
+    }
+    RESOLVER.execute(
+        () -> {
+          try {
+            loop.execute(resolve(endpoint));
+          } catch (RejectedExecutionException _) {
+            LOGGER.debug("The event loop was closed while resolving {}", endpoint);
+          }
+        });
+  }
+
+  /** Looks up the host, and returns what the owner thread must do next. */
+  private Runnable resolve(HostAndPort endpoint) {
+    try {
+      InetSocketAddress address = endpoint.resolve();
+      return () -> connect(address);
+    } catch (UnknownHostException failure) {
+      return () -> close(failure.toString());
+    }
+  }
+
+  private void connect(InetSocketAddress address) {
+    if (isEnded()) {
+      return;
+    }
+    Channel channel;
+    try {
+      channel = Sockets.createChannel();
+    } catch (ChannelException failure) {
+      LOGGER.warn("Cannot create a socket for {}", connection, failure);
+      close(failure.toString());
+      return;
+    }
+    transport
+        .getSecurity()
+        .getClientContext()
+        .ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+    attach(channel);
+    loop.awaitOperation(loop.getIoLoop().register(channel));
+    var _ =
+        channel
+            .connect(address)
+            .addListener(
+                attempt -> {
+                  if (!attempt.isSuccess()) {
+                    close(String.valueOf(attempt.cause()));
+                  }
+                });
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    writeControlFrame(
+        frame -> {
+          Handshake.writePreamble(frame);
+          frame.writeCharSequence(transport.getSecurity().getOwnToken(), StandardCharsets.UTF_8);
+        });
+  }
+
+  void send(Envelope envelope) {
+    wasUsed = true;
+    enqueue(envelope);
+  }
+
+  @Override
+  Connection getConnection() {
+    return connection;
+  }
+
+  @Override
+  void onHandshakeFrame(ByteBuf frame) {
+    Handshake.readPreamble(frame);
+    if (transport.getCodec().read(frame).message() instanceof ErrorReply error) {
+      onViolation(error);
+    } else {
+      open(Role.NODE);
+      closeIfIdle();
+    }
+  }
+
+  private void closeIfIdle() {
+    if (wasUsed) {
+      wasUsed = false;
+      idleTimer = loop.schedule(transport.getLimits().idleTimeout().toNanos(), this::closeIfIdle);
+    } else {
+      connection.detachSession();
+      close("it was idle");
+    }
+  }
+
+  @Override
+  void onEnvelope(Envelope envelope) {
+    wasUsed = true;
+    if (envelope.requestId() == 0
+        && envelope.isReply()
+        && envelope.message() instanceof ErrorReply error) {
+      onViolation(error);
+    } else {
+      transport.deliverEnvelope(connection, envelope);
+    }
+  }
+
+  @Override
+  void onViolation(ErrorReply error) {
+    if (isOpen()) {
+      LOGGER.warn("Closing the connection to {}: {}", connection, error.message());
+      close(error.message());
+    } else if (error.code() == ErrorCode.TOO_LARGE) {
+      reject(
+          ErrorCode.INVALID_ARGUMENT,
+          "the peer does not use the Coppice binary protocol; is this its HTTP port?");
+    } else {
+      reject(error.code(), error.message());
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!isOpen() && cause.getCause() instanceof NotSslRecordException) {
+      reject(ErrorCode.UNAUTHENTICATED, "the node does not use TLS");
+    } else if (!isOpen() && cause.getCause() instanceof SSLHandshakeException failure) {
+      reject(
+          ErrorCode.UNAUTHENTICATED,
+          "the TLS handshake failed; are the credentials from this cluster? "
+              + failure.getMessage());
+    } else {
+      super.exceptionCaught(context, cause);
+    }
+  }
+
+  private void reject(ErrorCode code, String message) {
+    rejection = new ErrorReply(code, "cannot connect to %s: %s".formatted(connection, message));
+    close(message);
+  }
+
+  @Override
+  void onEnd(boolean wasOpen) {
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
+    connection.onSessionEnd(wasOpen, rejection);
+  }
+}

@@ -1,0 +1,275 @@
+package dev.coppice.protocol.net;
+
+import dev.coppice.protocol.codec.MalformedDataException;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Scheduler.Timer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One TCP connection, from its handshake to its end: what both ends have in common. */
+abstract class Session extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
+  private static final int INITIAL_OUTPUT_BYTES = 2048;
+
+  /** An incomplete frame has stalled if less than this arrives within the stall timeout. */
+  private static final int MIN_PROGRESS_BYTES = 16 << 10;
+
+  /** Closing at once, with unread input, would reset the connection and could discard the error. */
+  private static final long LINGER_NANOS = Duration.ofMillis(500).toNanos();
+
+  private enum State {
+    HANDSHAKING,
+    OPEN,
+    ENDED
+  }
+
+  final NettyTransport transport;
+  final EventLoop loop;
+
+  private final FrameDecoder decoder = new FrameDecoder(Handshake.MAX_FRAME_BYTES);
+  private final Runnable flushTask = this::flushOutput;
+  private final Timer handshakeTimer;
+  private State state = State.HANDSHAKING;
+  private @Nullable Channel channel;
+
+  /** The frames of this turn or, during the handshake, all frames so far. */
+  private @Nullable ByteBuf output;
+
+  private @Nullable Timer stallTimer;
+  private long progressBytes;
+
+  Session(NettyTransport transport) {
+    this.transport = transport;
+    loop = transport.getLoop();
+    handshakeTimer =
+        loop.schedule(
+            transport.getLimits().handshakeTimeout().toNanos(),
+            () -> close("the handshake timed out"));
+    transport.addSession(this);
+  }
+
+  /** Returns the object that the listener sees. */
+  abstract Connection getConnection();
+
+  /**
+   * Handles the peer's first frame: calls {@link #open} or {@link #close}, or throws a {@link
+   * CoppiceException}.
+   */
+  abstract void onHandshakeFrame(ByteBuf frame);
+
+  /** Ends the session because the peer has violated the protocol or a limit. */
+  abstract void onViolation(ErrorReply error);
+
+  abstract void onEnvelope(Envelope envelope);
+
+  /** Called once, when the session ends. */
+  abstract void onEnd(boolean wasOpen);
+
+  /** Makes this the last handler of {@code newChannel}. */
+  final void attach(Channel newChannel) {
+    channel = newChannel;
+    Sockets.configure(newChannel);
+    newChannel.pipeline().addLast(this);
+  }
+
+  final Channel getChannel() {
+    return Objects.requireNonNull(channel);
+  }
+
+  final boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  final boolean isEnded() {
+    return state == State.ENDED;
+  }
+
+  final void open(Role peerRole) {
+    state = State.OPEN;
+    handshakeTimer.cancel();
+    decoder.setLimits(transport.getLimits().maxFrameBytes(), transport.getFrameBudget(peerRole));
+    loop.flushLater(flushTask);
+  }
+
+  /** Encodes {@code envelope} into the output of this turn. */
+  final void enqueue(Envelope envelope) {
+    loop.checkOwnerThread();
+    if (isEnded() || getQueuedBytes() >= transport.getLimits().maxQueuedBytes()) {
+      transport.countDroppedEnvelope();
+      return;
+    }
+    if (output == null) {
+      output = ByteBufAllocator.DEFAULT.directBuffer(INITIAL_OUTPUT_BYTES);
+      loop.flushLater(flushTask);
+    }
+    int start = output.writerIndex();
+    output.writeIntLE(0);
+    try {
+      transport.getCodec().write(envelope, output);
+    } catch (RuntimeException failure) {
+      output.writerIndex(start);
+      throw failure;
+    }
+    int length = output.writerIndex() - start - FrameDecoder.LENGTH_BYTES;
+    output.setIntLE(start, length);
+    if (length > transport.getLimits().maxFrameBytes()) {
+      output.writerIndex(start);
+      failOversized(envelope, length);
+    }
+  }
+
+  private long getQueuedBytes() {
+    return (output == null ? 0 : output.readableBytes())
+        + (isOpen() ? getChannel().bytesBeforeWritable() : 0);
+  }
+
+  /** Fails only the request concerned; the peer would close the connection on such a frame. */
+  private void failOversized(Envelope envelope, int length) {
+    String message =
+        "a %s has %d bytes; the limit is %d"
+            .formatted(
+                envelope.message().getClass().getSimpleName(),
+                length,
+                transport.getLimits().maxFrameBytes());
+    LOGGER.error("Cannot send to {}: {}", getConnection(), message);
+    transport.countDroppedEnvelope();
+    var reply =
+        new Envelope(
+            envelope.requestId(), true, 0, 0, new ErrorReply(ErrorCode.TOO_LARGE, message));
+    if (envelope.isReply()) {
+      enqueue(reply);
+    } else if (envelope.requestId() != 0) {
+      loop.schedule(0, () -> transport.deliverEnvelope(getConnection(), reply));
+    }
+  }
+
+  final void flushOutput() {
+    if (output != null && isOpen()) {
+      ByteBuf frames = output;
+      output = null;
+      write(frames);
+    }
+  }
+
+  /** Sends one frame at once, ahead of any queued envelopes. */
+  final void writeControlFrame(Consumer<ByteBuf> writeBody) {
+    ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer().writeIntLE(0);
+    writeBody.accept(frame);
+    write(frame.setIntLE(0, frame.readableBytes() - FrameDecoder.LENGTH_BYTES));
+  }
+
+  /** A failed write reaches {@link #exceptionCaught}. */
+  private void write(ByteBuf frames) {
+    var _ = getChannel().writeAndFlush(frames, getChannel().voidPromise());
+  }
+
+  /** Ends the session and closes the socket. */
+  final void close(String reason) {
+    end(reason);
+    if (channel != null && channel.isRegistered()) {
+      var _ = channel.close();
+    }
+  }
+
+  /** Ends the session, and closes the socket once the peer has had time to read the last frame. */
+  final void closeAfterLinger(String reason) {
+    getChannel().config().setAutoRead(false);
+    loop.schedule(LINGER_NANOS, () -> close(reason));
+    end(reason);
+  }
+
+  private void end(String reason) {
+    if (isEnded()) {
+      return;
+    }
+    LOGGER.debug("The connection with {} has ended: {}", getConnection(), reason);
+    boolean wasOpen = isOpen();
+    state = State.ENDED;
+    handshakeTimer.cancel();
+    decoder.discardPartialFrame();
+    if (output != null) {
+      output.release();
+      output = null;
+    }
+    transport.removeSession(this);
+    onEnd(wasOpen);
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    progressBytes += input.readableBytes();
+    try {
+      for (ByteBuf frame; !isEnded() && (frame = decoder.readFrame(input)) != null; ) {
+        progressBytes = MIN_PROGRESS_BYTES;
+        if (isOpen()) {
+          onEnvelope(transport.getCodec().read(frame));
+        } else {
+          onHandshakeFrame(frame);
+        }
+      }
+    } catch (MalformedDataException violation) {
+      onViolation(
+          new ErrorReply(ErrorCode.INVALID_ARGUMENT, "malformed frame: " + violation.getMessage()));
+    } catch (CoppiceException violation) {
+      onViolation(violation.toReply());
+    } finally {
+      input.release();
+    }
+    if (stallTimer == null) {
+      watchPartialFrame();
+    }
+  }
+
+  private void watchPartialFrame() {
+    progressBytes = 0;
+    stallTimer =
+        decoder.hasPartialFrame()
+            ? loop.schedule(transport.getLimits().stallTimeout().toNanos(), this::checkProgress)
+            : null;
+  }
+
+  private void checkProgress() {
+    if (decoder.hasPartialFrame() && progressBytes < MIN_PROGRESS_BYTES) {
+      onViolation(
+          new ErrorReply(
+              ErrorCode.DEADLINE_EXCEEDED,
+              "only %d bytes of a frame arrived in %d ms"
+                  .formatted(progressBytes, transport.getLimits().stallTimeout().toMillis())));
+    }
+    watchPartialFrame();
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    close("the socket was closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(cause.toString());
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      loop.runGuarded(
+          () -> {
+            throw new IllegalStateException(
+                "unexpected failure on the connection with " + getConnection(), cause);
+          });
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.coppice.protocol.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.coppice.protocol.runtime.Role;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProtocols;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a process encrypts connections and authenticates peers. Immutable.
+ *
+ * <p>The binary protocol trusts any certificate that the cluster's private CA has signed, without a
+ * host-name check, so that nodes can be added without new certificates.
+ */
+public final class TransportSecurity {
+  private static final int MIN_TOKEN_LENGTH = 16;
+  private static final int MAX_TOKEN_LENGTH = 256;
+
+  /** What only a node has. */
+  private record ServerCredentials(
+      SslContext binaryContext, SslContext httpContext, Map<Role, byte[]> tokens) {}
+
+  private final @Nullable SslContext clientContext;
+  private final String ownToken;
+  private final @Nullable ServerCredentials server;
+
+  private TransportSecurity(
+      @Nullable SslContext clientContext, String ownToken, @Nullable ServerCredentials server) {
+    this.clientContext = clientContext;
+    this.ownToken = ownToken;
+    this.server = server;
+  }
+
+  /**
+   * No encryption, and every peer has the role {@code NODE}. A node then listens only on loopback.
+   */
+  public static TransportSecurity createPlaintext() {
+    return new TransportSecurity(null, "", null);
+  }
+
+  /**
+   * TLS 1.3 with the files that {@link CredentialFiles} names.
+   *
+   * @throws IllegalArgumentException if a file is missing or invalid
+   */
+  public static TransportSecurity forNode(Path credentialsDirectory) {
+    var caCertificate = credentialsDirectory.resolve(CredentialFiles.CA_CERTIFICATE).toFile();
+    var certificate = credentialsDirectory.resolve(CredentialFiles.NODE_CERTIFICATE).toFile();
+    var key = credentialsDirectory.resolve(CredentialFiles.NODE_KEY).toFile();
+    Map<Role, byte[]> tokens = new EnumMap<>(Role.class);
+    for (Role role : CredentialFiles.TOKEN_ROLES) {
+      Path tokenFile = credentialsDirectory.resolve(CredentialFiles.getTokenFileName(role));
+      tokens.put(role, readToken(tokenFile).getBytes(UTF_8));
+    }
+    SslContext binaryContext =
+        buildContext(
+            SslContextBuilder.forServer(certificate, key)
+                .trustManager(caCertificate)
+                .clientAuth(ClientAuth.OPTIONAL));
+    SslContext httpContext = buildContext(SslContextBuilder.forServer(certificate, key));
+    SslContext clientContext =
+        buildContext(createClientBuilder(caCertificate.toPath()).keyManager(certificate, key));
+    return new TransportSecurity(
+        clientContext, "", new ServerCredentials(binaryContext, httpContext, tokens));
+  }
+
+  /**
+   * TLS 1.3 to the nodes that {@code caCertificate} has signed, authenticating with {@code token}.
+   *
+   * @throws IllegalArgumentException if the certificate is missing or either argument is invalid
+   */
+  public static TransportSecurity forClient(Path caCertificate, String token) {
+    return new TransportSecurity(
+        buildContext(createClientBuilder(caCertificate)), parseToken(token, "the token"), null);
+  }
+
+  /**
+   * Returns the token in {@code tokenFile}, without surrounding whitespace.
+   *
+   * @throws IllegalArgumentException if the file cannot be read or holds no valid token
+   */
+  public static String readToken(Path tokenFile) {
+    try {
+      return parseToken(Files.readString(tokenFile), "the token in " + tokenFile);
+    } catch (IOException cause) {
+      throw new IllegalArgumentException(
+          "cannot read the token file %s: %s".formatted(tokenFile, cause), cause);
+    }
+  }
+
+  public boolean isPlaintext() {
+    return clientContext == null;
+  }
+
+  /** Returns the context for a node's HTTPS server, which asks for no client certificate. */
+  public Optional<SslContext> getHttpServerContext() {
+    return Optional.ofNullable(server).map(ServerCredentials::httpContext);
+  }
+
+  /**
+   * Returns the role of {@code token}, in a time that does not depend on the valid tokens. In
+   * plaintext every token, even an empty one, has the role {@code NODE}.
+   */
+  public Optional<Role> authenticate(String token) {
+    if (server == null) {
+      return isPlaintext() ? Optional.of(Role.NODE) : Optional.empty();
+    }
+    byte[] candidate = token.getBytes(UTF_8);
+    Role role = null;
+    for (Map.Entry<Role, byte[]> entry : server.tokens().entrySet()) {
+      if (MessageDigest.isEqual(candidate, entry.getValue())) {
+        role = entry.getKey();
+      }
+    }
+    return Optional.ofNullable(role);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless a server may listen on the resolved {@code
+   * address}.
+   */
+  public void checkListenAddress(InetSocketAddress address) {
+    if (server == null && !(isPlaintext() && address.getAddress().isLoopbackAddress())) {
+      throw new IllegalArgumentException(
+          ("refusing to listen on %s without credentials: use a loopback address, or run"
+                  + " `coppice credentials DIR` and start the node with --credentials DIR")
+              .formatted(new HostAndPort(address.getHostString(), address.getPort())));
+    }
+  }
+
+  Optional<SslContext> getClientContext() {
+    return Optional.ofNullable(clientContext);
+  }
+
+  Optional<SslContext> getBinaryServerContext() {
+    return Optional.ofNullable(server).map(ServerCredentials::binaryContext);
+  }
+
+  String getOwnToken() {
+    return ownToken;
+  }
+
+  private static String parseToken(String text, String description) {
+    String token = text.strip();
+    int length = token.getBytes(UTF_8).length;
+    if (length < MIN_TOKEN_LENGTH || length > MAX_TOKEN_LENGTH) {
+      throw new IllegalArgumentException(
+          "%s has %d bytes; expected %d to %d"
+              .formatted(description, length, MIN_TOKEN_LENGTH, MAX_TOKEN_LENGTH));
+    }
+    return token;
+  }
+
+  private static SslContextBuilder createClientBuilder(Path caCertificate) {
+    return SslContextBuilder.forClient()
+        .trustManager(caCertificate.toFile())
+        .endpointIdentificationAlgorithm(null);
+  }
+
+  private static SslContext buildContext(SslContextBuilder builder) {
+    try {
+      return builder.protocols(SslProtocols.TLS_v1_3).build();
+    } catch (SSLException cause) {
+      throw new UncheckedIOException("cannot set up TLS: " + cause.getMessage(), cause);
+    }
+  }
+}
