@@ -1,0 +1,83 @@
+package dev.coppice.server.runtime;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/**
+ * Performance hints that the JDK does not offer. They do nothing on other systems, and a hint that
+ * the kernel declines is ignored.
+ */
+public final class Linux {
+  static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+
+  /** The thread id that stands for the calling thread. */
+  static final int CURRENT_THREAD = 0;
+
+  private static final int PRIO_PROCESS = 0;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int O_RDONLY = 0;
+
+  /** A holder class, so that the functions are linked only on Linux. */
+  private static final class Libc {
+    static final MethodHandle SETPRIORITY = link("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+    static final MethodHandle MADVISE = link("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
+    static final MethodHandle OPEN = link("open", ADDRESS, JAVA_INT);
+    static final MethodHandle POSIX_FADVISE =
+        link("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    static final MethodHandle CLOSE = link("close", JAVA_INT);
+
+    @SuppressWarnings("restricted") // The launcher passes --enable-native-access.
+    private static MethodHandle link(String name, MemoryLayout... parameters) {
+      Linker linker = Linker.nativeLinker();
+      return linker.downcallHandle(
+          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+    }
+  }
+
+  private Linux() {}
+
+  /** Asks for huge pages in a file mapping, which saves TLB misses in scans. */
+  public static void adviseHugePages(MemorySegment mapping) {
+    if (IS_LINUX) {
+      invoke(Libc.MADVISE, mapping, mapping.byteSize(), MADV_HUGEPAGE);
+    }
+  }
+
+  /** Drops the clean pages of {@code file} from the page cache. */
+  public static void evictFromPageCache(Path file) {
+    if (IS_LINUX) {
+      try (Arena arena = Arena.ofConfined()) {
+        int descriptor = invoke(Libc.OPEN, arena.allocateFrom(file.toString()), O_RDONLY);
+        if (descriptor >= 0) {
+          invoke(Libc.POSIX_FADVISE, descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+          invoke(Libc.CLOSE, descriptor);
+        }
+      }
+    }
+  }
+
+  /** Sets the nice value of one thread; Linux keeps one per thread. */
+  static void setNiceValue(int threadId, int niceValue) {
+    if (IS_LINUX) {
+      invoke(Libc.SETPRIORITY, PRIO_PROCESS, threadId, niceValue);
+    }
+  }
+
+  private static int invoke(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable cause) {
+      throw new IllegalStateException("the native call %s failed".formatted(function), cause);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.coppice.server.runtime;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.coppice.protocol.net.EventLoop;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The worker lanes of a real node. The queues are unbounded: callers limit what they submit. */
+public final class ThreadWorkers implements Workers, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ThreadWorkers.class);
+
+  private final EventLoop loop;
+  private final int coreCount;
+  private final ExecutorService scanPool;
+  private final ExecutorService logThread;
+  private final ExecutorService backgroundPool;
+  private final OperatingSystemMXBean operatingSystem =
+      (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+  private volatile boolean isClosed;
+
+  /** Sizes the lanes for the cores that the process may use. */
+  public ThreadWorkers(EventLoop loop) {
+    this(loop, Runtime.getRuntime().availableProcessors());
+  }
+
+  public ThreadWorkers(EventLoop loop, int coreCount) {
+    this.loop = loop;
+    this.coreCount = coreCount;
+    scanPool =
+        Executors.newFixedThreadPool(getParallelism(Lane.SCAN), createThreadFactory("scan-"));
+    logThread = Executors.newSingleThreadExecutor(createThreadFactory("log-"));
+    ThreadFactory backgroundThreads = createThreadFactory("background-");
+    backgroundPool =
+        Executors.newFixedThreadPool(
+            getParallelism(Lane.BACKGROUND),
+            task ->
+                backgroundThreads.newThread(
+                    () -> {
+                      ProcessPriority.lowerCurrentThread();
+                      task.run();
+                    }));
+  }
+
+  private static ThreadFactory createThreadFactory(String namePrefix) {
+    return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+  }
+
+  @Override
+  public <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone) {
+    if (isClosed) {
+      return;
+    }
+    if (lane == Lane.SCAN && coreCount == 1) {
+      loop.executeBetweenTurns(() -> onDone.accept(work.get()));
+      return;
+    }
+    ExecutorService pool =
+        switch (lane) {
+          case SCAN -> scanPool;
+          case LOG -> logThread;
+          case BACKGROUND -> backgroundPool;
+        };
+    executeUnlessClosed(
+        pool,
+        () -> {
+          if (lane == Lane.LOG || !isClosed) {
+            executeUnlessClosed(loop, runWork(work, onDone));
+          }
+        });
+  }
+
+  /** Runs {@code work} and returns what the owner thread must do next. */
+  private <T> Runnable runWork(Supplier<T> work, Consumer<T> onDone) {
+    try {
+      T result = work.get();
+      return () -> onDone.accept(result);
+    } catch (RuntimeException | Error failure) {
+      return () -> {
+        throw failure;
+      };
+    }
+  }
+
+  private static void executeUnlessClosed(Executor executor, Runnable task) {
+    try {
+      executor.execute(task);
+    } catch (RejectedExecutionException _) {
+      LOGGER.debug("Dropped a task during shutdown");
+    }
+  }
+
+  @Override
+  public int getParallelism(Lane lane) {
+    return switch (lane) {
+      case SCAN -> Math.max(1, coreCount - 1);
+      case LOG -> 1;
+      // At least two, so that file I/O does not wait behind a build.
+      case BACKGROUND -> Math.max(2, coreCount);
+    };
+  }
+
+  @Override
+  public int getCoreCount() {
+    return coreCount;
+  }
+
+  @Override
+  public long getProcessCpuNanos() {
+    return operatingSystem.getProcessCpuTime();
+  }
+
+  @Override
+  public long readWorkClockNanos(long vectorCount) {
+    return System.nanoTime();
+  }
+
+  /** Waits for the running tasks and the {@code LOG} lane, and drops the other queued tasks. */
+  @Override
+  public void close() {
+    isClosed = true;
+    List.of(scanPool, logThread, backgroundPool).forEach(ExecutorService::close);
+  }
+}

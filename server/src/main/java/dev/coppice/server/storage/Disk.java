@@ -1,0 +1,75 @@
+package dev.coppice.server.storage;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+
+/**
+ * A flat directory of append-only files. Thread-safe; a failure is an {@link
+ * java.io.UncheckedIOException}.
+ *
+ * <p>A crash may lose any part of the data appended since the file's last sync, and any of the
+ * creations, renames and deletions since the last {@link #syncDirectory}.
+ */
+public interface Disk {
+  /** A file open for writing, used by one thread at a time. */
+  interface Writer extends AutoCloseable {
+    /**
+     * Appends {@code parts} in order. After a failure, as on a full disk, the file may hold some of
+     * the bytes, and the next append starts at the same offset as the failed one.
+     */
+    void append(List<MemorySegment> parts);
+
+    /** Makes the appended data durable. A failure must not be retried: the data may be gone. */
+    void sync();
+
+    @Override
+    void close();
+  }
+
+  /** A read-only view of a whole file, which any thread may read until it is closed. */
+  interface Mapping extends AutoCloseable {
+    MemorySegment getContents();
+
+    @Override
+    void close();
+  }
+
+  /** Returns the names of the files in ascending order. */
+  List<String> list();
+
+  /** Creates an empty file, replacing one of the same name. */
+  Writer create(String name);
+
+  Mapping map(String name);
+
+  default byte[] read(String name) {
+    try (Mapping mapping = map(name)) {
+      return mapping.getContents().toArray(ValueLayout.JAVA_BYTE);
+    }
+  }
+
+  long getSize(String name);
+
+  /** Makes durable what an earlier process appended to a file. */
+  void sync(String name);
+
+  /** Hints that a synced file will not be read soon. */
+  void evictFromCache(String name);
+
+  /** Renames a file atomically, replacing one named {@code newName}. */
+  void rename(String name, String newName);
+
+  /** Deletes a file if it exists. */
+  void delete(String name);
+
+  void syncDirectory();
+
+  long getFreeBytes();
+
+  /**
+   * Atomically and durably moves all files aside, for an operator to inspect, and leaves the
+   * directory empty. The files of the previous call are deleted.
+   */
+  void quarantine();
+}

@@ -1,0 +1,209 @@
+package dev.coppice.server.storage;
+
+import dev.coppice.index.SegmentStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Segment files on a {@link Disk}. Thread-safe; no lock is held during a write or a sync.
+ *
+ * <p>A file gets its final name only when it is complete and durable. File ids are positive, and
+ * exceed the id of every file that exists.
+ */
+public final class DiskSegmentStorage implements SegmentStorage {
+  private static final Pattern FILE_NAME = Pattern.compile("segment-([0-9]{1,18})\\.(seg|tmp)");
+
+  private final Disk disk;
+  private final SortedMap<Long, Long> fileSizes = new TreeMap<>();
+  private final Map<Long, Disk.Mapping> mappings = new HashMap<>();
+  private long lastFileId;
+  private long totalBytes;
+  private volatile LongConsumer deletionListener = this::unlink;
+
+  /** Finds the existing files, and deletes those that a crash left incomplete. */
+  public DiskSegmentStorage(Disk disk) {
+    this.disk = disk;
+    for (String name : disk.list()) {
+      Matcher matcher = FILE_NAME.matcher(name);
+      if (matcher.matches()) {
+        long fileId = Long.parseLong(matcher.group(1));
+        lastFileId = Math.max(lastFileId, fileId);
+        if (name.equals(getFileName(fileId))) {
+          addFile(fileId, disk.getSize(name));
+        } else {
+          disk.delete(name);
+        }
+      }
+    }
+  }
+
+  /**
+   * Makes {@link #delete} call {@code listener}, on the same thread, instead of {@link #unlink}: a
+   * file must outlive the last durable checkpoint that refers to it.
+   */
+  public void setDeletionListener(LongConsumer listener) {
+    deletionListener = listener;
+  }
+
+  /** Returns the ids of the complete files that have not been unlinked, in ascending order. */
+  public synchronized long[] listFileIds() {
+    return fileSizes.keySet().stream().mapToLong(Long::longValue).toArray();
+  }
+
+  /** Returns the size of the files that {@link #listFileIds} lists. */
+  public synchronized long getTotalBytes() {
+    return totalBytes;
+  }
+
+  @Override
+  public long write(MemorySegment contents) {
+    Incoming file = createIncoming();
+    file.addPart(contents);
+    return file.finish();
+  }
+
+  /** Starts a file that arrives in chunks. This call does no I/O. */
+  public synchronized Incoming createIncoming() {
+    return new Incoming(++lastFileId);
+  }
+
+  @Override
+  public synchronized MemorySegment map(long fileId) {
+    return mappings.computeIfAbsent(fileId, _ -> disk.map(getFileName(fileId))).getContents();
+  }
+
+  @Override
+  public void delete(long fileId) {
+    unmap(fileId);
+    deletionListener.accept(fileId);
+  }
+
+  /** Removes a file from the disk, if it exists. The file may reappear after a crash. */
+  public void unlink(long fileId) {
+    unmap(fileId);
+    disk.delete(getFileName(fileId));
+    synchronized (this) {
+      totalBytes -= fileSizes.getOrDefault(fileId, 0L);
+      fileSizes.remove(fileId);
+    }
+  }
+
+  private void unmap(long fileId) {
+    Disk.Mapping mapping;
+    synchronized (this) {
+      mapping = mappings.remove(fileId);
+    }
+    if (mapping != null) {
+      mapping.close();
+    }
+  }
+
+  private synchronized void addFile(long fileId, long size) {
+    fileSizes.put(fileId, size);
+    totalBytes += size;
+  }
+
+  private static String getFileName(long fileId) {
+    return "segment-" + fileId + ".seg";
+  }
+
+  /**
+   * A file being written. Thread-safe. A method that fails throws {@link UncheckedIOException} and
+   * aborts the file.
+   */
+  public final class Incoming {
+    private final long fileId;
+    private final String temporaryName;
+    private final List<MemorySegment> bufferedParts = new ArrayList<>();
+    private Disk.@Nullable Writer writer;
+    private long size;
+    private boolean isEnded;
+
+    private Incoming(long fileId) {
+      this.fileId = fileId;
+      temporaryName = "segment-" + fileId + ".tmp";
+    }
+
+    /** Appends {@code chunk}, which must not be modified afterwards. */
+    public synchronized void append(byte[] chunk) {
+      // Writes end on huge-page boundaries, so that the file can be mapped with huge pages.
+      MemorySegment part = MemorySegment.ofArray(chunk);
+      long excessBytes = (size + chunk.length) % FileDisk.WRITE_BYTES;
+      if (excessBytes < chunk.length) {
+        addPart(part.asSlice(0, chunk.length - excessBytes));
+        runOrAbort(this::writeBufferedParts);
+        part = part.asSlice(chunk.length - excessBytes);
+      }
+      addPart(part);
+    }
+
+    /** Makes the file durable and returns its id. */
+    public synchronized long finish() {
+      checkOpen();
+      runOrAbort(
+          () -> {
+            Disk.Writer completeFile = writeBufferedParts();
+            completeFile.sync();
+            completeFile.close();
+            disk.rename(temporaryName, getFileName(fileId));
+            disk.syncDirectory();
+          });
+      isEnded = true;
+      addFile(fileId, size);
+      return fileId;
+    }
+
+    /** Deletes the file, unless it is finished. */
+    public synchronized void abort() {
+      if (!isEnded && writer != null) {
+        writer.close();
+        disk.delete(temporaryName);
+      }
+      isEnded = true;
+      bufferedParts.clear();
+    }
+
+    private synchronized void addPart(MemorySegment part) {
+      checkOpen();
+      bufferedParts.add(part);
+      size += part.byteSize();
+    }
+
+    private Disk.Writer writeBufferedParts() {
+      if (writer == null) {
+        writer = disk.create(temporaryName);
+      }
+      writer.append(bufferedParts);
+      bufferedParts.clear();
+      return writer;
+    }
+
+    private void runOrAbort(Runnable action) {
+      try {
+        action.run();
+      } catch (UncheckedIOException failure) {
+        abort();
+        throw failure;
+      }
+    }
+
+    private void checkOpen() {
+      if (isEnded) {
+        String message =
+            "the segment with fileId=%d is already finished or aborted".formatted(fileId);
+        throw new UncheckedIOException(message, new IOException(message));
+      }
+    }
+  }
+}

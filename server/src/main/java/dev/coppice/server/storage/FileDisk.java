@@ -1,0 +1,286 @@
+package dev.coppice.server.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.coppice.server.runtime.Linux;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A {@link Disk} in a data directory, which it locks until it is closed.
+ *
+ * <p>The files are in the subdirectory {@code store}, so that {@link #quarantine} is one rename and
+ * leaves anything else in the data directory alone.
+ */
+public final class FileDisk implements Disk, AutoCloseable {
+  /** The size of a huge page. The page cache keeps an aligned write of this size in one folio. */
+  static final int WRITE_BYTES = 2 << 20;
+
+  private static final ThreadLocal<ByteBuffer> WRITE_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(WRITE_BYTES));
+
+  private interface IoFunction<T> {
+    T call() throws IOException;
+  }
+
+  private interface IoAction {
+    void run() throws IOException;
+  }
+
+  private final Path dataDirectory;
+  private final Path storeDirectory;
+  private final FileChannel lockFile;
+
+  /**
+   * Opens {@code dataDirectory}, creating it if necessary.
+   *
+   * @throws UncheckedIOException if it is not writable or another node uses it
+   */
+  public FileDisk(Path dataDirectory) {
+    this.dataDirectory = dataDirectory.toAbsolutePath();
+    storeDirectory = this.dataDirectory.resolve("store");
+    createDirectoryDurably(storeDirectory);
+    lockFile = acquireLock(this.dataDirectory);
+  }
+
+  private static FileChannel acquireLock(Path dataDirectory) {
+    Path path = dataDirectory.resolve("lock");
+    FileChannel channel = call("open", path, () -> FileChannel.open(path, CREATE, WRITE));
+    boolean isLocked;
+    try {
+      isLocked = call("lock", path, channel::tryLock) != null;
+    } catch (OverlappingFileLockException _) {
+      isLocked = false;
+    }
+    if (!isLocked) {
+      run("close", path, channel::close);
+      String message = "the data directory %s is in use by another node".formatted(dataDirectory);
+      throw new UncheckedIOException(message, new IOException(message));
+    }
+    return channel;
+  }
+
+  private static void createDirectoryDurably(Path directory) {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectoryDurably(parent);
+      run("create the directory", directory, () -> Files.createDirectories(directory));
+      syncPath(parent);
+    }
+  }
+
+  @Override
+  public List<String> list() {
+    return listDirectory(storeDirectory).stream()
+        .map(path -> path.getFileName().toString())
+        .sorted()
+        .toList();
+  }
+
+  private static List<Path> listDirectory(Path directory) {
+    return call(
+        "list",
+        directory,
+        () -> {
+          try (Stream<Path> paths = Files.list(directory)) {
+            return paths.toList();
+          }
+        });
+  }
+
+  @Override
+  public Writer create(String name) {
+    Path path = storeDirectory.resolve(name);
+    return new FileWriter(
+        path, call("create", path, () -> FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)));
+  }
+
+  @Override
+  @SuppressWarnings("MustBeClosedChecker") // The mapping owns the arena.
+  public Mapping map(String name) {
+    Path path = storeDirectory.resolve(name);
+    return call(
+        "map",
+        path,
+        () -> {
+          try (FileChannel channel = FileChannel.open(path, READ)) {
+            Arena arena = Arena.ofShared();
+            MemorySegment contents =
+                channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            Linux.adviseHugePages(contents);
+            return new FileMapping(arena, contents);
+          }
+        });
+  }
+
+  @Override
+  public long getSize(String name) {
+    Path path = storeDirectory.resolve(name);
+    return call("read the size of", path, () -> Files.size(path));
+  }
+
+  @Override
+  public void sync(String name) {
+    syncPath(storeDirectory.resolve(name));
+  }
+
+  @Override
+  public void evictFromCache(String name) {
+    Linux.evictFromPageCache(storeDirectory.resolve(name));
+  }
+
+  @Override
+  public void rename(String name, String newName) {
+    renamePath(storeDirectory.resolve(name), storeDirectory.resolve(newName));
+  }
+
+  @Override
+  public void delete(String name) {
+    deletePath(storeDirectory.resolve(name));
+  }
+
+  @Override
+  public void syncDirectory() {
+    syncPath(storeDirectory);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    // Unlike Files.getFileStore, this is one statvfs call and does not parse the mount table.
+    return storeDirectory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public void quarantine() {
+    Path quarantineDirectory = dataDirectory.resolve("store.quarantined");
+    if (Files.exists(quarantineDirectory)) {
+      listDirectory(quarantineDirectory).forEach(FileDisk::deletePath);
+      deletePath(quarantineDirectory);
+    }
+    renamePath(storeDirectory, quarantineDirectory);
+    createDirectoryDurably(storeDirectory);
+  }
+
+  /** Releases the lock. */
+  @Override
+  public void close() {
+    run("unlock", dataDirectory, lockFile::close);
+  }
+
+  private static void renamePath(Path path, Path newPath) {
+    run("rename", path, () -> Files.move(path, newPath, StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  private static void deletePath(Path path) {
+    run("delete", path, () -> Files.deleteIfExists(path));
+  }
+
+  private static void syncPath(Path path) {
+    run(
+        "sync",
+        path,
+        () -> {
+          try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+          }
+        });
+  }
+
+  private static <T> T call(String operation, Path path, IoFunction<T> function) {
+    try {
+      return function.call();
+    } catch (IOException cause) {
+      throw new UncheckedIOException("cannot %s %s: %s".formatted(operation, path, cause), cause);
+    }
+  }
+
+  private static void run(String operation, Path path, IoAction action) {
+    call(
+        operation,
+        path,
+        () -> {
+          action.run();
+          return path;
+        });
+  }
+
+  private record FileMapping(Arena arena, MemorySegment contents) implements Mapping {
+    @Override
+    public MemorySegment getContents() {
+      return contents;
+    }
+
+    @Override
+    public void close() {
+      arena.close();
+    }
+  }
+
+  private static final class FileWriter implements Writer {
+    private final Path path;
+    private final FileChannel channel;
+    private long size;
+
+    FileWriter(Path path, FileChannel channel) {
+      this.path = path;
+      this.channel = channel;
+    }
+
+    @Override
+    public void append(List<MemorySegment> parts) {
+      size = call("write", path, () -> writeParts(parts));
+    }
+
+    /** Gathers the parts into as few writes as possible, and returns the offset after them. */
+    private long writeParts(List<MemorySegment> parts) throws IOException {
+      ByteBuffer buffer = WRITE_BUFFER.get().clear();
+      MemorySegment target = MemorySegment.ofBuffer(buffer);
+      long offset = size;
+      for (MemorySegment part : parts) {
+        for (long copiedBytes = 0; copiedBytes < part.byteSize(); ) {
+          int byteCount = (int) Math.min(buffer.remaining(), part.byteSize() - copiedBytes);
+          MemorySegment.copy(part, copiedBytes, target, buffer.position(), byteCount);
+          buffer.position(buffer.position() + byteCount);
+          copiedBytes += byteCount;
+          if (!buffer.hasRemaining()) {
+            offset = drainBuffer(buffer, offset);
+          }
+        }
+      }
+      return drainBuffer(buffer, offset);
+    }
+
+    private long drainBuffer(ByteBuffer buffer, long offset) throws IOException {
+      long endOffset = offset;
+      buffer.flip();
+      while (buffer.hasRemaining()) {
+        endOffset += channel.write(buffer, endOffset);
+      }
+      buffer.clear();
+      return endOffset;
+    }
+
+    @Override
+    public void sync() {
+      run("sync", path, () -> channel.force(false));
+    }
+
+    @Override
+    public void close() {
+      run("close", path, channel::close);
+    }
+  }
+}

@@ -1,0 +1,263 @@
+package dev.coppice.server.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A deterministic {@link Disk} for tests and the simulator that loses all that a real one may lose.
+ */
+public final class InMemoryDisk implements Disk {
+  /** Smaller than a real sector, so that small writes tear too. */
+  private static final int BLOCK_BYTES = 64;
+
+  private static final class File {
+    byte[] bytes = new byte[0];
+    int size;
+    int syncedSize;
+
+    File copy() {
+      var copy = new File();
+      copy.bytes = Arrays.copyOf(bytes, size);
+      copy.size = size;
+      copy.syncedSize = syncedSize;
+      return copy;
+    }
+
+    /** Keeps a random length of the unsynced bytes, and may zero random blocks among them. */
+    void tear(RandomGenerator random) {
+      if (size == syncedSize) {
+        return;
+      }
+      size = random.nextBoolean() ? size : random.nextInt(syncedSize, size);
+      double lossProbability = random.nextBoolean() ? 0 : random.nextDouble();
+      for (int start = syncedSize; start < size; start += BLOCK_BYTES - start % BLOCK_BYTES) {
+        if (random.nextDouble() < lossProbability) {
+          Arrays.fill(
+              bytes, start, Math.min(size, start + BLOCK_BYTES - start % BLOCK_BYTES), (byte) 0);
+        }
+      }
+      syncedSize = size;
+    }
+  }
+
+  /** A creation, rename or deletion: removes {@code oldName}, then links {@code newName}. */
+  private record DirectoryChange(@Nullable String oldName, @Nullable String newName, File file) {
+    void apply(Map<String, File> directory) {
+      if (oldName != null) {
+        directory.values().remove(file);
+      }
+      if (newName != null) {
+        directory.put(newName, file);
+      }
+    }
+  }
+
+  private final SortedMap<String, File> files = new TreeMap<>();
+  private final SortedMap<String, File> syncedFiles = new TreeMap<>();
+  private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+  private long capacityBytes = Long.MAX_VALUE;
+  private Runnable operationListener = () -> {};
+
+  /** Sets the total size of the files beyond which an append fails. */
+  public synchronized void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /**
+   * Runs {@code listener} before each change or sync. It may throw, to inject a failure, or {@link
+   * #copy} the disk, to simulate a crash in the middle of a task.
+   */
+  public synchronized void setOperationListener(Runnable listener) {
+    operationListener = listener;
+  }
+
+  /** Simulates a power loss. Writers opened before it no longer affect the disk. */
+  public synchronized void crash(RandomGenerator random) {
+    for (DirectoryChange change : unsyncedChanges) {
+      if (random.nextBoolean()) {
+        change.apply(syncedFiles);
+      }
+    }
+    unsyncedChanges.clear();
+    syncedFiles.replaceAll((_, file) -> file.copy());
+    syncedFiles.values().forEach(file -> file.tear(random));
+    files.clear();
+    files.putAll(syncedFiles);
+  }
+
+  /** Returns an independent disk in the same state, including what is not yet synced. */
+  public synchronized InMemoryDisk copy() {
+    var copy = new InMemoryDisk();
+    var copies = new IdentityHashMap<File, File>();
+    files.forEach((name, file) -> copy.files.put(name, copies.computeIfAbsent(file, File::copy)));
+    syncedFiles.forEach(
+        (name, file) -> copy.syncedFiles.put(name, copies.computeIfAbsent(file, File::copy)));
+    for (DirectoryChange change : unsyncedChanges) {
+      File file = copies.computeIfAbsent(change.file(), File::copy);
+      copy.unsyncedChanges.add(new DirectoryChange(change.oldName(), change.newName(), file));
+    }
+    copy.capacityBytes = capacityBytes;
+    return copy;
+  }
+
+  /** Inverts the byte at {@code offset}, as a media error would. */
+  public synchronized void corruptByte(String name, int offset) {
+    getFile(name).bytes[offset] ^= (byte) 0xff;
+  }
+
+  @Override
+  public synchronized List<String> list() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public synchronized Writer create(String name) {
+    var file = new File();
+    changeDirectory(new DirectoryChange(null, name, file));
+    return new MemoryWriter(file);
+  }
+
+  @Override
+  public synchronized Mapping map(String name) {
+    File file = getFile(name);
+    MemorySegment contents = MemorySegment.ofArray(file.bytes).asSlice(0, file.size).asReadOnly();
+    return new Mapping() {
+      @Override
+      public MemorySegment getContents() {
+        return contents;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public synchronized long getSize(String name) {
+    return getFile(name).size;
+  }
+
+  @Override
+  public synchronized void sync(String name) {
+    syncFile(getFile(name));
+  }
+
+  @Override
+  public void evictFromCache(String name) {}
+
+  @Override
+  public synchronized void rename(String name, String newName) {
+    changeDirectory(new DirectoryChange(name, newName, getFile(name)));
+  }
+
+  @Override
+  public synchronized void delete(String name) {
+    File file = files.get(name);
+    if (file != null) {
+      changeDirectory(new DirectoryChange(name, null, file));
+    }
+  }
+
+  @Override
+  public synchronized void syncDirectory() {
+    operationListener.run();
+    unsyncedChanges.forEach(change -> change.apply(syncedFiles));
+    unsyncedChanges.clear();
+  }
+
+  @Override
+  public synchronized long getFreeBytes() {
+    if (capacityBytes == Long.MAX_VALUE) {
+      return capacityBytes;
+    }
+    return Math.max(0, capacityBytes - files.values().stream().mapToLong(file -> file.size).sum());
+  }
+
+  @Override
+  public synchronized void quarantine() {
+    operationListener.run();
+    files.clear();
+    syncedFiles.clear();
+    unsyncedChanges.clear();
+  }
+
+  private void changeDirectory(DirectoryChange change) {
+    operationListener.run();
+    change.apply(files);
+    unsyncedChanges.add(change);
+  }
+
+  private synchronized void syncFile(File file) {
+    operationListener.run();
+    file.syncedSize = file.size;
+  }
+
+  /**
+   * Writes as much of {@code parts} at {@code offset} as fits, and returns the offset after them.
+   */
+  private synchronized int writeParts(File file, int offset, List<MemorySegment> parts) {
+    operationListener.run();
+    int endOffset =
+        Math.toIntExact(offset + parts.stream().mapToLong(MemorySegment::byteSize).sum());
+    int newSize = file.size + (int) Math.min(getFreeBytes(), Math.max(0, endOffset - file.size));
+    if (newSize > file.bytes.length) {
+      file.bytes = Arrays.copyOf(file.bytes, Math.max(newSize, 2 * file.bytes.length));
+    }
+    long position = offset;
+    for (MemorySegment part : parts) {
+      long byteCount = Math.min(part.byteSize(), newSize - position);
+      MemorySegment.copy(part, 0, MemorySegment.ofArray(file.bytes), position, byteCount);
+      position += byteCount;
+    }
+    file.size = newSize;
+    file.syncedSize = Math.min(file.syncedSize, offset);
+    if (newSize < endOffset) {
+      throw createFailure("no space left on the disk with capacityBytes=" + capacityBytes);
+    }
+    return endOffset;
+  }
+
+  private File getFile(String name) {
+    File file = files.get(name);
+    if (file == null) {
+      throw createFailure("the file %s does not exist".formatted(name));
+    }
+    return file;
+  }
+
+  private static UncheckedIOException createFailure(String message) {
+    return new UncheckedIOException(message, new IOException(message));
+  }
+
+  private final class MemoryWriter implements Writer {
+    private final File file;
+    private int offset;
+
+    MemoryWriter(File file) {
+      this.file = file;
+    }
+
+    @Override
+    public void append(List<MemorySegment> parts) {
+      offset = writeParts(file, offset, parts);
+    }
+
+    @Override
+    public void sync() {
+      syncFile(file);
+    }
+
+    @Override
+    public void close() {}
+  }
+}

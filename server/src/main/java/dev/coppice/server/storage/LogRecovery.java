@@ -1,0 +1,117 @@
+package dev.coppice.server.storage;
+
+import dev.coppice.server.storage.LogFormat.EntryHeader;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Replays the log that an earlier process left.
+ *
+ * <p>A file ends at its first invalid entry. That is a torn write, and harmless, unless a sync
+ * marker follows it or the next file does not continue the sequence. A torn tail is never
+ * truncated, since the new process writes to a new file.
+ */
+final class LogRecovery {
+  /** The state of the log, with the size of each file by its first sequence. */
+  record Result(LogRange range, NavigableMap<Long, Long> fileSizes, long lastSequence) {}
+
+  private LogRecovery() {}
+
+  static Result recover(Disk disk, Consumer<WriteAheadLog.Record> replay) {
+    List<String> names = disk.list();
+    NavigableMap<Long, Long> fileSizes = new TreeMap<>();
+    for (String name : names) {
+      LogFormat.parseFileName(name)
+          .ifPresent(firstSequence -> fileSizes.put(firstSequence, disk.getSize(name)));
+    }
+    List<LogRange> ranges =
+        names.stream().flatMap(name -> LogRange.parseFileName(name).stream()).toList();
+    if (ranges.isEmpty() && fileSizes.isEmpty()) {
+      disk.create(LogRange.EMPTY.getFileName()).close();
+      disk.syncDirectory();
+      return new Result(LogRange.EMPTY, fileSizes, 0);
+    }
+    if (ranges.size() != 1) {
+      // Another format version may keep its range elsewhere, and must not be reported as damage.
+      fileSizes.keySet().forEach(firstSequence -> replayFile(disk, firstSequence, _ -> {}));
+      throw new CorruptLogException("expected one wal-range file, but found " + ranges);
+    }
+    LogRange range = ranges.getFirst();
+    if (range.newestFile() != 0 && !fileSizes.containsKey(range.newestFile())) {
+      throw new CorruptLogException(
+          "the file %s is missing".formatted(LogFormat.getFileName(range.newestFile())));
+    }
+
+    long nextSequence = range.oldestFile();
+    for (long firstSequence : fileSizes.tailMap(range.oldestFile()).keySet()) {
+      if (firstSequence != nextSequence) {
+        throw new CorruptLogException(
+            "expected sequence=%d, but the log continues with %s"
+                .formatted(nextSequence, LogFormat.getFileName(firstSequence)));
+      }
+      nextSequence = replayFile(disk, firstSequence, replay);
+    }
+
+    // After a process crash the page cache holds data that is not durable yet.
+    if (!fileSizes.isEmpty()) {
+      disk.sync(LogFormat.getFileName(fileSizes.lastKey()));
+    }
+    disk.syncDirectory();
+    var obsoleteFiles = fileSizes.headMap(range.oldestFile());
+    obsoleteFiles
+        .keySet()
+        .forEach(firstSequence -> disk.delete(LogFormat.getFileName(firstSequence)));
+    obsoleteFiles.clear();
+    return new Result(range, fileSizes, nextSequence - 1);
+  }
+
+  /** Returns the sequence after the last valid record of the file. */
+  private static long replayFile(
+      Disk disk, long firstSequence, Consumer<WriteAheadLog.Record> replay) {
+    String name = LogFormat.getFileName(firstSequence);
+    long nextSequence = firstSequence;
+    try (Disk.Mapping mapping = disk.map(name)) {
+      MemorySegment file = mapping.getContents();
+      LogFormat format = LogFormat.decodeFileHeader(firstSequence, file);
+      long offset = LogFormat.FILE_HEADER_BYTES;
+      while (true) {
+        EntryHeader header = format.decodeEntryHeader(file, offset);
+        long payloadOffset = offset + LogFormat.ENTRY_HEADER_BYTES;
+        if (header == null
+            || header.sequence() != nextSequence
+            || header.length() > file.byteSize() - payloadOffset) {
+          break;
+        }
+        if (header.isSyncMarker()) {
+          offset = payloadOffset;
+          continue;
+        }
+        byte[] payload =
+            file.asSlice(payloadOffset, header.length()).toArray(ValueLayout.JAVA_BYTE);
+        if (FileHeader.computeChecksum(payload, payload.length) != header.payloadChecksum()) {
+          break;
+        }
+        replay.accept(new WriteAheadLog.Record(nextSequence++, payload));
+        offset = payloadOffset + payload.length;
+      }
+      checkUnsynced(format, file, offset);
+    }
+    disk.evictFromCache(name);
+    return nextSequence;
+  }
+
+  private static void checkUnsynced(LogFormat format, MemorySegment file, long invalidOffset) {
+    for (long offset = invalidOffset; offset < file.byteSize(); offset++) {
+      EntryHeader header = format.decodeEntryHeader(file, offset);
+      if (header != null && header.isSyncMarker()) {
+        throw new CorruptLogException(
+            "%s is damaged at offset=%d, but was synced up to offset=%d"
+                .formatted(LogFormat.getFileName(format.firstSequence()), invalidOffset, offset));
+      }
+    }
+  }
+}

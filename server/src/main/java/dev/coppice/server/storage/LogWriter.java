@@ -1,0 +1,126 @@
+package dev.coppice.server.storage;
+
+import dev.coppice.server.storage.LogFormat.EntryHeader;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The file operations of the write-ahead log. Owned by the thread of the {@code LOG} lane. */
+final class LogWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
+  private static final String TEMPORARY_NAME = "wal.tmp";
+
+  private record OpenFile(LogFormat format, Disk.Writer writer) {}
+
+  private final Disk disk;
+  private LogRange range;
+  private @Nullable OpenFile file;
+  private long offset;
+
+  LogWriter(Disk disk, LogRange range) {
+    this.disk = disk;
+    this.range = range;
+  }
+
+  /**
+   * Makes {@code payloads} durable in the file that {@code format} describes, creating it if it is
+   * not the current one.
+   *
+   * @return the failure of a write, after which the call may be repeated with the same arguments
+   * @throws UncheckedIOException if a sync fails
+   */
+  Optional<UncheckedIOException> writeBatch(
+      LogFormat format, long firstSequence, List<byte[]> payloads) {
+    if (file == null || !file.format().equals(format)) {
+      Optional<UncheckedIOException> failure = startFile(format);
+      if (failure.isPresent() || payloads.isEmpty()) {
+        return failure;
+      }
+    }
+    Disk.Writer writer = Objects.requireNonNull(file).writer();
+    List<MemorySegment> parts = new ArrayList<>(2 * payloads.size());
+    long sequence = firstSequence;
+    long endOffset = offset;
+    for (byte[] payload : payloads) {
+      var header =
+          new EntryHeader(
+              sequence++, payload.length, FileHeader.computeChecksum(payload, payload.length));
+      parts.add(format.encodeEntryHeader(endOffset, header));
+      parts.add(MemorySegment.ofArray(payload));
+      endOffset += LogFormat.ENTRY_HEADER_BYTES + payload.length;
+    }
+    try {
+      writer.append(parts);
+    } catch (UncheckedIOException failure) {
+      return Optional.of(failure);
+    }
+    offset = endOffset;
+    writer.sync();
+    appendSyncMarker(format, writer, sequence);
+    return Optional.empty();
+  }
+
+  /** The marker needs no sync of its own: the next batch or the kernel's writeback persists it. */
+  private void appendSyncMarker(LogFormat format, Disk.Writer writer, long nextSequence) {
+    var marker = new EntryHeader(nextSequence, LogFormat.SYNC_MARKER_LENGTH, 0);
+    try {
+      writer.append(List.of(format.encodeEntryHeader(offset, marker)));
+      offset += LogFormat.ENTRY_HEADER_BYTES;
+    } catch (UncheckedIOException failure) {
+      LOGGER.debug("Omitted a sync marker; the batch before it is durable", failure);
+    }
+  }
+
+  private Optional<UncheckedIOException> startFile(LogFormat format) {
+    closeFile();
+    Disk.Writer writer = null;
+    try {
+      writer = disk.create(TEMPORARY_NAME);
+      writer.append(List.of(format.encodeFileHeader()));
+    } catch (UncheckedIOException failure) {
+      if (writer != null) {
+        writer.close();
+      }
+      return Optional.of(failure);
+    }
+    writer.sync();
+    // This replaces the newest file if that holds no record.
+    disk.rename(TEMPORARY_NAME, LogFormat.getFileName(format.firstSequence()));
+    disk.syncDirectory();
+    storeRange(new LogRange(range.oldestFile(), format.firstSequence()));
+    file = new OpenFile(format, writer);
+    offset = LogFormat.FILE_HEADER_BYTES;
+    return Optional.empty();
+  }
+
+  /**
+   * Deletes the files that start at {@code firstSequences}, all of which precede {@code
+   * oldestFile}.
+   */
+  void deleteFiles(List<Long> firstSequences, long oldestFile) {
+    storeRange(new LogRange(oldestFile, Math.max(oldestFile, range.newestFile())));
+    firstSequences.forEach(firstSequence -> disk.delete(LogFormat.getFileName(firstSequence)));
+  }
+
+  void closeFile() {
+    if (file != null) {
+      file.writer().close();
+      disk.evictFromCache(LogFormat.getFileName(file.format().firstSequence()));
+      file = null;
+    }
+  }
+
+  private void storeRange(LogRange newRange) {
+    if (!newRange.equals(range)) {
+      disk.rename(range.getFileName(), newRange.getFileName());
+      disk.syncDirectory();
+      range = newRange;
+    }
+  }
+}

@@ -1,0 +1,330 @@
+package dev.coppice.server.storage;
+
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.runtime.Workers;
+import dev.coppice.server.runtime.Workers.Lane;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one log of a node, shared by all its groups. Used on the owner thread.
+ *
+ * <p>Commits are grouped: one write and fdatasync is in flight at a time, it starts at the end of a
+ * turn, and it takes everything appended so far. A write that fails, as on a full disk, is retried
+ * until it succeeds. A sync that fails stops the node, because the kernel may have dropped the
+ * data.
+ */
+public final class WriteAheadLog {
+  public static final int MAX_PAYLOAD_BYTES = 256 << 20;
+  public static final long DEFAULT_FILE_BYTES = 32 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+  private static final long LAZY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MAX_RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A replayed record. Sequences start at 1 and are consecutive. */
+  @SuppressWarnings("AvoidCommonTypeNames") // Always used as WriteAheadLog.Record.
+  public record Record(long sequence, byte[] payload) {}
+
+  private record Waiter(long sequence, long arrivalIndex, Runnable callback) {}
+
+  /** Consecutive records of one file. */
+  private static final class Batch {
+    final LogFormat file;
+    final long firstSequence;
+    final List<byte[]> payloads = new ArrayList<>();
+    long byteCount;
+
+    Batch(LogFormat file, long firstSequence) {
+      this.file = file;
+      this.firstSequence = firstSequence;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Workers workers;
+  private final LogWriter writer;
+  private final long maxFileBytes;
+
+  /** The size of each file on the disk, by its first sequence. */
+  private final NavigableMap<Long, Long> fileSizes;
+
+  private final Deque<Batch> queuedBatches = new ArrayDeque<>();
+  private final PriorityQueue<Waiter> waiters =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Waiter::sequence).thenComparingLong(Waiter::arrivalIndex));
+
+  /** The file that the next record goes to; null until this process first needs one. */
+  private @Nullable LogFormat currentFile;
+
+  private long currentFileBytes;
+  private long lastSequence;
+  private long durableSequence;
+  private long pendingBytes;
+  private long totalBytes;
+  private long waiterCount;
+
+  /** Whether a queued batch must be written as soon as possible. */
+  private boolean isCommitRequested;
+
+  private boolean isCommitDeferred;
+  private boolean isWriting;
+  private boolean isLazyTimerSet;
+
+  /** The delay before the latest retry, or 0 if the latest write succeeded. */
+  private long retryDelayNanos;
+
+  private WriteAheadLog(
+      Disk disk,
+      Scheduler scheduler,
+      Workers workers,
+      long maxFileBytes,
+      LogRecovery.Result recovered) {
+    this.scheduler = scheduler;
+    this.workers = workers;
+    this.maxFileBytes = maxFileBytes;
+    writer = new LogWriter(disk, recovered.range());
+    fileSizes = recovered.fileSizes();
+    totalBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
+    lastSequence = recovered.lastSequence();
+    durableSequence = lastSequence;
+  }
+
+  /**
+   * Passes every retained record to {@code replay}, in order, and returns the log, in which all of
+   * them are durable. It blocks on the disk and schedules nothing, so any thread may call it.
+   *
+   * @throws CorruptLogException if durable records are lost; discard what {@code replay} has
+   *     received
+   * @throws UnsupportedFormatException if the log has another format version
+   */
+  public static WriteAheadLog open(
+      Disk disk, Scheduler scheduler, Workers workers, Consumer<Record> replay) {
+    return open(disk, scheduler, workers, DEFAULT_FILE_BYTES, replay);
+  }
+
+  /** Opens a log that starts a new file once the current one has {@code maxFileBytes}. */
+  public static WriteAheadLog open(
+      Disk disk, Scheduler scheduler, Workers workers, long maxFileBytes, Consumer<Record> replay) {
+    return new WriteAheadLog(
+        disk, scheduler, workers, maxFileBytes, LogRecovery.recover(disk, replay));
+  }
+
+  /** Appends {@code payload}, which must not be modified afterwards, and returns its sequence. */
+  public long append(byte[] payload) {
+    enqueue(payload);
+    requestCommit();
+    return lastSequence;
+  }
+
+  /** Appends like {@link #append}, but waits up to 100 ms for another record's fdatasync. */
+  public long appendLazily(byte[] payload) {
+    enqueue(payload);
+    if (!isLazyTimerSet) {
+      isLazyTimerSet = true;
+      scheduler.schedule(
+          LAZY_DELAY_NANOS,
+          () -> {
+            isLazyTimerSet = false;
+            requestCommit();
+          });
+    }
+    return lastSequence;
+  }
+
+  /**
+   * Runs {@code callback} once {@code sequence} is durable. Callbacks run in the order of their
+   * sequences, then of the calls, and never within this call.
+   */
+  public void whenDurable(long sequence, Runnable callback) {
+    if (sequence > lastSequence) {
+      throw new IllegalArgumentException(
+          "sequence=%d exceeds lastSequence=%d".formatted(sequence, lastSequence));
+    }
+    waiters.add(new Waiter(sequence, waiterCount++, callback));
+    if (sequence <= durableSequence) {
+      scheduler.defer(this::runWaiters);
+    }
+  }
+
+  public long getLastSequence() {
+    return lastSequence;
+  }
+
+  public long getDurableSequence() {
+    return durableSequence;
+  }
+
+  /** Returns the size of the records that are not durable yet. The caller must bound it. */
+  public long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  /** Returns the size of the log's files. */
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  /** Returns whether the latest write failed, as on a full disk, and is being retried. */
+  public boolean isStalled() {
+    return retryDelayNanos > 0;
+  }
+
+  /**
+   * Returns the lowest sequence to keep so that at most {@code maxBytes} remain, or only the newest
+   * file if that is larger.
+   */
+  public long getRetentionBoundary(long maxBytes) {
+    long remainingBytes = totalBytes;
+    long boundary = 1;
+    for (Map.Entry<Long, Long> file : fileSizes.entrySet()) {
+      boundary = file.getKey();
+      if (remainingBytes <= maxBytes) {
+        break;
+      }
+      remainingBytes -= file.getValue();
+    }
+    return boundary;
+  }
+
+  /**
+   * Deletes the files, except the newest, whose records all precede {@code sequence}. Whatever
+   * replaces those records must already be durable.
+   */
+  public void deleteBefore(long sequence) {
+    Long oldestFile = fileSizes.floorKey(sequence);
+    if (oldestFile == null || oldestFile.equals(fileSizes.firstKey())) {
+      return;
+    }
+    Map<Long, Long> obsoleteFiles = fileSizes.headMap(oldestFile);
+    List<Long> firstSequences = List.copyOf(obsoleteFiles.keySet());
+    obsoleteFiles.values().forEach(size -> totalBytes -= size);
+    obsoleteFiles.clear();
+    runOnLogLane(() -> writer.deleteFiles(firstSequences, oldestFile));
+  }
+
+  /** Starts a new file after the last record, so that all records so far can be deleted. */
+  public void roll() {
+    if (currentFile == null || currentFile.firstSequence() <= lastSequence) {
+      startFile();
+      requestCommit();
+    }
+  }
+
+  /** Closes the current file. Call it last, when no record is pending. */
+  public void close() {
+    runOnLogLane(writer::closeFile);
+  }
+
+  private void runOnLogLane(Runnable action) {
+    workers.submit(
+        Lane.LOG,
+        () -> {
+          action.run();
+          return true;
+        },
+        _ -> {});
+  }
+
+  private void enqueue(byte[] payload) {
+    if (payload.length > MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "payload has %d bytes; the limit is %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
+    }
+    if (currentFile == null || currentFileBytes >= maxFileBytes) {
+      startFile();
+    } else if (queuedBatches.isEmpty()) {
+      queuedBatches.add(new Batch(currentFile, lastSequence + 1));
+    }
+    int byteCount = LogFormat.ENTRY_HEADER_BYTES + payload.length;
+    Batch batch = queuedBatches.getLast();
+    batch.payloads.add(payload);
+    batch.byteCount += byteCount;
+    currentFileBytes += byteCount;
+    pendingBytes += byteCount;
+    lastSequence++;
+  }
+
+  private void startFile() {
+    currentFile = new LogFormat(lastSequence + 1, scheduler.getRandom().nextLong());
+    currentFileBytes = 0;
+    queuedBatches.add(new Batch(currentFile, lastSequence + 1));
+  }
+
+  private void requestCommit() {
+    isCommitRequested = !queuedBatches.isEmpty();
+    if (isCommitRequested && !isCommitDeferred && !isWriting) {
+      isCommitDeferred = true;
+      scheduler.defer(this::startCommit);
+    }
+  }
+
+  private void startCommit() {
+    isCommitDeferred = false;
+    isWriting = true;
+    Batch batch = queuedBatches.removeFirst();
+    isCommitRequested = !queuedBatches.isEmpty();
+    submitBatch(batch);
+  }
+
+  private void submitBatch(Batch batch) {
+    workers.submit(
+        Lane.LOG,
+        () -> writer.writeBatch(batch.file, batch.firstSequence, batch.payloads),
+        (Optional<UncheckedIOException> failure) ->
+            failure.ifPresentOrElse(cause -> retryBatch(batch, cause), () -> completeBatch(batch)));
+  }
+
+  private void retryBatch(Batch batch, UncheckedIOException cause) {
+    if (!isStalled()) {
+      LOGGER.error("Writes are stalled until the log can be written: {}", cause.getMessage());
+    }
+    retryDelayNanos = Math.clamp(2 * retryDelayNanos, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+    scheduler.schedule(retryDelayNanos, () -> submitBatch(batch));
+  }
+
+  private void completeBatch(Batch batch) {
+    if (isStalled()) {
+      LOGGER.info("The log can be written again");
+    }
+    retryDelayNanos = 0;
+    isWriting = false;
+    durableSequence = batch.firstSequence + batch.payloads.size() - 1;
+    pendingBytes -= batch.byteCount;
+    updateFileSize(batch);
+    if (isCommitRequested) {
+      requestCommit();
+    }
+    runWaiters();
+  }
+
+  private void updateFileSize(Batch batch) {
+    long file = batch.file.firstSequence();
+    long oldSize = fileSizes.getOrDefault(file, 0L);
+    long startOffset = batch.firstSequence == file ? LogFormat.FILE_HEADER_BYTES : oldSize;
+    long markerBytes = batch.payloads.isEmpty() ? 0 : LogFormat.ENTRY_HEADER_BYTES;
+    long newSize = startOffset + batch.byteCount + markerBytes;
+    fileSizes.put(file, newSize);
+    totalBytes += newSize - oldSize;
+  }
+
+  private void runWaiters() {
+    while (!waiters.isEmpty() && waiters.element().sequence() <= durableSequence) {
+      waiters.remove().callback().run();
+    }
+  }
+}
