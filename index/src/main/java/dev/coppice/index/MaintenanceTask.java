@@ -1,10 +1,94 @@
 package dev.coppice.index;
 
-/** A flush, merge or compaction. Pass it to {@link PointStore#finishMaintenance} after it ran. */
-public final class MaintenanceTask implements Runnable {
-  MaintenanceTask() {}
+import dev.coppice.index.segment.DeletionBitmap;
+import dev.coppice.index.segment.RowView;
+import dev.coppice.index.segment.Segment;
+import dev.coppice.index.segment.SegmentWriter;
+import java.lang.foreign.Arena;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-  /** Builds and writes a segment, on any thread. Throws what the storage throws. */
+/**
+ * A flush, merge or compaction. Pass it to {@link PointStore#finishMaintenance} after {@link #run}
+ * has returned or thrown, or instead of running it.
+ */
+public final class MaintenanceTask implements Runnable {
+  private record Result(Segment segment, int[][] rowMapping) {}
+
+  private final int dimension;
+  private final SegmentCatalog catalog;
+  private final MaintenancePolicy.Plan plan;
+  private final List<RowView> views;
+  private volatile @Nullable Result result;
+  private volatile boolean isCancelled;
+
+  MaintenanceTask(int dimension, SegmentCatalog catalog, MaintenancePolicy.Plan plan) {
+    this.dimension = dimension;
+    this.catalog = catalog;
+    this.plan = plan;
+    views = plan.inputs().stream().map(StoreMember::getView).toList();
+    catalog.retainAll(views);
+  }
+
+  /** Returns the number of rows that the task writes. */
+  public int getRowCount() {
+    return views.stream().mapToInt(RowView::getLiveRowCount).sum();
+  }
+
+  /** Builds and writes a segment, once, on any thread. Throws what the storage throws. */
   @Override
-  public void run() {}
+  public void run() {
+    if (isCancelled) {
+      return;
+    }
+    var writer = new SegmentWriter(dimension, views);
+    // The automatic arena would free the memory late, and closing a shared one stops every thread.
+    try (Arena arena = Arena.ofConfined()) {
+      var contents = writer.buildFile(plan.hasCodes(), arena);
+      int[][] rowMapping = writer.createRowMapping();
+      result = new Result(catalog.createSegment(contents), rowMapping);
+    }
+  }
+
+  List<StoreMember> getInputs() {
+    return plan.inputs();
+  }
+
+  /** Records that the inputs have left the store, so that the result is of no use. */
+  void cancel() {
+    isCancelled = true;
+  }
+
+  /**
+   * Releases the inputs and returns the member that replaces them, which owns one reference, or
+   * null if the task failed or was cancelled.
+   */
+  @Nullable StoreMember finish() {
+    catalog.releaseAll(views);
+    Result finished = result;
+    if (finished == null) {
+      return null;
+    }
+    if (isCancelled) {
+      catalog.release(finished.segment());
+      return null;
+    }
+    return new StoreMember(finished.segment(), mapNewDeletions(finished.rowMapping()));
+  }
+
+  /** Returns the rows of the new segment that the store has deleted since the task began. */
+  private DeletionBitmap mapNewDeletions(int[][] rowMapping) {
+    var mapped = new DeletionBitmap();
+    for (int index = 0; index < views.size(); index++) {
+      RowView view = views.get(index);
+      DeletionBitmap current = plan.inputs().get(index).deletions;
+      for (int word = 0; word < view.getWordCount(); word++) {
+        long bits = view.getLiveWord(word) & current.getWord(word);
+        for (; bits != 0; bits &= bits - 1) {
+          mapped.add(rowMapping[index][word * Long.SIZE + Long.numberOfTrailingZeros(bits)]);
+        }
+      }
+    }
+    return mapped;
+  }
 }

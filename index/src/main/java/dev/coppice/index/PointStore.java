@@ -1,37 +1,67 @@
 package dev.coppice.index;
 
+import static dev.coppice.index.segment.RowSource.NO_ROW;
+
+import dev.coppice.index.segment.DeletionBitmap;
+import dev.coppice.index.segment.RowSource;
+import dev.coppice.index.segment.RowView;
+import dev.coppice.index.segment.Segment;
+import dev.coppice.index.segment.WriteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Rows keyed by (id, version). All methods belong to one owner thread. */
+/**
+ * Rows keyed by (id, version), in immutable segment files and write buffers. Versions compare as
+ * signed values. All instance methods belong to one owner thread.
+ *
+ * <p>The store makes nothing durable by itself: the owner saves a {@link StoreManifest}. The owner
+ * also drives {@link #startMaintenance}; without it the write buffers grow without bound.
+ */
 public final class PointStore {
+  /** The longest supported vector. */
+  public static final int MAX_DIMENSION = 4096;
+
   private final int dimension;
   private final boolean isSearchable;
   private final SegmentCatalog catalog;
   private final StoreOptions options;
-  private final TreeSet<Row> rows =
-      new TreeSet<>(Comparator.comparingLong(Row::id).thenComparingLong(Row::version));
+  private final MaintenancePolicy policy;
+
+  /** Each member that is a segment owns one reference in the catalog. */
+  private final List<StoreMember> members = new ArrayList<>();
+
+  /** The buffer that takes inserts. No task or other store reads it, except through a snapshot. */
+  private @Nullable WriteBuffer activeBuffer;
+
+  private @Nullable Snapshot currentSnapshot;
+  private @Nullable MaintenanceTask currentTask;
+  private long rowCount;
 
   /** Creates an empty store with default options. */
   public PointStore(int dimension, boolean isSearchable, SegmentCatalog catalog) {
     this(dimension, isSearchable, catalog, StoreOptions.DEFAULT);
   }
 
-  /** Creates an empty store. */
+  /** Creates an empty store. One that is not searchable builds no codes, so its scans are slow. */
   public PointStore(
       int dimension, boolean isSearchable, SegmentCatalog catalog, StoreOptions options) {
+    if (dimension < 1 || dimension > MAX_DIMENSION) {
+      throw new IllegalArgumentException(
+          "dimension=%d must be between 1 and %d".formatted(dimension, MAX_DIMENSION));
+    }
     this.dimension = dimension;
     this.isSearchable = isSearchable;
     this.catalog = catalog;
-    this.options = options;
+    this.options = options.limitForDimension(dimension);
+    policy = new MaintenancePolicy(isSearchable, this.options);
   }
 
   /**
-   * Opens the store that a manifest describes, on any thread.
+   * Opens the store that a manifest describes, on any thread. A failure deletes no file.
    *
    * @throws CorruptSegmentException if a file fails verification
    */
@@ -42,85 +72,242 @@ public final class PointStore {
       StoreOptions options,
       StoreManifest manifest) {
     var store = new PointStore(dimension, isSearchable, catalog, options);
-    for (int row = 0; row < manifest.bufferedIds().length; row++) {
-      store.insert(
-          manifest.bufferedIds()[row],
-          manifest.bufferedVersions()[row],
-          manifest.bufferedVectors(),
-          row * dimension);
+    List<Segment> opened = new ArrayList<>();
+    try {
+      for (StoreManifest.SegmentEntry entry : manifest.segments()) {
+        Segment segment = catalog.openSegment(entry.fileId());
+        opened.add(segment);
+        entry.checkSegment(segment, dimension);
+        store.addMember(new StoreMember(segment, DeletionBitmap.fromWords(entry.deletedRows())));
+      }
+      for (int row = 0; row < manifest.bufferedIds().length; row++) {
+        store.insert(
+            manifest.bufferedIds()[row],
+            manifest.bufferedVersions()[row],
+            manifest.bufferedVectors(),
+            row * dimension);
+      }
+    } catch (RuntimeException exception) {
+      opened.forEach(catalog::abandonSegment);
+      throw exception;
     }
     return store;
   }
 
-  /** Inserts the vector at element {@code offset} of {@code vectors}; false if the key exists. */
+  /**
+   * Inserts a copy of the vector at element {@code offset} of {@code vectors}, whose components
+   * must be finite. Returns false, and changes nothing, if the key exists.
+   */
   public boolean insert(long id, long version, float[] vectors, int offset) {
-    return rows.add(new Row(id, version, Arrays.copyOfRange(vectors, offset, offset + dimension)));
+    Objects.checkFromIndexSize(offset, dimension, vectors.length);
+    for (StoreMember member : members) {
+      if (findExactRow(member, id, version) != NO_ROW) {
+        return false;
+      }
+    }
+    WriteBuffer buffer = activeBuffer;
+    if (buffer == null || buffer.getRowCount() == options.maxSegmentRowCount()) {
+      buffer = new WriteBuffer(dimension);
+      activeBuffer = buffer;
+      addMember(new StoreMember(buffer, new DeletionBitmap()));
+    }
+    buffer.appendRow(id, version, vectors, offset);
+    rowCount++;
+    invalidateSnapshot();
+    return true;
   }
 
   /** Removes a row; returns false if it is absent. */
   public boolean remove(long id, long version) {
-    return rows.remove(new Row(id, version, new float[0]));
+    for (StoreMember member : members) {
+      int row = findExactRow(member, id, version);
+      if (row != NO_ROW) {
+        member.deletions.add(row);
+        rowCount--;
+        invalidateSnapshot();
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the highest version of an id, or null. */
   public @Nullable Row find(long id) {
-    Row row = rows.floor(new Row(id, Long.MAX_VALUE, new float[0]));
-    return row != null && row.id() == id ? row : null;
+    RowSource bestSource = null;
+    int bestRow = NO_ROW;
+    for (StoreMember member : members) {
+      int row = member.source.findRow(id, Long.MAX_VALUE, member.deletions);
+      if (row != NO_ROW
+          && (bestSource == null
+              || member.source.getVersion(row) > bestSource.getVersion(bestRow))) {
+        bestSource = member.source;
+        bestRow = row;
+      }
+    }
+    if (bestSource == null) {
+      return null;
+    }
+    float[] vector = new float[dimension];
+    bestSource.copyVector(bestRow, vector, 0);
+    return new Row(id, bestSource.getVersion(bestRow), vector);
   }
 
   /** Returns the number of rows. */
   public long getRowCount() {
-    return rows.size();
+    return rowCount;
   }
 
-  /** Returns the size of the segment files and the write buffer. */
+  /** Returns the size of the segment files and write buffers, including any that are shared. */
   public long getByteCount() {
-    return rows.size() * (16L + 4L * dimension);
+    return members.stream().mapToLong(member -> member.source.getByteCount()).sum();
   }
 
   /** Returns the number of rows that are in no file yet. */
   public int getBufferedRowCount() {
-    return rows.size();
+    int count = 0;
+    for (StoreMember member : members) {
+      count += member.isBuffer() ? member.getLiveRowCount() : 0;
+    }
+    return count;
   }
 
-  /** Returns the next flush, merge or compaction, or null. */
+  /**
+   * Returns the next flush, merge or compaction; null if there is none or one is outstanding. Call
+   * it after writes, after {@link #finishMaintenance} and periodically: how often the store is
+   * scanned also decides what is worth doing.
+   *
+   * @param isIdle whether writes have paused, which asks for the best layout for queries
+   */
   public @Nullable MaintenanceTask startMaintenance(boolean isIdle) {
-    return null;
+    if (currentTask != null) {
+      return null;
+    }
+    removeMembers(member -> member.getLiveRowCount() == 0);
+    MaintenancePolicy.Plan plan = policy.createPlan(members, isIdle);
+    if (plan == null) {
+      return null;
+    }
+    if (plan.inputs().stream().anyMatch(this::isActive)) {
+      activeBuffer = null;
+    }
+    currentTask = new MaintenanceTask(dimension, catalog, plan);
+    return currentTask;
   }
 
-  /** Installs the result of a task, or discards a task that failed. */
-  public void finishMaintenance(MaintenanceTask task) {}
+  /** Installs the result of a task, or discards a task that failed. Valid after {@link #close}. */
+  public void finishMaintenance(MaintenanceTask task) {
+    if (!task.equals(currentTask)) {
+      throw new IllegalArgumentException("task is not the outstanding task of this store");
+    }
+    currentTask = null;
+    StoreMember result = task.finish();
+    if (result != null) {
+      removeMembers(task.getInputs()::contains);
+      addMember(result);
+    }
+  }
 
   /** Returns a view of the current rows. Release it once per call. */
   public Snapshot acquireSnapshot() {
-    return new Snapshot(dimension, List.copyOf(rows));
+    policy.recordScan();
+    if (currentSnapshot == null) {
+      RowView[] views = new RowView[members.size()];
+      Arrays.setAll(views, index -> members.get(index).getView());
+      currentSnapshot = new Snapshot(dimension, catalog, Arrays.asList(views));
+    }
+    return currentSnapshot.retain();
   }
 
-  /** Starts a selection; {@code predicate} must be pure and thread-safe. */
+  /** Starts a selection. {@code predicate} must be pure and thread-safe, and keep no argument. */
   public Selection select(Predicate<float[]> predicate) {
-    return new Selection(predicate);
+    return new Selection(dimension, predicate, acquireSnapshot());
   }
 
-  /** Moves the rows that match now into a new store. */
+  /** Moves the rows that match now into a new store, which shares files with this one. */
   public PointStore extract(Selection selection) {
+    // The predicate runs first, so that an exception from it leaves this store unchanged.
+    List<long[]> masks =
+        members.stream().map(member -> selection.computeMask(member.getView())).toList();
     var extracted = new PointStore(dimension, isSearchable, catalog, options);
-    rows.stream()
-        .filter(row -> selection.predicate.test(row.vector()))
-        .forEach(extracted.rows::add);
-    rows.removeAll(extracted.rows);
+    for (int index = 0; index < masks.size(); index++) {
+      StoreMember member = members.get(index);
+      RowView view = member.getView();
+      var moved = new StoreMember(member.source, new DeletionBitmap());
+      long[] mask = masks.get(index);
+      for (int word = 0; word < mask.length; word++) {
+        moved.deletions.addWord(word, ~mask[word] & view.getRowBits(word));
+        member.deletions.addWord(word, mask[word]);
+      }
+      if (moved.getLiveRowCount() > 0) {
+        catalog.retain(member.source);
+        extracted.addMember(moved);
+      }
+    }
+    activeBuffer = null;
+    rowCount -= extracted.rowCount;
+    invalidateSnapshot();
     return extracted;
   }
 
   /**
-   * Moves all rows of {@code other}, whose keys are disjoint from this store's, into this store.
+   * Moves all rows of {@code other}, whose keys must be disjoint from this store's, into this
+   * store, and leaves {@code other} empty. A task of {@code other} must still be finished there.
    */
   public void absorb(PointStore other) {
-    rows.addAll(other.rows);
-    other.rows.clear();
+    if (other.equals(this) || other.dimension != dimension || !other.catalog.equals(catalog)) {
+      throw new IllegalArgumentException(
+          "other must be another store with dimension=%d and the same catalog"
+              .formatted(dimension));
+    }
+    for (StoreMember member : other.members) {
+      catalog.retain(member.source);
+      addMember(member);
+    }
+    other.close();
   }
 
-  /** Drops this store's references to its files. */
+  /** Removes all rows and drops this store's references to its files. Snapshots stay valid. */
   public void close() {
-    rows.clear();
+    if (currentTask != null) {
+      currentTask.cancel();
+    }
+    removeMembers(_ -> true);
+    invalidateSnapshot();
+  }
+
+  private static int findExactRow(StoreMember member, long id, long version) {
+    int row = member.source.findRow(id, version, member.deletions);
+    return row != NO_ROW && member.source.getVersion(row) == version ? row : NO_ROW;
+  }
+
+  private boolean isActive(StoreMember member) {
+    return member.source.equals(activeBuffer);
+  }
+
+  private void addMember(StoreMember member) {
+    members.add(member);
+    rowCount += member.getLiveRowCount();
+    invalidateSnapshot();
+  }
+
+  private void removeMembers(Predicate<StoreMember> filter) {
+    for (int index = members.size() - 1; index >= 0; index--) {
+      if (filter.test(members.get(index))) {
+        StoreMember member = members.remove(index);
+        rowCount -= member.getLiveRowCount();
+        if (isActive(member)) {
+          activeBuffer = null;
+        }
+        invalidateSnapshot();
+        catalog.release(member.source);
+      }
+    }
+  }
+
+  private void invalidateSnapshot() {
+    if (currentSnapshot != null) {
+      currentSnapshot.release();
+      currentSnapshot = null;
+    }
   }
 }

@@ -1,34 +1,51 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.RowSource;
+import dev.coppice.index.segment.RowView;
 import java.util.List;
 
-/** Iterates over the rows of a snapshot, until that snapshot is released. */
+/** Iterates over the rows of a snapshot, until that snapshot is released. Not thread-safe. */
 public final class RowCursor {
-  private final List<Row> rows;
-  private int index = -1;
+  private final List<RowView> views;
+  private int viewIndex;
+  private int row = -1;
 
-  RowCursor(List<Row> rows) {
-    this.rows = rows;
+  RowCursor(List<RowView> views) {
+    this.views = views;
   }
 
   /** Advances to the next row; returns false at the end. */
   public boolean next() {
-    return ++index < rows.size();
+    for (; viewIndex < views.size(); viewIndex++) {
+      RowView view = views.get(viewIndex);
+      row = view.findLiveRow(row + 1);
+      if (row < view.rowCount()) {
+        return true;
+      }
+      row = -1;
+    }
+    return false;
   }
 
   /** Returns the id of the current row. */
   public long getId() {
-    return rows.get(index).id();
+    return getSource().getId(row);
   }
 
   /** Returns the version of the current row. */
   public long getVersion() {
-    return rows.get(index).version();
+    return getSource().getVersion(row);
   }
 
   /** Copies the vector of the current row to {@code target} at {@code offset}. */
   public void copyVector(float[] target, int offset) {
-    float[] vector = rows.get(index).vector();
-    System.arraycopy(vector, 0, target, offset, vector.length);
+    getSource().copyVector(row, target, offset);
+  }
+
+  private RowSource getSource() {
+    if (row < 0) {
+      throw new IllegalStateException("the cursor has no current row");
+    }
+    return views.get(viewIndex).source();
   }
 }

@@ -1,8 +1,32 @@
 package dev.coppice.index;
 
-/** The reference counts of one node's segment files. Thread-safe. */
+import dev.coppice.index.segment.RowSource;
+import dev.coppice.index.segment.RowView;
+import dev.coppice.index.segment.Segment;
+import java.lang.foreign.MemorySegment;
+import java.nio.BufferUnderflowException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reference counts of one node's segment files. A file is deleted when the last store, snapshot
+ * or task releases it. A manifest is not a reference, so open every store that shares files before
+ * any of them is modified or closed. Thread-safe.
+ */
 public final class SegmentCatalog {
+  private static final class Entry {
+    final Segment segment;
+    int referenceCount;
+
+    Entry(Segment segment) {
+      this.segment = segment;
+    }
+  }
+
   private final SegmentStorage storage;
+  private final Map<Long, Entry> entries = new HashMap<>();
 
   /** Creates a catalog in which no file is referenced yet. */
   public SegmentCatalog(SegmentStorage storage) {
@@ -10,11 +34,101 @@ public final class SegmentCatalog {
   }
 
   /**
-   * Reads a whole file and compares its checksum. Does nothing if no store references the file.
+   * Reads a whole file and compares its checksum. Does nothing if nothing references the file.
    *
    * @throws CorruptSegmentException if the checksum differs
    */
   public void verify(long fileId) {
-    storage.map(fileId);
+    Segment segment = retainIfOpen(fileId);
+    if (segment != null) {
+      try {
+        parseFile(fileId, segment.getFile());
+      } finally {
+        release(segment);
+      }
+    }
+  }
+
+  /** Writes a new file and returns its segment with one reference. */
+  Segment createSegment(MemorySegment contents) {
+    long fileId = storage.write(contents);
+    try {
+      return register(new Segment(fileId, storage.map(fileId)));
+    } catch (RuntimeException exception) {
+      storage.delete(fileId);
+      throw exception;
+    }
+  }
+
+  /** Returns the segment of an existing file with one more reference; verifies it on first use. */
+  Segment openSegment(long fileId) {
+    Segment segment = retainIfOpen(fileId);
+    return segment != null ? segment : register(parseFile(fileId, storage.map(fileId)));
+  }
+
+  /** Undoes {@link #openSegment} without deleting the file, which other manifests may name. */
+  void abandonSegment(Segment segment) {
+    decrementCount(segment);
+  }
+
+  synchronized void retain(RowSource source) {
+    if (source instanceof Segment segment) {
+      getEntry(segment).referenceCount++;
+    }
+  }
+
+  void release(RowSource source) {
+    if (source instanceof Segment segment && decrementCount(segment)) {
+      storage.delete(segment.getFileId());
+    }
+  }
+
+  void retainAll(List<RowView> views) {
+    views.forEach(view -> retain(view.source()));
+  }
+
+  void releaseAll(List<RowView> views) {
+    views.forEach(view -> release(view.source()));
+  }
+
+  private static Segment parseFile(long fileId, MemorySegment file) {
+    try {
+      Segment.checkFile(file);
+      return new Segment(fileId, file);
+    } catch (IllegalArgumentException
+        | IndexOutOfBoundsException
+        | BufferUnderflowException cause) {
+      var exception = new CorruptSegmentException(fileId, String.valueOf(cause.getMessage()));
+      exception.initCause(cause);
+      throw exception;
+    }
+  }
+
+  private synchronized @Nullable Segment retainIfOpen(long fileId) {
+    Entry entry = entries.get(fileId);
+    return entry == null ? null : register(entry.segment);
+  }
+
+  private synchronized Segment register(Segment segment) {
+    Entry entry = entries.computeIfAbsent(segment.getFileId(), _ -> new Entry(segment));
+    entry.referenceCount++;
+    return entry.segment;
+  }
+
+  /** Returns whether that was the last reference. */
+  private synchronized boolean decrementCount(Segment segment) {
+    boolean isLast = --getEntry(segment).referenceCount == 0;
+    if (isLast) {
+      entries.remove(segment.getFileId());
+    }
+    return isLast;
+  }
+
+  private Entry getEntry(Segment segment) {
+    Entry entry = entries.get(segment.getFileId());
+    if (entry == null) {
+      throw new IllegalStateException("fileId=%d has no references".formatted(segment.getFileId()));
+    }
+    return entry;
   }
 }

@@ -1,18 +1,60 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.RowSource;
+import dev.coppice.index.segment.RowView;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
-/** The rows of a store whose vectors match a predicate. */
+/**
+ * The rows of a store whose vectors match a predicate, for {@link PointStore#extract}. Results are
+ * cached for the segments that the store had at {@link PointStore#select}; {@code extract}
+ * evaluates the rows that were inserted or rewritten since.
+ */
 public final class Selection {
-  final Predicate<float[]> predicate;
+  /** One bit per matching row, valid for the rows that are live in {@code view}. */
+  private record Mask(RowView view, long[] words) {}
 
-  Selection(Predicate<float[]> predicate) {
+  private final int dimension;
+  private final Predicate<float[]> predicate;
+  private final Snapshot snapshot;
+  private final Map<RowSource, Mask> masks = new ConcurrentHashMap<>();
+
+  Selection(int dimension, Predicate<float[]> predicate, Snapshot snapshot) {
+    this.dimension = dimension;
     this.predicate = predicate;
+    this.snapshot = snapshot;
   }
 
-  /** Evaluates the predicate ahead of {@link PointStore#extract}, on any thread. */
-  public void precompute() {}
+  /** Evaluates the predicate ahead of the extraction, on any thread, before {@link #release}. */
+  public void precompute() {
+    for (RowView view : snapshot.getViews()) {
+      masks.put(view.source(), new Mask(view, computeMask(view)));
+    }
+  }
 
-  /** Drops the references to segment files, on the owner thread. */
-  public void release() {}
+  /** Drops the references to segment files, once, on the owner thread. */
+  public void release() {
+    snapshot.release();
+  }
+
+  /** Returns one bit for each live row of {@code view} that matches. */
+  long[] computeMask(RowView view) {
+    Mask cached = masks.get(view.source());
+    float[] vector = new float[dimension];
+    long[] words = new long[view.getWordCount()];
+    for (int index = 0; index < words.length; index++) {
+      long unknown = view.getLiveWord(index);
+      if (cached != null && index < cached.words().length) {
+        words[index] = cached.words()[index] & unknown;
+        unknown &= ~cached.view().getLiveWord(index);
+      }
+      for (; unknown != 0; unknown &= unknown - 1) {
+        view.source()
+            .copyVector(index * Long.SIZE + Long.numberOfTrailingZeros(unknown), vector, 0);
+        words[index] |= predicate.test(vector) ? Long.lowestOneBit(unknown) : 0;
+      }
+    }
+    return words;
+  }
 }

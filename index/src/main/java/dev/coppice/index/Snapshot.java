@@ -1,52 +1,110 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.RowView;
+import dev.coppice.index.segment.Segment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** An immutable view of a store, usable from any thread until it is released. */
 public final class Snapshot {
-  final List<Row> rows;
   private final int dimension;
+  private final SegmentCatalog catalog;
+  private final List<RowView> views;
 
-  Snapshot(int dimension, List<Row> rows) {
+  /** Owner thread only. The store holds one reference while this is its current snapshot. */
+  private int referenceCount = 1;
+
+  Snapshot(int dimension, SegmentCatalog catalog, List<RowView> views) {
     this.dimension = dimension;
-    this.rows = rows;
+    this.catalog = catalog;
+    this.views = views;
+    catalog.retainAll(views);
   }
 
   /** Returns the number of rows. */
   public long getRowCount() {
-    return rows.size();
+    return countRows(views);
   }
 
-  /** Returns min(maxCount, row count) uniformly sampled vectors, row-major. */
+  /**
+   * Returns min(maxCount, row count) vectors of distinct rows, row-major, in random order. Every
+   * row is about equally likely.
+   */
   public float[] sampleVectors(int maxCount, RandomGenerator random) {
-    int count = Math.min(maxCount, rows.size());
+    long rowCount = getRowCount();
+    int count = (int) Math.min(maxCount, rowCount);
     float[] sample = new float[count * dimension];
+    RowCursor cursor = openCursor();
+    long position = -1;
     for (int index = 0; index < count; index++) {
-      float[] vector = rows.get(random.nextInt(rows.size())).vector();
-      System.arraycopy(vector, 0, sample, index * dimension, dimension);
+      // One row from each of `count` equal ranges, placed by an inside-out shuffle.
+      long chosen = random.nextLong(index * rowCount / count, (index + 1) * rowCount / count);
+      for (; position < chosen; position++) {
+        cursor.next();
+      }
+      int offset = random.nextInt(index + 1) * dimension;
+      System.arraycopy(sample, offset, sample, index * dimension, dimension);
+      cursor.copyVector(sample, offset);
     }
     return sample;
   }
 
   /** Returns a cursor positioned before the first row. */
   public RowCursor openCursor() {
-    return new RowCursor(rows);
+    return new RowCursor(views);
   }
 
   /** Describes this view. The files it names exist at least until {@link #release}. */
   public StoreManifest createManifest() {
-    float[] vectors = new float[rows.size() * dimension];
-    for (int index = 0; index < rows.size(); index++) {
-      System.arraycopy(rows.get(index).vector(), 0, vectors, index * dimension, dimension);
+    List<StoreManifest.SegmentEntry> entries = new ArrayList<>();
+    List<RowView> buffers = new ArrayList<>();
+    for (RowView view : views) {
+      if (view.source() instanceof Segment segment) {
+        entries.add(
+            new StoreManifest.SegmentEntry(
+                segment.getFileId(), segment.getChecksum(), view.deletions().toWords()));
+      } else {
+        buffers.add(view);
+      }
     }
-    return new StoreManifest(
-        List.of(),
-        rows.stream().mapToLong(Row::id).toArray(),
-        rows.stream().mapToLong(Row::version).toArray(),
-        vectors);
+    int rowCount = Math.toIntExact(countRows(buffers));
+    long[] ids = new long[rowCount];
+    long[] versions = new long[rowCount];
+    float[] vectors = new float[Math.multiplyExact(rowCount, dimension)];
+    var cursor = new RowCursor(buffers);
+    for (int row = 0; cursor.next(); row++) {
+      ids[row] = cursor.getId();
+      versions[row] = cursor.getVersion();
+      cursor.copyVector(vectors, row * dimension);
+    }
+    return new StoreManifest(List.copyOf(entries), ids, versions, vectors);
   }
 
   /** Releases one acquisition, on the owner thread. */
-  public void release() {}
+  public void release() {
+    if (referenceCount == 0) {
+      throw new IllegalStateException("the snapshot was released more often than acquired");
+    }
+    if (--referenceCount == 0) {
+      catalog.releaseAll(views);
+    }
+  }
+
+  Snapshot retain() {
+    referenceCount++;
+    return this;
+  }
+
+  int getDimension() {
+    return dimension;
+  }
+
+  List<RowView> getViews() {
+    return views;
+  }
+
+  private static long countRows(List<RowView> views) {
+    return views.stream().mapToLong(RowView::getLiveRowCount).sum();
+  }
 }

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.Segment;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -24,7 +25,16 @@ public record StoreManifest(
    * @param checksum the CRC32C in the file's header, which detects a different file under this id
    * @param deletedRows one bit per row of the file; empty if no row is deleted
    */
-  public record SegmentEntry(long fileId, int checksum, long[] deletedRows) {}
+  public record SegmentEntry(long fileId, int checksum, long[] deletedRows) {
+    void checkSegment(Segment segment, int dimension) {
+      if (segment.getChecksum() != checksum || segment.getDimension() != dimension) {
+        throw new CorruptSegmentException(
+            fileId,
+            "checksum=%d and dimension=%d, expected %d and %d"
+                .formatted(segment.getChecksum(), segment.getDimension(), checksum, dimension));
+      }
+    }
+  }
 
   /** Returns the distinct ids of the files that this manifest names. */
   public long[] getFileIds() {

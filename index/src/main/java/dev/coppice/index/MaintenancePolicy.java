@@ -1,0 +1,153 @@
+package dev.coppice.index;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a store rewrites next. A store that is only written to flushes large buffers, builds
+ * no codes and merges rarely. A store that is idle or being searched keeps its buffer small, has
+ * codes for every segment and merges eagerly.
+ *
+ * <p>A segment joins a merge only with a fixed fraction of its size in smaller ones, and is
+ * compacted only once a fixed fraction of it is deleted, so a row is rewritten O(log n) times.
+ */
+final class MaintenancePolicy {
+  /** The members to replace by one segment. */
+  record Plan(List<StoreMember> inputs, boolean hasCodes) {}
+
+  private enum Mode {
+    WRITE_ONLY(1 / 7.0, 0.5),
+    SEARCHED(3, 0.25),
+    IDLE(8, 0.2);
+
+    /** A segment joins a merge if it is at most this multiple of all smaller ones together. */
+    final double mergeRatio;
+
+    final double maxDeletedFraction;
+
+    Mode(double mergeRatio, double maxDeletedFraction) {
+      this.mergeRatio = mergeRatio;
+      this.maxDeletedFraction = maxDeletedFraction;
+    }
+  }
+
+  /** Scanning a row without codes this many times costs about as much as encoding it. */
+  private static final int SCANS_PER_ENCODING = 128;
+
+  /** Scanning {@code flushRowCount} rows this many times costs about as much as writing a file. */
+  private static final int SCANS_PER_FLUSH = 16;
+
+  private static final int EARLY_FLUSH_DIVISOR = 32;
+
+  private final boolean isSearchable;
+  private final StoreOptions options;
+
+  /** Snapshots acquired since the last flush. Each stands for one scan. */
+  private long scanCount;
+
+  private long scanCountAtLastFlush;
+
+  MaintenancePolicy(boolean isSearchable, StoreOptions options) {
+    this.isSearchable = isSearchable;
+    this.options = options;
+  }
+
+  void recordScan() {
+    scanCount++;
+  }
+
+  /** Returns the next rewrite, or null. Every member must have a live row. */
+  @Nullable Plan createPlan(List<StoreMember> members, boolean isIdle) {
+    long bufferedRowCount = 0;
+    for (StoreMember member : members) {
+      bufferedRowCount += member.isBuffer() ? member.source.getRowCount() : 0;
+    }
+    boolean isSearched = isSearchable && scanCount + scanCountAtLastFlush >= SCANS_PER_ENCODING;
+    Mode mode = isIdle ? Mode.IDLE : isSearched ? Mode.SEARCHED : Mode.WRITE_ONLY;
+    boolean needsCodes = isSearchable && mode != Mode.WRITE_ONLY;
+    double mergeRatio = isSearchable ? mode.mergeRatio : Mode.WRITE_ONLY.mergeRatio;
+
+    if (isFlushDue(bufferedRowCount, mode)) {
+      scanCountAtLastFlush = scanCount;
+      scanCount = 0;
+      List<StoreMember> inputs = chooseBuffers(members);
+      if (needsCodes) {
+        // Absorbing the small segments at once saves writing a file that would be merged next.
+        inputs.addAll(chooseSegments(members, countLiveRows(inputs), mergeRatio));
+      }
+      return new Plan(inputs, needsCodes);
+    }
+    List<StoreMember> merged = chooseSegments(members, 0, mergeRatio);
+    if (merged.size() > 1) {
+      return new Plan(merged, needsCodes);
+    }
+    for (StoreMember member : members) {
+      boolean isWasteful =
+          member.deletions.getCount() >= mode.maxDeletedFraction * member.source.getRowCount();
+      if (!member.isBuffer() && (isWasteful || (needsCodes && !member.hasCodes()))) {
+        return new Plan(List.of(member), needsCodes || member.hasCodes());
+      }
+    }
+    return null;
+  }
+
+  private boolean isFlushDue(long bufferedRowCount, Mode mode) {
+    if (bufferedRowCount >= options.flushRowCount()) {
+      return true;
+    }
+    if (bufferedRowCount < Math.ceilDiv(options.flushRowCount(), EARLY_FLUSH_DIVISOR)) {
+      return false;
+    }
+    return switch (mode) {
+      case WRITE_ONLY -> false;
+      case SEARCHED ->
+          scanCount * bufferedRowCount >= (long) SCANS_PER_FLUSH * options.flushRowCount();
+      case IDLE -> true;
+    };
+  }
+
+  private List<StoreMember> chooseBuffers(List<StoreMember> members) {
+    List<StoreMember> buffers = new ArrayList<>();
+    long rowCount = 0;
+    for (StoreMember member : members) {
+      if (member.isBuffer()
+          && rowCount + member.getLiveRowCount() <= options.maxSegmentRowCount()) {
+        buffers.add(member);
+        rowCount += member.getLiveRowCount();
+      }
+    }
+    return buffers;
+  }
+
+  /** Returns the longest run of smallest segments that is worth merging with some other rows. */
+  private List<StoreMember> chooseSegments(
+      List<StoreMember> members, long otherRowCount, double mergeRatio) {
+    List<StoreMember> candidates = new ArrayList<>();
+    for (StoreMember member : members) {
+      if (!member.isBuffer() && member.source.getRowCount() <= options.maxSegmentRowCount() / 2) {
+        candidates.add(member);
+      }
+    }
+    candidates.sort(Comparator.comparingInt(StoreMember::getLiveRowCount));
+    long rowCount = otherRowCount;
+    int chosenCount = 0;
+    for (int index = 0; index < candidates.size(); index++) {
+      int size = candidates.get(index).getLiveRowCount();
+      if (rowCount + size > options.maxSegmentRowCount()) {
+        // The result is more than half the limit, so it is never merged again.
+        return candidates.subList(0, index);
+      }
+      if (size <= mergeRatio * rowCount + 0.5) {
+        chosenCount = index + 1;
+      }
+      rowCount += size;
+    }
+    return candidates.subList(0, chosenCount);
+  }
+
+  private static long countLiveRows(List<StoreMember> members) {
+    return members.stream().mapToLong(StoreMember::getLiveRowCount).sum();
+  }
+}

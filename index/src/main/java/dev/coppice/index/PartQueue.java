@@ -1,0 +1,97 @@
+package dev.coppice.index;
+
+import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.index.segment.RowView;
+import dev.coppice.index.segment.Segment;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.floats.FloatArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
+
+/**
+ * The parts of a snapshot that one query has yet to scan. Parts are numbered across the snapshot,
+ * so that the queries of a batch can refer to the same part.
+ */
+final class PartQueue {
+  /** The result of {@link #findNearestPart} when no part remains. */
+  static final int NO_PART = -1;
+
+  /** Covers float64 rounding in the ball bound and in the definition of distance. */
+  private static final double BOUND_FACTOR = 1 - 0x1p-30;
+
+  /** A part whose squared centroid distance is within this factor of the nearest is as good. */
+  private static final float NEAR_FACTOR = 1.3f;
+
+  /** By part: a lower bound on its squared distances, or NaN once it is taken. */
+  private double[] lowerBounds = DoubleArrays.EMPTY_ARRAY;
+
+  private float[] centroidDistances = FloatArrays.EMPTY_ARRAY;
+  private int[] remainingParts = IntArrays.EMPTY_ARRAY;
+  private int remainingCount;
+  private float minCentroidDistance;
+
+  /** Fills the queue with all parts of {@code views}. */
+  void addParts(List<RowView> views, float[] query) {
+    remainingCount = 0;
+    minCentroidDistance = Float.POSITIVE_INFINITY;
+    for (int index = 0; index < views.size(); index++) {
+      if (views.get(index).source() instanceof Segment segment) {
+        addParts(segment, query);
+      }
+    }
+  }
+
+  private void addParts(Segment segment, float[] query) {
+    int capacity = remainingCount + segment.getPartCount();
+    lowerBounds = DoubleArrays.grow(lowerBounds, capacity);
+    centroidDistances = FloatArrays.grow(centroidDistances, capacity);
+    remainingParts = IntArrays.grow(remainingParts, capacity);
+    for (int index = 0; index < segment.getPartCount(); index++) {
+      float estimate =
+          FloatKernels.estimateSquaredDistance(query, segment.getCentroids(), index * query.length);
+      double distance = Math.sqrt(Math.max(0, FloatKernels.getLowerBound(estimate, query.length)));
+      double gap = Math.max(0, distance * BOUND_FACTOR - segment.getRadius(index));
+      int part = remainingCount++;
+      lowerBounds[part] = gap * gap;
+      centroidDistances[part] = estimate;
+      remainingParts[part] = part;
+      minCentroidDistance = Math.min(minCentroidDistance, estimate);
+    }
+  }
+
+  /** Returns the remaining part with the nearest centroid among those that meet the ball. */
+  int findNearestPart(double squaredRadius) {
+    int nearest = NO_PART;
+    int count = 0;
+    for (int index = 0; index < remainingCount; index++) {
+      int part = remainingParts[index];
+      if (lowerBounds[part] <= squaredRadius) {
+        remainingParts[count++] = part;
+        if (nearest == NO_PART || centroidDistances[part] < centroidDistances[nearest]) {
+          nearest = part;
+        }
+      }
+    }
+    remainingCount = count;
+    return nearest;
+  }
+
+  /**
+   * Removes a part and returns true if it remains, meets the ball, and can be scanned now. Before
+   * the radius is finite only the nearest parts can, as they are the ones to make it small.
+   */
+  boolean takePartIfReady(int part, double squaredRadius) {
+    boolean isReady =
+        lowerBounds[part] <= squaredRadius
+            && (squaredRadius < Double.POSITIVE_INFINITY
+                || centroidDistances[part] <= NEAR_FACTOR * minCentroidDistance);
+    if (isReady) {
+      takePart(part);
+    }
+    return isReady;
+  }
+
+  void takePart(int part) {
+    lowerBounds[part] = Double.NaN;
+  }
+}

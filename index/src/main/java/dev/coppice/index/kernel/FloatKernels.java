@@ -1,0 +1,170 @@
+package dev.coppice.index.kernel;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShuffle;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Float32 linear algebra. Except for the squared distances, which only filter, every method adds in
+ * a fixed order: the same rows give the same segment whether or not the code is compiled yet.
+ */
+public final class FloatKernels {
+  /** The unit roundoff of float32. */
+  public static final double UNIT_ROUNDOFF = 0x1p-24;
+
+  /** A matrix for {@link #combineRows} is fastest if its column count is a multiple of this. */
+  public static final int COLUMN_ALIGNMENT = 16;
+
+  private static final ValueLayout.OfFloat FLOAT =
+      ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_PREFERRED;
+  private static final int LANES = SPECIES.length();
+  private static final VectorShuffle<Float> SWAP_1 = createSwap(1);
+  private static final VectorShuffle<Float> SWAP_2 = createSwap(2);
+  private static final VectorShuffle<Float> SWAP_4 = createSwap(4);
+  private static final VectorShuffle<Float> SWAP_8 = createSwap(8);
+  private static final VectorShuffle<Float> SWAP_16 = createSwap(16);
+  private static final VectorShuffle<Float> SWAP_32 = createSwap(32);
+
+  private FloatKernels() {}
+
+  private static VectorShuffle<Float> createSwap(int distance) {
+    return VectorShuffle.fromOp(SPECIES, lane -> (lane ^ distance) % LANES);
+  }
+
+  /** Returns a bound on the relative error of a float32 sum of {@code length} squares. */
+  public static double getRelativeError(int length) {
+    return 2 * (length + 4) * UNIT_ROUNDOFF;
+  }
+
+  /** Returns the dot product of two ranges of {@code length} elements. */
+  public static float computeDot(
+      float[] first, int firstOffset, float[] second, int secondOffset, int length) {
+    int index = 0;
+    float sum = 0;
+    if (length >= LANES) {
+      FloatVector sums = FloatVector.zero(SPECIES);
+      for (; index <= length - LANES; index += LANES) {
+        sums =
+            FloatVector.fromArray(SPECIES, first, firstOffset + index)
+                .mul(FloatVector.fromArray(SPECIES, second, secondOffset + index))
+                .add(sums);
+      }
+      sums = LANES > 32 ? sums.add(sums.rearrange(SWAP_32)) : sums;
+      sums = LANES > 16 ? sums.add(sums.rearrange(SWAP_16)) : sums;
+      sums = LANES > 8 ? sums.add(sums.rearrange(SWAP_8)) : sums;
+      sums = LANES > 4 ? sums.add(sums.rearrange(SWAP_4)) : sums;
+      sums = LANES > 2 ? sums.add(sums.rearrange(SWAP_2)) : sums;
+      sum = sums.add(sums.rearrange(SWAP_1)).lane(0);
+    }
+    for (; index < length; index++) {
+      sum += first[firstOffset + index] * second[secondOffset + index];
+    }
+    return sum;
+  }
+
+  /**
+   * Writes the linear combination of the first {@code rowCount} rows of a row-major matrix to
+   * {@code columnCount} elements of {@code target}.
+   */
+  public static void combineRows(
+      float[] matrix,
+      int rowCount,
+      int columnCount,
+      float[] weights,
+      int weightOffset,
+      float[] target,
+      int targetOffset) {
+    int column = 0;
+    for (; column <= columnCount - 4 * LANES; column += 4 * LANES) {
+      FloatVector sum0 = FloatVector.zero(SPECIES);
+      FloatVector sum1 = sum0;
+      FloatVector sum2 = sum0;
+      FloatVector sum3 = sum0;
+      for (int row = 0; row < rowCount; row++) {
+        FloatVector weight = FloatVector.broadcast(SPECIES, weights[weightOffset + row]);
+        int offset = row * columnCount + column;
+        sum0 = FloatVector.fromArray(SPECIES, matrix, offset).mul(weight).add(sum0);
+        sum1 = FloatVector.fromArray(SPECIES, matrix, offset + LANES).mul(weight).add(sum1);
+        sum2 = FloatVector.fromArray(SPECIES, matrix, offset + 2 * LANES).mul(weight).add(sum2);
+        sum3 = FloatVector.fromArray(SPECIES, matrix, offset + 3 * LANES).mul(weight).add(sum3);
+      }
+      sum0.intoArray(target, targetOffset + column);
+      sum1.intoArray(target, targetOffset + column + LANES);
+      sum2.intoArray(target, targetOffset + column + 2 * LANES);
+      sum3.intoArray(target, targetOffset + column + 3 * LANES);
+    }
+    for (; column <= columnCount - LANES; column += LANES) {
+      FloatVector sum = FloatVector.zero(SPECIES);
+      for (int row = 0; row < rowCount; row++) {
+        sum =
+            FloatVector.fromArray(SPECIES, matrix, row * columnCount + column)
+                .mul(weights[weightOffset + row])
+                .add(sum);
+      }
+      sum.intoArray(target, targetOffset + column);
+    }
+    for (; column < columnCount; column++) {
+      float sum = 0;
+      for (int row = 0; row < rowCount; row++) {
+        sum += matrix[row * columnCount + column] * weights[weightOffset + row];
+      }
+      target[targetOffset + column] = sum;
+    }
+  }
+
+  /** Returns the float32 squared distance from {@code query} to the row at {@code offset}. */
+  public static float estimateSquaredDistance(float[] query, float[] rows, int offset) {
+    FloatVector sums = FloatVector.zero(SPECIES);
+    int index = 0;
+    for (; index <= query.length - LANES; index += LANES) {
+      FloatVector difference =
+          FloatVector.fromArray(SPECIES, rows, offset + index)
+              .sub(FloatVector.fromArray(SPECIES, query, index));
+      sums = difference.mul(difference).add(sums);
+    }
+    float sum = sums.reduceLanes(VectorOperators.ADD);
+    for (; index < query.length; index++) {
+      float difference = rows[offset + index] - query[index];
+      sum += difference * difference;
+    }
+    return sum;
+  }
+
+  /**
+   * Writes the float32 squared distances from {@code query} to {@code rows[from..to)} of a
+   * row-major matrix to {@code estimates[0..to-from)}. No branch depends on the matrix, so the
+   * cache misses of consecutive rows overlap.
+   */
+  public static void estimateSquaredDistances(
+      float[] query, MemorySegment matrix, int[] rows, int from, int to, float[] estimates) {
+    for (int position = from; position < to; position++) {
+      long offset = (long) rows[position] * query.length * Float.BYTES;
+      FloatVector sums = FloatVector.zero(SPECIES);
+      int index = 0;
+      for (; index <= query.length - LANES; index += LANES) {
+        FloatVector difference =
+            FloatVector.fromMemorySegment(
+                    SPECIES, matrix, offset + (long) index * Float.BYTES, ByteOrder.LITTLE_ENDIAN)
+                .sub(FloatVector.fromArray(SPECIES, query, index));
+        sums = difference.mul(difference).add(sums);
+      }
+      float sum = sums.reduceLanes(VectorOperators.ADD);
+      for (; index < query.length; index++) {
+        float difference = matrix.get(FLOAT, offset + (long) index * Float.BYTES) - query[index];
+        sum += difference * difference;
+      }
+      estimates[position - from] = sum;
+    }
+  }
+
+  /** Returns a lower bound on the squared distance of which {@code estimate} is the estimate. */
+  public static double getLowerBound(float estimate, int dimension) {
+    double finite = estimate < Float.MAX_VALUE ? estimate : Float.MAX_VALUE;
+    return finite * (1 - getRelativeError(dimension)) - dimension * (double) Float.MIN_VALUE;
+  }
+}

@@ -1,0 +1,205 @@
+package dev.coppice.index.kernel;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
+import java.lang.foreign.MemorySegment;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Computes and selects 16-bit scores. A block holds 32 items word by word: 32 first words, then 32
+ * second words, and so on. That layout is the same for every vector width.
+ */
+public final class ScoreKernels {
+  /** The number of items in a block. */
+  public static final int BLOCK_SIZE = 32;
+
+  /** The size of one word of all items of a block. */
+  public static final int WORD_BYTES = BLOCK_SIZE * Short.BYTES;
+
+  /** The number of blocks that {@link #scoreBlocks} reads together. */
+  public static final int GROUP_SIZE = 4;
+
+  /** The number of elements of {@code terms} per word: four multipliers and four shifts. */
+  public static final int TERM_STRIDE = 8;
+
+  /** The score of an item that no threshold selects. */
+  public static final short EXCLUDED = Short.MAX_VALUE;
+
+  /** The largest threshold: it selects every item that is not {@link #EXCLUDED}. */
+  public static final int MAX_THRESHOLD = EXCLUDED - 1;
+
+  private static final short MAX_BOX_GAP = 127;
+  private static final short MAX_BOX_SCORE = MAX_THRESHOLD - MAX_BOX_GAP * MAX_BOX_GAP;
+
+  private static final VectorSpecies<Short> SHORTS =
+      ShortVector.SPECIES_PREFERRED.length() > BLOCK_SIZE
+          ? ShortVector.SPECIES_512
+          : ShortVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Integer> INTS = SHORTS.withLanes(int.class);
+  private static final int LANES = SHORTS.length();
+
+  private ScoreKernels() {}
+
+  /** Returns the number of blocks that hold {@code itemCount} items. */
+  public static int getBlockCount(int itemCount) {
+    return Math.ceilDiv(itemCount, BLOCK_SIZE);
+  }
+
+  /** Returns the element of {@code terms} that multiplies by {@code multiplier} modulo 2^16. */
+  public static int packMultiplier(int multiplier) {
+    return (multiplier & 0xFFFF) * 0x10001;
+  }
+
+  /**
+   * Scores the items of {@code blocks[from..to)} into {@code scores[32 * from..32 * to)}. A score
+   * is {@code bias} plus, for each word and each of its four terms, {@code (word >>> shift) *
+   * multiplier}, modulo 2^16. The first shift of a word is 0.
+   */
+  public static void scoreBlocks(
+      MemorySegment codes,
+      int wordCount,
+      int[] terms,
+      short bias,
+      int[] blocks,
+      int from,
+      int to,
+      short[] scores) {
+    long blockBytes = (long) wordCount * WORD_BYTES;
+    // The four blocks come from the four quarters of the list: four sequential streams keep more
+    // cache misses in flight than one. Positions past the end repeat the last block.
+    int quarter = Math.ceilDiv(to - from, GROUP_SIZE);
+    for (int position0 = from; position0 < from + quarter; position0++) {
+      int position1 = Math.min(position0 + quarter, to - 1);
+      int position2 = Math.min(position1 + quarter, to - 1);
+      int position3 = Math.min(position2 + quarter, to - 1);
+      for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
+        long offset0 = blocks[position0] * blockBytes + (long) lane * Short.BYTES;
+        long offset1 = blocks[position1] * blockBytes + (long) lane * Short.BYTES;
+        long offset2 = blocks[position2] * blockBytes + (long) lane * Short.BYTES;
+        long offset3 = blocks[position3] * blockBytes + (long) lane * Short.BYTES;
+        ShortVector sum0 = ShortVector.broadcast(SHORTS, bias);
+        ShortVector sum1 = sum0;
+        ShortVector sum2 = sum0;
+        ShortVector sum3 = sum0;
+        for (int word = 0; word < wordCount; word++) {
+          long step = (long) word * WORD_BYTES;
+          ShortVector word0 =
+              ShortVector.fromMemorySegment(SHORTS, codes, offset0 + step, LITTLE_ENDIAN);
+          ShortVector word1 =
+              ShortVector.fromMemorySegment(SHORTS, codes, offset1 + step, LITTLE_ENDIAN);
+          ShortVector word2 =
+              ShortVector.fromMemorySegment(SHORTS, codes, offset2 + step, LITTLE_ENDIAN);
+          ShortVector word3 =
+              ShortVector.fromMemorySegment(SHORTS, codes, offset3 + step, LITTLE_ENDIAN);
+          int term = word * TERM_STRIDE;
+          ShortVector multiplier = IntVector.broadcast(INTS, terms[term]).reinterpretAsShorts();
+          sum0 = word0.mul(multiplier).add(sum0);
+          sum1 = word1.mul(multiplier).add(sum1);
+          sum2 = word2.mul(multiplier).add(sum2);
+          sum3 = word3.mul(multiplier).add(sum3);
+          for (int field = 1; field < 4; field++) {
+            multiplier = IntVector.broadcast(INTS, terms[term + field]).reinterpretAsShorts();
+            int shift = terms[term + 4 + field];
+            sum0 = word0.lanewise(LSHR, shift).mul(multiplier).add(sum0);
+            sum1 = word1.lanewise(LSHR, shift).mul(multiplier).add(sum1);
+            sum2 = word2.lanewise(LSHR, shift).mul(multiplier).add(sum2);
+            sum3 = word3.lanewise(LSHR, shift).mul(multiplier).add(sum3);
+          }
+        }
+        sum0.intoArray(scores, position0 * BLOCK_SIZE + lane);
+        sum1.intoArray(scores, position1 * BLOCK_SIZE + lane);
+        sum2.intoArray(scores, position2 * BLOCK_SIZE + lane);
+        sum3.intoArray(scores, position3 * BLOCK_SIZE + lane);
+      }
+    }
+  }
+
+  /**
+   * Scores {@code blockCount} blocks of boxes. A word holds the lower edge of a box on one axis in
+   * its low byte and the upper edge in its high byte. A score is at most the squared distance from
+   * the box to the query box, whose edges are {@code queryEdges[2 * axis]} and the next element.
+   */
+  public static void scoreBoxes(
+      MemorySegment boxes, int axisCount, short[] queryEdges, int blockCount, short[] scores) {
+    for (int item = 0; item < blockCount * BLOCK_SIZE; item += LANES) {
+      long offset =
+          (long) (item / BLOCK_SIZE) * axisCount * WORD_BYTES
+              + (long) (item % BLOCK_SIZE) * Short.BYTES;
+      ShortVector sum = ShortVector.zero(SHORTS);
+      for (int axis = 0; axis < axisCount; axis++) {
+        ShortVector edges =
+            ShortVector.fromMemorySegment(
+                SHORTS, boxes, offset + (long) axis * WORD_BYTES, LITTLE_ENDIAN);
+        ShortVector below = edges.and((short) 0xFF).sub(queryEdges[2 * axis + 1]);
+        ShortVector above =
+            ShortVector.broadcast(SHORTS, queryEdges[2 * axis]).sub(edges.lanewise(LSHR, 8));
+        ShortVector gap = below.max(above).max((short) 0).min(MAX_BOX_GAP);
+        sum = gap.mul(gap).add(sum).min(MAX_BOX_SCORE);
+      }
+      sum.intoArray(scores, item);
+    }
+  }
+
+  /**
+   * Returns {@code threshold} if it selects about {@code limit} of {@code scores[from..to)} or
+   * fewer, and otherwise a lower threshold that selects about {@code limit}, and no fewer.
+   */
+  public static int limitThreshold(short[] scores, int from, int to, int threshold, int limit) {
+    int tolerated = limit + limit / 2;
+    if (to - from <= tolerated || countScores(scores, from, to, threshold) <= tolerated) {
+      return threshold;
+    }
+    int tooLow = Short.MIN_VALUE - 1;
+    int sufficient = threshold;
+    while (sufficient - tooLow > 1) {
+      int middle = (tooLow + sufficient) >> 1;
+      int count = countScores(scores, from, to, middle);
+      if (count < limit) {
+        tooLow = middle;
+      } else if (count <= tolerated) {
+        return middle;
+      } else {
+        sufficient = middle;
+      }
+    }
+    return sufficient;
+  }
+
+  private static int countScores(short[] scores, int from, int to, int threshold) {
+    if (threshold < Short.MIN_VALUE) {
+      return 0;
+    }
+    int count = 0;
+    for (int index = from; index < to; index += LANES) {
+      count +=
+          ShortVector.fromArray(SHORTS, scores, index).compare(LE, (short) threshold).trueCount();
+    }
+    return count;
+  }
+
+  /**
+   * Appends to {@code target}, at {@code targetOffset}, the indexes in {@code [from, to)} whose
+   * score is at most {@code threshold}, and marks them {@link #EXCLUDED}. Returns their number.
+   */
+  public static int takeScores(
+      short[] scores, int from, int to, int threshold, int[] target, int targetOffset) {
+    if (threshold < Short.MIN_VALUE) {
+      return 0;
+    }
+    int end = targetOffset;
+    for (int index = from; index < to; index += LANES) {
+      long mask =
+          ShortVector.fromArray(SHORTS, scores, index).compare(LE, (short) threshold).toLong();
+      for (; mask != 0; mask &= mask - 1) {
+        int selected = index + Long.numberOfTrailingZeros(mask);
+        scores[selected] = EXCLUDED;
+        target[end++] = selected;
+      }
+    }
+    return end - targetOffset;
+  }
+}

@@ -1,0 +1,126 @@
+package dev.coppice.index.part;
+
+import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
+
+import dev.coppice.index.kernel.ScoreKernels;
+import java.util.Arrays;
+
+/** Orders the rows of a part as a k-d tree whose leaves are blocks, and bounds each block. */
+final class BoxBuilder {
+  private static final int MIN_BLOCK_COUNT = 16;
+  private static final int VARIANCE_SAMPLE_COUNT = 32;
+
+  /** Boxes exclude too little unless their axes hold this share of the variance. */
+  private static final double MIN_VARIANCE_SHARE = 0.55;
+
+  /** An axis with less than this share of the first axis's variance is never split. */
+  private static final double MIN_AXIS_VARIANCE = 0.05;
+
+  private final FeatureTable table;
+  private final int[] axisFeatures;
+  private final BoxGrid grid;
+  private final long[] keys;
+
+  BoxBuilder(FeatureTable table, CodeLayout layout) {
+    this.table = table;
+    axisFeatures = Arrays.copyOf(layout.features(), chooseAxisCount(table, layout.features()));
+    double maxRange = 0x1p-20;
+    for (int feature : axisFeatures) {
+      maxRange = Math.max(maxRange, (double) table.maxima()[feature] - table.minima()[feature]);
+    }
+    double step = maxRange / (BoxGrid.MAX_EDGE - 0.01);
+    grid = new BoxGrid(table.minima(), table.maxima(), axisFeatures.length, step);
+    keys = new long[table.rowCount()];
+    Arrays.setAll(keys, row -> row);
+  }
+
+  private static int chooseAxisCount(FeatureTable table, int[] features) {
+    float[] variances = table.meanSquares();
+    double covered = 0;
+    int count = 0;
+    while (count < Math.min(features.length, BoxGrid.MAX_AXIS_COUNT)
+        && variances[features[count]] > MIN_AXIS_VARIANCE * variances[features[0]]) {
+      covered += variances[features[count++]];
+    }
+    boolean isUseful =
+        table.rowCount() >= MIN_BLOCK_COUNT * BLOCK_SIZE
+            && covered >= MIN_VARIANCE_SHARE * Matrices.computeSum(variances);
+    return isUseful ? count : 0;
+  }
+
+  BoxGrid getGrid() {
+    return grid;
+  }
+
+  /** Returns the rows of the table in the order in which they are stored. */
+  int[] orderRows() {
+    if (axisFeatures.length > 0) {
+      splitRows(0, keys.length);
+    }
+    int[] order = new int[keys.length];
+    Arrays.setAll(order, position -> SortKeys.getPayload(keys[position]));
+    return order;
+  }
+
+  private void splitRows(int from, int to) {
+    int blockCount = ScoreKernels.getBlockCount(to - from);
+    if (blockCount < 2) {
+      return;
+    }
+    int feature = findWidestFeature(from, to);
+    for (int position = from; position < to; position++) {
+      int row = SortKeys.getPayload(keys[position]);
+      keys[position] = SortKeys.createKey(table.getValue(row, feature), row);
+    }
+    int split = from + blockCount / 2 * BLOCK_SIZE;
+    SortKeys.partitionAt(keys, from, to, split);
+    splitRows(from, split);
+    splitRows(split, to);
+  }
+
+  private int findWidestFeature(int from, int to) {
+    int stride = (to - from) / VARIANCE_SAMPLE_COUNT;
+    int widest = axisFeatures[0];
+    float maxSpread = 0;
+    for (int feature : axisFeatures) {
+      float sum = 0;
+      float squareSum = 0;
+      for (int index = 0; index < VARIANCE_SAMPLE_COUNT; index++) {
+        float value = table.getValue(SortKeys.getPayload(keys[from + index * stride]), feature);
+        sum += value;
+        squareSum += value * value;
+      }
+      float spread = squareSum - sum * sum / VARIANCE_SAMPLE_COUNT;
+      if (spread > maxSpread) {
+        maxSpread = spread;
+        widest = feature;
+      }
+    }
+    return widest;
+  }
+
+  /** Returns the boxes in the layout of {@link ScoreKernels#scoreBoxes}. */
+  short[] encodeBoxes(int[] order) {
+    int axisCount = axisFeatures.length;
+    int boxCount = ScoreKernels.getBlockCount(order.length);
+    short[] words = new short[ScoreKernels.getBlockCount(boxCount) * axisCount * BLOCK_SIZE];
+    for (int box = 0; box < boxCount; box++) {
+      int end = Math.min(order.length, (box + 1) * BLOCK_SIZE);
+      for (int axis = 0; axis < axisCount; axis++) {
+        int feature = axisFeatures[axis];
+        float minimum = Float.POSITIVE_INFINITY;
+        float maximum = Float.NEGATIVE_INFINITY;
+        for (int position = box * BLOCK_SIZE; position < end; position++) {
+          float value = table.getValue(order[position], feature);
+          minimum = Math.min(minimum, value);
+          maximum = Math.max(maximum, value);
+        }
+        int lowerEdge = (int) grid.getCoordinate(feature, minimum);
+        int upperEdge = (int) Math.ceil(grid.getCoordinate(feature, maximum));
+        words[(box / BLOCK_SIZE * axisCount + axis) * BLOCK_SIZE + box % BLOCK_SIZE] =
+            (short) (lowerEdge | upperEdge << Byte.SIZE);
+      }
+    }
+    return words;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.coppice.index.part;
+
+/**
+ * Assigns features to the bit fields of 16-bit words. Word 0 holds a row's squared norm and
+ * quantization error. Then come {@code wideWordCount} words of two fields (8 + 8 bits), {@code
+ * mediumWordCount} of three (6 + 5 + 5) and {@code narrowWordCount} of four (4 bits each). Fields
+ * are filled from the low bits; the last may stay empty.
+ *
+ * @param features the feature in each field, by descending variance
+ */
+public record CodeLayout(
+    int[] features, int wideWordCount, int mediumWordCount, int narrowWordCount) {
+  /** The width of the norm field, in the low bits of word 0. */
+  static final int NORM_BITS = 9;
+
+  static final int MAX_NORM_CODE = (1 << NORM_BITS) - 1;
+  static final int MAX_ERROR_CODE = (1 << (Short.SIZE - NORM_BITS)) - 1;
+
+  private static final int[] WIDE_FIELD_BITS = {8, 8};
+  private static final int[] MEDIUM_FIELD_BITS = {6, 5, 5};
+  private static final int[] NARROW_FIELD_BITS = {4, 4, 4, 4};
+
+  /** Returns the number of words per row. */
+  public int getWordCount() {
+    return 1 + wideWordCount + mediumWordCount + narrowWordCount;
+  }
+
+  /** Returns the field widths of a word other than word 0. The caller must not modify them. */
+  int[] getFieldBits(int word) {
+    if (word <= wideWordCount) {
+      return WIDE_FIELD_BITS;
+    }
+    return word <= wideWordCount + mediumWordCount ? MEDIUM_FIELD_BITS : NARROW_FIELD_BITS;
+  }
+}

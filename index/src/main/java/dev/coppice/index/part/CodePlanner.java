@@ -1,0 +1,191 @@
+package dev.coppice.index.part;
+
+import dev.coppice.index.kernel.FloatKernels;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the axes and the code width of a part by the bytes that a query is expected to read: a
+ * shorter code has a looser bound, which sends more rows to re-ranking. How many more is measured,
+ * with some of the part's rows as queries.
+ */
+final class CodePlanner {
+  /** A choice and its cost in bytes per row. {@code axes} is empty if the part is not rotated. */
+  record Plan(float[] axes, CodeLayout layout, double cost) {}
+
+  private static final int MIN_ROTATED_ROW_COUNT = 256;
+  private static final int AXIS_SAMPLE_COUNT = 768;
+  private static final int VARIANCE_SAMPLE_COUNT = 256;
+  private static final int PROBE_COUNT = FloatKernels.COLUMN_ALIGNMENT;
+  private static final int PROBED_ROW_COUNT = 4096;
+  private static final int BIN_COUNT = 1024;
+
+  // The mean squared error of a field relative to the variance of a normal feature.
+  private static final double WIDE_DISTORTION = 0.0002;
+  private static final double MEDIUM_DISTORTION = 0.0029;
+  private static final double NARROW_DISTORTION = 0.0122;
+
+  /** A re-ranked row costs as much as streaming this many times its size, plus the latency. */
+  private static final double RERANK_COST_FACTOR = 2;
+
+  private static final double RERANK_LATENCY_BYTES = 512;
+
+  private final float[] rows;
+  private final int rowCount;
+  private final int dimension;
+  private final float[] varianceSample;
+  private final int varianceSampleCount;
+  private final float[] variances;
+  private final double totalVariance;
+
+  /** The fraction of rows that pass a bound whose slack is {@code bin / BIN_COUNT * variance}. */
+  private final double[] survivorFractions = new double[BIN_COUNT + 1];
+
+  private CodePlanner(float[] rows, int rowCount, int dimension) {
+    this.rows = rows;
+    this.rowCount = rowCount;
+    this.dimension = dimension;
+    varianceSampleCount = Math.min(rowCount, VARIANCE_SAMPLE_COUNT);
+    varianceSample = Matrices.sampleRows(rows, rowCount, dimension, varianceSampleCount, 0.5);
+    variances = Matrices.computeMeanSquares(varianceSample, varianceSampleCount, dimension);
+    totalVariance = Math.max(Matrices.computeSum(variances), Float.MIN_NORMAL);
+    measureSurvivors();
+  }
+
+  /** Returns the cheapest plan for normalized rows. */
+  static Plan createPlan(float[] rows, int rowCount, int dimension) {
+    var planner = new CodePlanner(rows, rowCount, dimension);
+    Plan plan = planner.planWords(planner.variances, sortDescending(planner.variances), 0, 0);
+    return rowCount < MIN_ROTATED_ROW_COUNT ? plan : planner.tryRotation(plan);
+  }
+
+  private void measureSurvivors() {
+    float[] probes = Matrices.sampleRows(rows, rowCount, dimension, PROBE_COUNT, 0.3);
+    float[] probeColumns = Matrices.transpose(probes, PROBE_COUNT, dimension);
+    int count = Math.min(rowCount, PROBED_ROW_COUNT);
+    // Squared distances less the probe's squared norm, which cancels below.
+    float[] distances = new float[count * PROBE_COUNT];
+    for (int index = 0; index < count; index++) {
+      int offset = (int) ((long) index * rowCount / count) * dimension;
+      int start = index * PROBE_COUNT;
+      FloatKernels.combineRows(
+          probeColumns, dimension, PROBE_COUNT, rows, offset, distances, start);
+      float squaredNorm = Matrices.computeSquaredNorm(rows, offset, dimension);
+      for (int position = start; position < start + PROBE_COUNT; position++) {
+        distances[position] = squaredNorm - 2 * distances[position];
+      }
+    }
+    double binsPerUnit = BIN_COUNT / totalVariance;
+    double weight = 1.0 / distances.length;
+    for (int probe = 0; probe < PROBE_COUNT; probe++) {
+      // The search radius is taken to reach the second nearest row, as the nearest may be the
+      // probe.
+      float nearest = Float.POSITIVE_INFINITY;
+      float radius = Float.POSITIVE_INFINITY;
+      for (int position = probe; position < distances.length; position += PROBE_COUNT) {
+        if (distances[position] < radius) {
+          radius = Math.max(nearest, distances[position]);
+          nearest = Math.min(nearest, distances[position]);
+        }
+      }
+      for (int position = probe; position < distances.length; position += PROBE_COUNT) {
+        long bin = (long) ((distances[position] - radius) * binsPerUnit);
+        survivorFractions[Math.clamp(bin, 0, BIN_COUNT)] += weight;
+      }
+    }
+    for (int bin = 1; bin <= BIN_COUNT; bin++) {
+      survivorFractions[bin] += survivorFractions[bin - 1];
+    }
+  }
+
+  private Plan tryRotation(Plan unrotated) {
+    int sampleCount = Math.min(rowCount, AXIS_SAMPLE_COUNT);
+    float[] sample = Matrices.sampleRows(rows, rowCount, dimension, sampleCount, 0);
+    float[] axes = PrincipalAxes.findAxes(sample, sampleCount, dimension);
+    int axisCount = axes.length / dimension;
+    float[] axisVariances = measureAxisVariances(axes, axisCount);
+    int[] axisOrder = sortDescending(axisVariances);
+
+    Plan best = unrotated;
+    double residualVariance = totalVariance;
+    for (int count = 1; count <= axisCount; count++) {
+      residualVariance = Math.max(0, residualVariance - axisVariances[axisOrder[count - 1]]);
+      float[] featureVariances = new float[count + 1];
+      for (int axis = 0; axis < count; axis++) {
+        featureVariances[axis] = axisVariances[axisOrder[axis]];
+      }
+      // The norm of a residual varies far less than the residual does.
+      featureVariances[count] = (float) (residualVariance / 16);
+      double axisBytes = (double) count * dimension * Float.BYTES / rowCount;
+      int[] order = IntStream.rangeClosed(0, count).toArray();
+      Plan plan = planWords(featureVariances, order, residualVariance, axisBytes);
+      best = plan.cost() < best.cost() ? plan : best;
+    }
+    if (best.cost() >= unrotated.cost()) {
+      return unrotated;
+    }
+    float[] chosenAxes = new float[(best.layout().features().length - 1) * dimension];
+    for (int axis = 0; axis < chosenAxes.length / dimension; axis++) {
+      System.arraycopy(axes, axisOrder[axis] * dimension, chosenAxes, axis * dimension, dimension);
+    }
+    return PrincipalAxes.isOrthonormal(chosenAxes, dimension)
+        ? new Plan(chosenAxes, best.layout(), best.cost())
+        : unrotated;
+  }
+
+  private float[] measureAxisVariances(float[] axes, int axisCount) {
+    float[] columns = Matrices.transpose(axes, axisCount, dimension);
+    int stride = Matrices.padColumnCount(axisCount);
+    float[] coordinates = new float[varianceSampleCount * stride];
+    for (int row = 0; row < varianceSampleCount; row++) {
+      FloatKernels.combineRows(
+          columns, dimension, stride, varianceSample, row * dimension, coordinates, row * stride);
+    }
+    return Arrays.copyOf(
+        Matrices.computeMeanSquares(coordinates, varianceSampleCount, stride), axisCount);
+  }
+
+  /** Returns the cheapest division of the features, taken in {@code order}, into words. */
+  private Plan planWords(
+      float[] featureVariances, int[] order, double residualVariance, double fixedCost) {
+    int featureCount = order.length;
+    double[] prefixSums = new double[featureCount + 1];
+    for (int index = 0; index < featureCount; index++) {
+      prefixSums[index + 1] = prefixSums[index] + featureVariances[order[index]];
+    }
+    double rerankCost = RERANK_COST_FACTOR * dimension * Float.BYTES + RERANK_LATENCY_BYTES;
+    int stride = Math.max(1, featureCount / 64);
+    CodeLayout best = new CodeLayout(order, 0, 0, Math.ceilDiv(featureCount, 4));
+    double bestCost = Double.POSITIVE_INFINITY;
+    for (int wide = 0; 2 * wide <= featureCount + 1; wide += stride) {
+      int wideEnd = Math.min(featureCount, 2 * wide);
+      for (int medium = 0; wideEnd + 3 * medium <= featureCount + 2; medium += stride) {
+        int mediumEnd = Math.min(featureCount, wideEnd + 3 * medium);
+        int narrow = Math.ceilDiv(featureCount - mediumEnd, 4);
+        double squaredError =
+            WIDE_DISTORTION * prefixSums[wideEnd]
+                + MEDIUM_DISTORTION * (prefixSums[mediumEnd] - prefixSums[wideEnd])
+                + NARROW_DISTORTION * (prefixSums[featureCount] - prefixSums[mediumEnd]);
+        double slack = 2 * Math.sqrt(totalVariance * squaredError) + 2 * residualVariance;
+        int bin = (int) Math.min(BIN_COUNT, slack / totalVariance * BIN_COUNT);
+        double cost =
+            fixedCost
+                + Short.BYTES * (wide + medium + narrow)
+                + rerankCost * survivorFractions[bin];
+        if (cost < bestCost) {
+          bestCost = cost;
+          best = new CodeLayout(order, wide, medium, narrow);
+        }
+      }
+    }
+    return new Plan(new float[0], best, bestCost);
+  }
+
+  private static int[] sortDescending(float[] values) {
+    return IntStream.range(0, values.length)
+        .mapToLong(index -> SortKeys.createKey(-values[index], index))
+        .sorted()
+        .mapToInt(SortKeys::getPayload)
+        .toArray();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.coppice.index.part;
+
+import dev.coppice.index.kernel.FloatKernels;
+
+/** Helpers for row-major float32 matrices. */
+final class Matrices {
+  private Matrices() {}
+
+  /** Returns the row length of the result of {@link #transpose} for {@code rowCount} rows. */
+  static int padColumnCount(int rowCount) {
+    return Math.ceilDiv(rowCount, FloatKernels.COLUMN_ALIGNMENT) * FloatKernels.COLUMN_ALIGNMENT;
+  }
+
+  /** Returns the transpose of the first {@code rowCount} rows, padded with zero columns. */
+  static float[] transpose(float[] matrix, int rowCount, int columnCount) {
+    int stride = padColumnCount(rowCount);
+    float[] transposed = new float[columnCount * stride];
+    for (int row = 0; row < rowCount; row++) {
+      for (int column = 0; column < columnCount; column++) {
+        transposed[column * stride + row] = matrix[row * columnCount + column];
+      }
+    }
+    return transposed;
+  }
+
+  /** Returns {@code sampleCount} evenly spaced rows; {@code phase} in [0, 1) shifts them. */
+  static float[] sampleRows(
+      float[] matrix, int rowCount, int columnCount, int sampleCount, double phase) {
+    float[] sample = new float[sampleCount * columnCount];
+    for (int index = 0; index < sampleCount; index++) {
+      int row = (int) ((index + phase) * rowCount / sampleCount);
+      System.arraycopy(matrix, row * columnCount, sample, index * columnCount, columnCount);
+    }
+    return sample;
+  }
+
+  /** Returns the mean of the squares of each column. */
+  static float[] computeMeanSquares(float[] matrix, int rowCount, int columnCount) {
+    float[] means = new float[columnCount];
+    float[] values = new float[columnCount];
+    float weight = 1f / rowCount;
+    for (int row = 0; row < rowCount; row++) {
+      System.arraycopy(matrix, row * columnCount, values, 0, columnCount);
+      for (int column = 0; column < columnCount; column++) {
+        means[column] += weight * values[column] * values[column];
+      }
+    }
+    return means;
+  }
+
+  /** Returns the float32 squared norm of {@code length} elements. */
+  static float computeSquaredNorm(float[] values, int offset, int length) {
+    return FloatKernels.computeDot(values, offset, values, offset, length);
+  }
+
+  /** Returns the sum of the elements. */
+  static double computeSum(float[] values) {
+    double sum = 0;
+    for (float value : values) {
+      sum += value;
+    }
+    return sum;
+  }
+}

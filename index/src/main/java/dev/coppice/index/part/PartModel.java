@@ -1,0 +1,34 @@
+package dev.coppice.index.part;
+
+import dev.coppice.index.kernel.ScoreKernels;
+
+/**
+ * Everything that a query needs to interpret the codes and boxes of a part.
+ *
+ * @param radius at least the distance from the centroid to any row
+ * @param residualVariance the mean squared norm that the axes leave out; not used in any bound
+ */
+public record PartModel(
+    int rowCount,
+    double radius,
+    double residualVariance,
+    FeatureMap featureMap,
+    Codebook codebook,
+    BoxGrid boxGrid) {
+  /** Returns the number of blocks of rows. */
+  public int getBlockCount() {
+    return ScoreKernels.getBlockCount(rowCount);
+  }
+
+  /** Returns the size of the codes. */
+  public long getCodeBytes() {
+    return (long) getBlockCount() * codebook.layout().getWordCount() * ScoreKernels.WORD_BYTES;
+  }
+
+  /** Returns the size of the boxes. */
+  public long getBoxBytes() {
+    return (long) ScoreKernels.getBlockCount(getBlockCount())
+        * boxGrid.axisCount()
+        * ScoreKernels.WORD_BYTES;
+  }
+}

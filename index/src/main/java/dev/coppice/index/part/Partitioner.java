@@ -1,0 +1,185 @@
+package dev.coppice.index.part;
+
+import dev.coppice.index.kernel.FloatKernels;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Groups rows into parts by recursive 2-means. A group is divided while it is too large or has a
+ * gap between two clusters. Outliers are pooled and grouped again, because one distant row would
+ * coarsen the codes of its whole part.
+ *
+ * <p>The grouping affects only speed, so overflow and NaN need only leave it terminating.
+ */
+public final class Partitioner {
+  private static final int MAX_PART_ROW_COUNT = 16_384;
+  private static final int MAX_PART_COMPONENT_COUNT = 1 << 22;
+  private static final int MIN_PART_ROW_COUNT = 96;
+  private static final int SAMPLE_COUNT = 256;
+  private static final int ITERATION_COUNT = 5;
+
+  /** Below this depth only median splits follow, which bounds the build time for any input. */
+  private static final int MAX_DEPTH = 24;
+
+  /** Half the width of a gap, as a fraction of the distance between the two means. */
+  private static final float GAP_WIDTH = 0.125f;
+
+  /** The most rows in a gap, relative to the smaller side. A normal distribution has 0.32. */
+  private static final float MAX_GAP_FRACTION = 0.1f;
+
+  /** A row is an outlier if its squared norm exceeds the 90th percentile by this factor. */
+  private static final float OUTLIER_FACTOR = 2.5f;
+
+  private final VectorSource source;
+  private final int dimension;
+  private final int maxPartRowCount;
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final List<int[]> parts = new ArrayList<>();
+  private final IntArrayList outliers = new IntArrayList();
+  private final float[] vector;
+
+  private Partitioner(VectorSource source, int dimension) {
+    this.source = source;
+    this.dimension = dimension;
+    maxPartRowCount = Math.min(MAX_PART_ROW_COUNT, MAX_PART_COMPONENT_COUNT / dimension);
+    vector = new float[dimension];
+  }
+
+  /** Returns the row indexes of each part. */
+  public static List<int[]> partitionRows(VectorSource source, int rowCount, int dimension) {
+    var partitioner = new Partitioner(source, dimension);
+    int[] rows = IntStream.range(0, rowCount).toArray();
+    for (int depth = 0; rows.length > 0; depth += MAX_DEPTH / 3) {
+      partitioner.divideRows(rows, depth);
+      rows = partitioner.outliers.toIntArray();
+      partitioner.outliers.clear();
+    }
+    return partitioner.parts;
+  }
+
+  private void divideRows(int[] rows, int depth) {
+    boolean isTooLarge = rows.length > maxPartRowCount;
+    if (!isTooLarge && (rows.length < 4 * MIN_PART_ROW_COUNT || depth >= MAX_DEPTH)) {
+      parts.add(rows);
+      return;
+    }
+    float[] center = new float[dimension];
+    float[] direction = new float[dimension];
+    float boundary = findBisector(rows, center, direction);
+    float[] positions = new float[rows.length];
+    float[] squaredNorms = new float[rows.length];
+    int lowerCount = 0;
+    int gapCount = 0;
+    for (int index = 0; index < rows.length; index++) {
+      loadCentered(rows[index], center);
+      float position = FloatKernels.computeDot(vector, 0, direction, 0, dimension) - boundary;
+      positions[index] = position;
+      squaredNorms[index] = isTooLarge ? 0 : Matrices.computeSquaredNorm(vector, 0, dimension);
+      lowerCount += position < 0 ? 1 : 0;
+      gapCount += Math.abs(position) < GAP_WIDTH ? 1 : 0;
+    }
+    int smallerCount = Math.min(lowerCount, rows.length - lowerCount);
+    boolean hasGap = gapCount < MAX_GAP_FRACTION * smallerCount && depth < MAX_DEPTH;
+    if (hasGap || (isTooLarge && smallerCount > rows.length / 8)) {
+      divideOrPoolRows(filterRows(rows, positions, 0, true), depth);
+      divideOrPoolRows(filterRows(rows, positions, 0, false), depth);
+    } else if (isTooLarge) {
+      divideAtMedian(rows, positions, depth);
+    } else {
+      addWithoutOutliers(rows, squaredNorms);
+    }
+  }
+
+  private void divideOrPoolRows(int[] rows, int depth) {
+    if (rows.length < MIN_PART_ROW_COUNT) {
+      outliers.addElements(outliers.size(), rows);
+    } else {
+      divideRows(rows, depth + 1);
+    }
+  }
+
+  private void divideAtMedian(int[] rows, float[] positions, int depth) {
+    long[] keys = new long[rows.length];
+    Arrays.setAll(keys, index -> SortKeys.createKey(positions[index], rows[index]));
+    int half = rows.length / 2;
+    SortKeys.partitionAt(keys, 0, keys.length, half);
+    Arrays.setAll(rows, index -> SortKeys.getPayload(keys[index]));
+    divideRows(Arrays.copyOfRange(rows, 0, half), depth + 1);
+    divideRows(Arrays.copyOfRange(rows, half, rows.length), depth + 1);
+  }
+
+  private void addWithoutOutliers(int[] rows, float[] squaredNorms) {
+    float[] sample = Matrices.sampleRows(squaredNorms, rows.length, 1, SAMPLE_COUNT, 0);
+    Arrays.sort(sample);
+    float limit = Math.nextUp(OUTLIER_FACTOR * sample[SAMPLE_COUNT * 9 / 10]);
+    int[] inliers = filterRows(rows, squaredNorms, limit, true);
+    if (inliers.length < rows.length / 2) {
+      parts.add(rows);
+    } else {
+      parts.add(inliers);
+      outliers.addElements(outliers.size(), filterRows(rows, squaredNorms, limit, false));
+    }
+  }
+
+  private static int[] filterRows(int[] rows, float[] values, float limit, boolean isBelow) {
+    int[] selected = new int[rows.length];
+    int count = 0;
+    for (int index = 0; index < rows.length; index++) {
+      selected[count] = rows[index];
+      count += (values[index] < limit) == isBelow ? 1 : 0;
+    }
+    return Arrays.copyOf(selected, count);
+  }
+
+  /**
+   * Runs 2-means on a sample. On return {@code (x - center) . direction} minus the result is -0.5
+   * at one mean and 0.5 at the other.
+   */
+  private float findBisector(int[] rows, float[] center, float[] direction) {
+    float[] sample = new float[SAMPLE_COUNT * dimension];
+    float[] weights = new float[SAMPLE_COUNT];
+    for (int index = 0; index < SAMPLE_COUNT; index++) {
+      source.copyVector(rows[random.nextInt(rows.length)], sample, index * dimension);
+    }
+    Arrays.fill(weights, 1f / SAMPLE_COUNT);
+    FloatKernels.combineRows(sample, SAMPLE_COUNT, dimension, weights, 0, center, 0);
+    for (int offset = 0; offset < sample.length; offset += dimension) {
+      for (int column = 0; column < dimension; column++) {
+        sample[offset + column] -= center[column];
+      }
+    }
+    System.arraycopy(sample, 0, direction, 0, dimension);
+    float boundary = 0;
+    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
+      int upperCount = 0;
+      for (int index = 0; index < SAMPLE_COUNT; index++) {
+        float position =
+            FloatKernels.computeDot(sample, index * dimension, direction, 0, dimension);
+        weights[index] = position > boundary ? 1 : 0;
+        upperCount += position > boundary ? 1 : 0;
+      }
+      // The sample sums to zero, so the sum of the upper side determines both means.
+      FloatKernels.combineRows(sample, SAMPLE_COUNT, dimension, weights, 0, direction, 0);
+      float upperWeight = 1f / upperCount;
+      float lowerWeight = 1f / (SAMPLE_COUNT - upperCount);
+      float factor =
+          1 / (Matrices.computeSquaredNorm(direction, 0, dimension) * (upperWeight + lowerWeight));
+      for (int column = 0; column < dimension; column++) {
+        direction[column] *= factor;
+      }
+      boundary = (upperWeight - lowerWeight) / (2 * (upperWeight + lowerWeight));
+    }
+    return boundary;
+  }
+
+  private void loadCentered(int row, float[] center) {
+    source.copyVector(row, vector, 0);
+    for (int column = 0; column < center.length; column++) {
+      vector[column] -= center[column];
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.coppice.index.segment;
+
+import dev.coppice.index.part.VectorSource;
+
+/** Rows that never change once they exist. Deletions are recorded outside, in bitmaps. */
+public sealed interface RowSource extends VectorSource permits Segment, WriteBuffer {
+  /** The result of a lookup that finds nothing. */
+  int NO_ROW = -1;
+
+  /** Returns the number of rows, deleted or not. */
+  int getRowCount();
+
+  /** Returns the memory or disk space in use. */
+  long getByteCount();
+
+  /** Returns the id of a row. */
+  long getId(int row);
+
+  /** Returns the version of a row. */
+  long getVersion(int row);
+
+  /**
+   * Returns the row of {@code id} with the highest version up to {@code maxVersion} that is not in
+   * {@code deletions}, or {@link #NO_ROW}. Reads no vector.
+   */
+  int findRow(long id, long maxVersion, DeletionBitmap deletions);
+
+  /** Returns {@code row} if it is a better result of {@link #findRow} than {@code best}. */
+  default int chooseRow(int best, int row, long maxVersion, DeletionBitmap deletions) {
+    boolean isBetter =
+        !deletions.contains(row)
+            && getVersion(row) <= maxVersion
+            && (best == NO_ROW || getVersion(row) > getVersion(best));
+    return isBetter ? row : best;
+  }
+}

@@ -1,0 +1,195 @@
+package dev.coppice.index.segment;
+
+import static dev.coppice.index.segment.SegmentLayout.FLOAT;
+import static dev.coppice.index.segment.SegmentLayout.INT;
+import static dev.coppice.index.segment.SegmentLayout.KEY_BYTES;
+import static dev.coppice.index.segment.SegmentLayout.LONG;
+
+import dev.coppice.index.part.PartModel;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A mapped segment file (see {@link SegmentLayout}). Immutable; every read is bounds-checked. */
+public final class Segment implements RowSource {
+  /** The most rows that the format can hold. */
+  public static final int MAX_ROW_COUNT = SegmentLayout.SLOT_ROW_MASK;
+
+  /** The rows from {@code firstRow} that one model describes. */
+  public record Part(PartModel model, int firstRow, MemorySegment boxes, MemorySegment codes) {}
+
+  private final long fileId;
+  private final MemorySegment file;
+  private final int checksum;
+  private final int dimension;
+  private final int rowCount;
+  private final int slotCount;
+  private final long minId;
+  private final long maxId;
+  private final long hashSeed;
+  private final MemorySegment vectors;
+  private final MemorySegment keys;
+  private final MemorySegment idTable;
+  private final List<Part> parts = new ArrayList<>();
+
+  // The balls of all parts, contiguous because a query that misses the segment reads only these.
+  private final float[] centroids;
+  private final double[] radii;
+
+  /** Parses a file that passed {@link #checkFile}, or that this process just wrote. */
+  public Segment(long fileId, MemorySegment file) {
+    this.fileId = fileId;
+    this.file = file;
+    checksum = file.get(INT, SegmentLayout.CHECKSUM_OFFSET);
+    dimension = file.get(INT, SegmentLayout.DIMENSION_OFFSET);
+    rowCount = file.get(INT, SegmentLayout.ROW_COUNT_OFFSET);
+    minId = file.get(LONG, SegmentLayout.MIN_ID_OFFSET);
+    maxId = file.get(LONG, SegmentLayout.MAX_ID_OFFSET);
+    hashSeed = file.get(LONG, SegmentLayout.HASH_SEED_OFFSET);
+    var layout = new SegmentLayout(dimension, rowCount);
+    slotCount = layout.getSlotCount();
+    vectors = file.asSlice(SegmentLayout.HEADER_BYTES, rowCount * layout.getVectorBytes());
+    keys = file.asSlice(layout.getKeysOffset(), (long) rowCount * KEY_BYTES);
+    idTable = file.asSlice(layout.getIdTableOffset(), (long) slotCount * Integer.BYTES);
+    readParts(layout.getPartsOffset());
+    centroids = new float[parts.size() * dimension];
+    radii = new double[parts.size()];
+    for (int index = 0; index < parts.size(); index++) {
+      PartModel model = parts.get(index).model();
+      System.arraycopy(model.featureMap().centroid(), 0, centroids, index * dimension, dimension);
+      radii[index] = model.radius();
+    }
+  }
+
+  private void readParts(long partsOffset) {
+    long offset = partsOffset;
+    int firstRow = 0;
+    for (int index = 0; index < file.get(INT, SegmentLayout.PART_COUNT_OFFSET); index++) {
+      PartModel model =
+          PartModelCodec.readModel(
+              file.asSlice(offset).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN));
+      offset = SegmentLayout.alignOffset(offset + PartModelCodec.getByteCount(model));
+      MemorySegment boxes = file.asSlice(offset, model.getBoxBytes());
+      MemorySegment codes = file.asSlice(offset + boxes.byteSize(), model.getCodeBytes());
+      parts.add(new Part(model, firstRow, boxes, codes));
+      offset += boxes.byteSize() + codes.byteSize();
+      firstRow += model.rowCount();
+    }
+  }
+
+  /**
+   * Checks the header and checksum of a file.
+   *
+   * @throws IllegalArgumentException naming the first field that is wrong
+   */
+  public static void checkFile(MemorySegment file) {
+    if (file.byteSize() < SegmentLayout.HEADER_BYTES) {
+      throw new IllegalArgumentException(
+          "size=%d is less than a header".formatted(file.byteSize()));
+    }
+    checkField("magic", file.get(INT, SegmentLayout.MAGIC_OFFSET), SegmentLayout.MAGIC);
+    checkField(
+        "formatVersion", file.get(INT, SegmentLayout.VERSION_OFFSET), SegmentLayout.FORMAT_VERSION);
+    checkField("size", file.byteSize(), file.get(LONG, SegmentLayout.FILE_SIZE_OFFSET));
+    checkField(
+        "checksum",
+        SegmentLayout.computeChecksum(file),
+        file.get(INT, SegmentLayout.CHECKSUM_OFFSET));
+  }
+
+  private static void checkField(String name, long actual, long expected) {
+    if (actual != expected) {
+      throw new IllegalArgumentException("%s=%d, expected %d".formatted(name, actual, expected));
+    }
+  }
+
+  /** Returns the id of the file. */
+  public long getFileId() {
+    return fileId;
+  }
+
+  /** Returns the mapping of the whole file. */
+  public MemorySegment getFile() {
+    return file;
+  }
+
+  /** Returns the checksum in the header. */
+  public int getChecksum() {
+    return checksum;
+  }
+
+  /** Returns the length of a vector. */
+  public int getDimension() {
+    return dimension;
+  }
+
+  /** Returns the row-major vectors. */
+  public MemorySegment getVectors() {
+    return vectors;
+  }
+
+  /** Returns the number of parts, which is 0 if the segment has no codes. */
+  public int getPartCount() {
+    return radii.length;
+  }
+
+  /** Returns one part. */
+  public Part getPart(int index) {
+    return parts.get(index);
+  }
+
+  /** Returns the row-major centroids of the parts. The caller must not modify them. */
+  public float[] getCentroids() {
+    return centroids;
+  }
+
+  /** Returns at least the distance from a part's centroid to any of its rows. */
+  public double getRadius(int partIndex) {
+    return radii[partIndex];
+  }
+
+  @Override
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public long getByteCount() {
+    return file.byteSize();
+  }
+
+  @Override
+  public long getId(int row) {
+    return keys.get(LONG, (long) row * KEY_BYTES);
+  }
+
+  @Override
+  public long getVersion(int row) {
+    return keys.get(LONG, (long) row * KEY_BYTES + Long.BYTES);
+  }
+
+  @Override
+  public void copyVector(int row, float[] target, int offset) {
+    MemorySegment.copy(
+        vectors, FLOAT, (long) row * dimension * Float.BYTES, target, offset, dimension);
+  }
+
+  @Override
+  public int findRow(long id, long maxVersion, DeletionBitmap deletions) {
+    if (id < minId || id > maxId) {
+      return NO_ROW;
+    }
+    long hash = SegmentLayout.hashId(id, hashSeed);
+    int best = NO_ROW;
+    int slot = SegmentLayout.getFirstSlot(hash, slotCount);
+    for (int entry; (entry = idTable.getAtIndex(INT, slot)) != 0; ) {
+      if (SegmentLayout.getFingerprint(entry) == SegmentLayout.getFingerprint(hash)) {
+        int row = (entry & SegmentLayout.SLOT_ROW_MASK) - 1;
+        best = getId(row) == id ? chooseRow(best, row, maxVersion, deletions) : best;
+      }
+      slot = slot + 1 == slotCount ? 0 : slot + 1;
+    }
+    return best;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.coppice.index.segment;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/**
+ * The byte layout of a segment file. Values are little-endian, and each section starts at a
+ * multiple of 64 bytes.
+ *
+ * <pre>
+ * header    0 int32 magic "CSEG"     4 int32 CRC32C of every later byte
+ *           8 int32 format version  12 int32 dimension
+ *          16 int32 row count       20 int32 part count (0: no codes)
+ *          24 int64 file size       32 int64 lowest id (signed)
+ *          40 int64 highest id      48 int64 hash seed
+ * vectors  float32[row count][dimension]
+ * keys     {int64 id, int64 version}[row count]
+ * id table int32[row count * 3 / 2 + 1], linear probing: 0 is empty, else the low 22 bits are
+ *          the row plus 1 and the high 10 bits are those bits of the id's hash
+ * per part its model ({@link PartModelCodec}), its boxes, its codes; parts own consecutive rows
+ * </pre>
+ */
+record SegmentLayout(int dimension, int rowCount) {
+  static final ValueLayout.OfShort SHORT =
+      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfFloat FLOAT =
+      ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  static final int MAGIC = 0x47455343;
+  static final int FORMAT_VERSION = 1;
+  static final int ALIGNMENT_BYTES = 64;
+
+  static final int MAGIC_OFFSET = 0;
+  static final int CHECKSUM_OFFSET = 4;
+  static final int VERSION_OFFSET = 8;
+  static final int DIMENSION_OFFSET = 12;
+  static final int ROW_COUNT_OFFSET = 16;
+  static final int PART_COUNT_OFFSET = 20;
+  static final int FILE_SIZE_OFFSET = 24;
+  static final int MIN_ID_OFFSET = 32;
+  static final int MAX_ID_OFFSET = 40;
+  static final int HASH_SEED_OFFSET = 48;
+  static final int HEADER_BYTES = 64;
+
+  static final int KEY_BYTES = 2 * Long.BYTES;
+  static final int SLOT_ROW_MASK = (1 << 22) - 1;
+
+  /** The checksum is computed in slices, so that no single call delays a safepoint. */
+  private static final int CHECKSUM_SLICE_BYTES = 1 << 20;
+
+  static long alignOffset(long offset) {
+    return (offset + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
+  }
+
+  static int computeChecksum(MemorySegment file) {
+    var checksum = new CRC32C();
+    for (long offset = VERSION_OFFSET; offset < file.byteSize(); offset += CHECKSUM_SLICE_BYTES) {
+      long length = Math.min(CHECKSUM_SLICE_BYTES, file.byteSize() - offset);
+      checksum.update(file.asSlice(offset, length).asByteBuffer());
+    }
+    return (int) checksum.getValue();
+  }
+
+  static long hashId(long id, long seed) {
+    return HashCommon.murmurHash3(id ^ seed);
+  }
+
+  static int getFingerprint(long hash) {
+    return (int) hash & ~SLOT_ROW_MASK;
+  }
+
+  static int getFirstSlot(long hash, int slotCount) {
+    return (int) (((hash >>> 32) * slotCount) >>> 32);
+  }
+
+  int getSlotCount() {
+    return rowCount + rowCount / 2 + 1;
+  }
+
+  long getVectorBytes() {
+    return (long) dimension * Float.BYTES;
+  }
+
+  long getKeysOffset() {
+    return alignOffset(HEADER_BYTES + rowCount * getVectorBytes());
+  }
+
+  long getIdTableOffset() {
+    return alignOffset(getKeysOffset() + (long) rowCount * KEY_BYTES);
+  }
+
+  long getPartsOffset() {
+    return alignOffset(getIdTableOffset() + (long) getSlotCount() * Integer.BYTES);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.coppice.index.segment;
+
+import dev.coppice.index.kernel.FloatKernels;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+
+/**
+ * Append-only rows on the heap, in chunks so that growth copies no vector. One thread appends and
+ * looks up; any thread may read rows whose existence was published to it.
+ */
+public final class WriteBuffer implements RowSource {
+  private static final int CHUNK_COMPONENT_COUNT = 4096;
+  private static final int MAX_CHUNK_ROW_COUNT = 64;
+
+  /** {@code keys} holds an id and a version per row. */
+  private record Chunk(long[] keys, float[] vectors) {}
+
+  private final int dimension;
+  private final int chunkShift;
+  private final int chunkMask;
+  private final Long2IntOpenHashMap lastRowById = new Long2IntOpenHashMap();
+
+  /** For each row, the previous row with the same id, or {@link #NO_ROW}. */
+  private final IntArrayList previousRows = new IntArrayList();
+
+  private volatile Chunk[] chunks = new Chunk[4];
+
+  /** Creates an empty buffer. */
+  public WriteBuffer(int dimension) {
+    this.dimension = dimension;
+    int chunkRowCount = Math.clamp(CHUNK_COMPONENT_COUNT / dimension, 1, MAX_CHUNK_ROW_COUNT);
+    chunkShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(chunkRowCount));
+    chunkMask = (1 << chunkShift) - 1;
+    lastRowById.defaultReturnValue(NO_ROW);
+  }
+
+  /** Appends the vector at {@code offset} of {@code vectors}. */
+  public void appendRow(long id, long version, float[] vectors, int offset) {
+    int row = getRowCount();
+    int slot = row & chunkMask;
+    if (slot == 0) {
+      int chunkIndex = row >>> chunkShift;
+      Chunk[] grown = chunkIndex < chunks.length ? chunks : Arrays.copyOf(chunks, 2 * chunkIndex);
+      grown[chunkIndex] = new Chunk(new long[2 << chunkShift], new float[dimension << chunkShift]);
+      chunks = grown;
+    }
+    Chunk chunk = getChunk(row);
+    System.arraycopy(vectors, offset, chunk.vectors(), slot * dimension, dimension);
+    chunk.keys()[2 * slot] = id;
+    chunk.keys()[2 * slot + 1] = version;
+    previousRows.add(lastRowById.put(id, row));
+  }
+
+  /** Returns the float32 squared distance from {@code query} to a row. */
+  public float estimateSquaredDistance(float[] query, int row) {
+    return FloatKernels.estimateSquaredDistance(
+        query, getChunk(row).vectors(), (row & chunkMask) * dimension);
+  }
+
+  @Override
+  public int getRowCount() {
+    return previousRows.size();
+  }
+
+  @Override
+  public long getByteCount() {
+    return getRowCount() * (2L * Long.BYTES + (long) dimension * Float.BYTES);
+  }
+
+  @Override
+  public long getId(int row) {
+    return getChunk(row).keys()[2 * (row & chunkMask)];
+  }
+
+  @Override
+  public long getVersion(int row) {
+    return getChunk(row).keys()[2 * (row & chunkMask) + 1];
+  }
+
+  @Override
+  public void copyVector(int row, float[] target, int offset) {
+    System.arraycopy(
+        getChunk(row).vectors(), (row & chunkMask) * dimension, target, offset, dimension);
+  }
+
+  @Override
+  public int findRow(long id, long maxVersion, DeletionBitmap deletions) {
+    int best = NO_ROW;
+    for (int row = lastRowById.get(id); row != NO_ROW; row = previousRows.getInt(row)) {
+      best = chooseRow(best, row, maxVersion, deletions);
+    }
+    return best;
+  }
+
+  private Chunk getChunk(int row) {
+    return chunks[row >>> chunkShift];
+  }
+}

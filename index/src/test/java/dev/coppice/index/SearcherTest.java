@@ -1,0 +1,138 @@
+package dev.coppice.index;
+
+import static dev.coppice.index.StoreFixtures.assertMatchesLinearScan;
+import static dev.coppice.index.StoreFixtures.insertRows;
+import static dev.coppice.index.StoreFixtures.runMaintenance;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.geometry.Distance;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Also runs with 256-bit and 128-bit vectors. {@code -Dseed=N} selects other data. */
+class SearcherTest {
+  private static final long SEED = Long.getLong("seed", 1);
+  private static final int[] K_VALUES = {1, 2, 20, 20, 100, 1000};
+  private static final List<VectorFamily> FAMILIES = List.of(VectorFamily.values());
+
+  private final SegmentCatalog catalog = new SegmentCatalog(new InMemorySegmentStorage());
+  private final Searcher searcher = new Searcher();
+
+  static Stream<Arguments> listFamiliesAndDimensions() {
+    return Stream.of(VectorFamily.values())
+        .flatMap(
+            family -> Stream.of(1, 3, 17, 64).map(dimension -> Arguments.of(family, dimension)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFamiliesAndDimensions")
+  void matchesLinearScan(VectorFamily family, int dimension) {
+    checkSearches(family, dimension, 2500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BLOBS, 64, 40000",
+    "SHEETS, 64, 40000",
+    "IDENTICAL, 2, 40000",
+    "BLOBS, 2, 150000",
+    "SHEETS, 769, 1500",
+    "HEAVY_TAILS, 769, 600",
+    "BLOBS, 4096, 300",
+    "ONE_HOT, 4096, 300"
+  })
+  void matchesLinearScanOnLargeInput(VectorFamily family, int dimension, int rowCount) {
+    checkSearches(family, dimension, rowCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BLOBS, 1", "BLOBS, 30"})
+  void scansLittleMoreThanTheClusterOfTheQuery(VectorFamily family, int clusterCount) {
+    var store = new PointStore(64, true, catalog);
+    Supplier<float[]> sampler = family.createSampler(64, clusterCount, SEED);
+    insertRows(store, sampler, 0, 30_000);
+    runMaintenance(store, true);
+    Snapshot snapshot = store.acquireSnapshot();
+
+    long scannedCount = 0;
+    for (int index = 0; index < 20; index++) {
+      scannedCount += search(snapshot, sampler.get(), new NeighborCollector(20));
+    }
+    var distant = new NeighborCollector(20);
+    distant.limitRadius(1);
+
+    assertThat(scannedCount / 20).isLessThan(30_000 / clusterCount * 2 + 500);
+    assertThat(search(snapshot, family.createSampler(64, 1, ~SEED).get(), distant)).isLessThan(500);
+  }
+
+  @Test
+  void rejectsQueryOfWrongDimension() {
+    Snapshot snapshot = new PointStore(3, true, catalog).acquireSnapshot();
+
+    assertThatThrownBy(() -> search(snapshot, new float[2], new NeighborCollector(1)))
+        .hasMessage("queries[0] has dimension=2, expected 3");
+  }
+
+  private long search(Snapshot snapshot, float[] query, NeighborCollector collector) {
+    return searcher.search(snapshot, new float[][] {query}, new NeighborCollector[] {collector}, 1);
+  }
+
+  /** Searches a large segment, a small one and a buffer, before and after deletions. */
+  private void checkSearches(VectorFamily family, int dimension, int rowCount) {
+    var random = new SplittableRandom(SEED * 31 + dimension * 17L + family.name().hashCode());
+    Supplier<float[]> sampler =
+        family.createSampler(dimension, random.nextInt(1, 4), random.nextLong());
+    var store = new PointStore(dimension, true, catalog);
+    List<Row> rows = insertRows(store, sampler, 0, rowCount);
+    runMaintenance(store, true);
+    rows.addAll(insertRows(store, sampler, rows.size(), rowCount / 15));
+    runMaintenance(store, true);
+    rows.addAll(insertRows(store, sampler, rows.size(), 7));
+
+    checkBatch(store, rows, sampler, random, rowCount > 10_000 ? 3 : 11);
+    rows.removeIf(row -> random.nextInt(10) < 7 && store.remove(row.id(), row.version()));
+    checkBatch(store, rows, sampler, random, 3);
+  }
+
+  private void checkBatch(
+      PointStore store,
+      List<Row> rows,
+      Supplier<float[]> sampler,
+      SplittableRandom random,
+      int queryCount) {
+    float[][] queries = new float[queryCount][];
+    var collectors = new NeighborCollector[queryCount];
+    double[] squaredRadii = new double[queryCount];
+    for (int index = 0; index < queryCount; index++) {
+      float[] stored = rows.get(random.nextInt(rows.size())).vector();
+      VectorFamily other = FAMILIES.get(random.nextInt(FAMILIES.size()));
+      queries[index] =
+          switch (random.nextInt(5)) {
+            case 0 -> stored;
+            case 1 -> other.createSampler(stored.length, 1, random.nextLong()).get();
+            default -> sampler.get();
+          };
+      // A radius that passes exactly through a row tests that the ball is closed.
+      squaredRadii[index] =
+          random.nextInt(3) == 0
+              ? Distance.computeSquaredDistance(queries[index], stored)
+              : Double.POSITIVE_INFINITY;
+      collectors[index] = new NeighborCollector(K_VALUES[random.nextInt(K_VALUES.length)]);
+      collectors[index].limitRadius(squaredRadii[index]);
+    }
+    Snapshot snapshot = store.acquireSnapshot();
+    searcher.search(snapshot, queries, collectors, queryCount);
+    snapshot.release();
+    for (int index = 0; index < queryCount; index++) {
+      assertMatchesLinearScan(collectors[index], rows, queries[index], squaredRadii[index]);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.coppice.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.geometry.Distance;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Builds stores and checks searches against a linear scan. */
+final class StoreFixtures {
+  private record Neighbor(long id, double squaredDistance) {}
+
+  private StoreFixtures() {}
+
+  /** Runs maintenance until none is left, and returns the number of rows that it wrote. */
+  static long runMaintenance(PointStore store, boolean isIdle) {
+    long writtenRowCount = 0;
+    for (MaintenanceTask task; (task = store.startMaintenance(isIdle)) != null; ) {
+      task.run();
+      writtenRowCount += task.getRowCount();
+      store.finishMaintenance(task);
+    }
+    return writtenRowCount;
+  }
+
+  /** Inserts rows at version 1. Their ids are distinct and half of them have the sign bit set. */
+  static List<Row> insertRows(PointStore store, Supplier<float[]> sampler, int first, int count) {
+    List<Row> rows = new ArrayList<>();
+    for (int index = first; index < first + count; index++) {
+      var row = new Row(index * 0x9E3779B97F4A7C15L, 1, sampler.get());
+      store.insert(row.id(), row.version(), row.vector(), 0);
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  static void assertMatchesLinearScan(
+      NeighborCollector actual, Collection<Row> rows, float[] query, double squaredRadius) {
+    Set<Long> seenIds = new HashSet<>();
+    List<Neighbor> expected =
+        rows.stream()
+            .map(
+                row -> new Neighbor(row.id(), Distance.computeSquaredDistance(query, row.vector())))
+            .filter(neighbor -> neighbor.squaredDistance() <= squaredRadius)
+            .sorted(
+                Comparator.comparingDouble(Neighbor::squaredDistance)
+                    .thenComparing(Neighbor::id, Long::compareUnsigned))
+            .filter(neighbor -> seenIds.add(neighbor.id()))
+            .limit(actual.getCapacity())
+            .toList();
+    assertThat(actual.getSquaredDistances())
+        .isEqualTo(expected.stream().mapToDouble(Neighbor::squaredDistance).toArray());
+    assertThat(actual.getIds()).isEqualTo(expected.stream().mapToLong(Neighbor::id).toArray());
+  }
+}
