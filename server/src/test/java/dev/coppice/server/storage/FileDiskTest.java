@@ -1,0 +1,77 @@
+package dev.coppice.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.protocol.net.EventLoop;
+import dev.coppice.server.runtime.ThreadWorkers;
+import dev.coppice.server.runtime.Workers;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileDiskTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void storesTheLogThroughWorkerThreads(int coreCount) throws Exception {
+    BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    try (var disk = new FileDisk(directory);
+        var loop = new EventLoop("test", events::add);
+        var workers = new ThreadWorkers(loop, coreCount)) {
+      var log = WriteAheadLog.open(disk, loop, workers, events::add);
+      loop.execute(
+          () ->
+              workers.submit(
+                  Workers.Lane.BACKGROUND,
+                  () -> 5 << 20,
+                  size ->
+                      workers.submit(
+                          Workers.Lane.SCAN,
+                          () -> new byte[size],
+                          payload ->
+                              log.whenDurable(
+                                  log.append(payload),
+                                  () -> {
+                                    log.close();
+                                    events.add("durable");
+                                  }))));
+      assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo("durable");
+      assertThat(WriteAheadLog.open(disk, loop, workers, events::add).getLastSequence())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void keepsFilesAcrossRestartsUntilQuarantined() {
+    var contents = new byte[5_000_000];
+    new Random(1).nextBytes(contents);
+    try (var disk = new FileDisk(directory)) {
+      assertThatThrownBy(() -> new FileDisk(directory)).hasMessageContaining("in use");
+      SmallFile.write(disk, "identity", new byte[] {7});
+      var incoming = new DiskSegmentStorage(disk).createIncoming();
+      for (int offset = 0; offset < contents.length; offset += 500_000) {
+        incoming.append(Arrays.copyOfRange(contents, offset, offset + 500_000));
+      }
+      incoming.finish();
+    }
+    try (var disk = new FileDisk(directory)) {
+      var storage = new DiskSegmentStorage(disk);
+      assertThat(storage.map(storage.listFileIds()[0]).toArray(ValueLayout.JAVA_BYTE))
+          .isEqualTo(contents);
+      assertThat(SmallFile.read(disk, "identity").orElseThrow()).containsExactly(7);
+      disk.quarantine();
+      disk.quarantine();
+      assertThat(disk.list()).isEmpty();
+    }
+  }
+}
