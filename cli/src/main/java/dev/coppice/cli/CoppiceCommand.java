@@ -1,0 +1,50 @@
+package dev.coppice.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code coppice} command, which only dispatches to its subcommands. */
+@Command(
+    name = "coppice",
+    description = "An exact nearest-neighbor service that rebalances while it serves.",
+    scope = ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    versionProvider = CoppiceCommand.VersionProvider.class,
+    sortOptions = false,
+    sortSynopsis = false,
+    usageHelpWidth = 100,
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  coppice demo",
+      "  coppice cluster start --data-dir data --dimension 64",
+      "  coppice import vectors.npy",
+      "  coppice query --id 0 -k 10"
+    },
+    subcommands = {CredentialsCommand.class, HelpCommand.class})
+public final class CoppiceCommand {
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "coppice " + CoppiceCommand.class.getPackage().getImplementationVersion()
+      };
+    }
+  }
+
+  private CoppiceCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    var errorHandler = new ErrorHandler();
+    return new CommandLine(new CoppiceCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(errorHandler)
+        .setExecutionExceptionHandler(errorHandler);
+  }
+}
