@@ -64,6 +64,20 @@ final class ReadTest {
   }
 
   @Test
+  void newLeaderLearnsOfLeaseFromVoter() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    group.partition(3);
+    group.acquireLease(1);
+    group.network.healLinks();
+    group.partition(1);
+    group.getMember(2).submit(RaftNode::suspectLeader);
+    group.getMember(3).submit(RaftNode::campaign);
+    group.waitUntil("election", () -> group.getNode(3).isLeader());
+    group.writeUntilReported(3);
+    assertThat(group.getNode(1).hasReadLease()).isFalse();
+  }
+
+  @Test
   void failoverWithoutRecentLeasesDoesNotWait() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
     group.acquireLease(1);
