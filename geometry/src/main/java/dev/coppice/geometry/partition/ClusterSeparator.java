@@ -1,6 +1,7 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.CenterTable;
+import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
 import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
@@ -21,10 +22,16 @@ import java.util.stream.IntStream;
  */
 final class ClusterSeparator {
   /** A ball is at most this fraction of the radius of the ball that it is nested in. */
-  static final double MAX_RADIUS_RATIO = 0.5;
+  private static final double MAX_RADIUS_RATIO = 0.5;
 
   /** A leaf is divided for a cluster only if this share of the cluster's probes visit it. */
   private static final double MIN_VISITOR_SHARE = 0.02;
+
+  /** A cluster with this share of its points in a leaf gets a center there. */
+  private static final double MIN_MEMBER_SHARE = 0.1;
+
+  /** Any other cluster gets one if that ends this share of its visits to the dominant cluster. */
+  private static final double MIN_PRUNED_SHARE = 0.7;
 
   /** Limits the growth of a ball that takes in the clusters that it overlaps. */
   private static final double MAX_GROWTH = 1.5;
@@ -130,18 +137,52 @@ final class ClusterSeparator {
     }
   }
 
+  /**
+   * Gives a center to the dominant cluster, and to each other cluster that has many points in the
+   * leaf or whose visits a bisector would end. Without this test each split would repeat the
+   * bisectors that already bound the leaf, and the tree would grow exponentially.
+   */
   private void divideByCenters(Region leaf) {
-    List<float[]> centers =
-        streamVisitingClusters(leaf)
-            .mapToObj(cluster -> clusterBalls.get(cluster).center())
-            .toList();
-    if (centers.size() > 1 && Double.isFinite(leaf.enclosingRadius)) {
+    int dominant = findDominantCluster(leaf);
+    if (Double.isInfinite(leaf.enclosingRadius)) {
+      return;
+    }
+    Int2IntSortedMap memberCounts = countByCluster(leaf.members);
+    Int2IntSortedMap visitorCounts = countByCluster(leaf.visitors);
+    Int2IntSortedMap prunedCounts =
+        countByCluster(leaf.visitors.stream().filter(probe -> isPruned(probe, dominant)).toList());
+    List<float[]> centers = new ArrayList<>();
+    for (int cluster : streamVisitingClusters(leaf).toArray()) {
+      int size = clusters.get(cluster).size();
+      int prunedCount = prunedCounts.get(cluster);
+      if (cluster == dominant
+          || memberCounts.get(cluster) >= MIN_MEMBER_SHARE * size
+          || (prunedCount >= MIN_PRUNED_SHARE * visitorCounts.get(cluster)
+              && prunedCount >= MIN_VISITOR_SHARE * size)) {
+        centers.add(clusterBalls.get(cluster).center());
+      }
+    }
+    if (centers.size() > 1) {
       leaf.refine(new Division.NearestCenter(Vectors.concatenate(centers), centers.size()));
     }
   }
 
+  /** Returns whether the probe is wholly on its cluster's side of the bisector with another. */
+  private boolean isPruned(Probe probe, int otherCluster) {
+    if (probe.cluster() == otherCluster
+        || probe.cluster() == Probe.NO_CLUSTER
+        || otherCluster == Probe.NO_CLUSTER) {
+      return false;
+    }
+    float[] own = clusterBalls.get(probe.cluster()).center();
+    float[] other = clusterBalls.get(otherCluster).center();
+    return Distance.computeSquaredDistance(probe.center(), other)
+            - Distance.computeSquaredDistance(probe.center(), own)
+        > 2 * probe.radius() * Math.sqrt(Distance.computeSquaredDistance(own, other));
+  }
+
   private IntStream streamVisitingClusters(Region leaf) {
-    Int2IntSortedMap counts = countVisitors(leaf);
+    Int2IntSortedMap counts = countByCluster(leaf.visitors);
     return Arrays.stream(counts.keySet().toIntArray())
         .filter(cluster -> cluster != Probe.NO_CLUSTER)
         .filter(cluster -> counts.get(cluster) >= MIN_VISITOR_SHARE * clusters.get(cluster).size());
@@ -149,7 +190,7 @@ final class ClusterSeparator {
 
   /** An unbounded leaf serves no cluster, so that it is never cut together with one. */
   private static int findDominantCluster(Region leaf) {
-    Int2IntSortedMap counts = countVisitors(leaf);
+    Int2IntSortedMap counts = countByCluster(leaf.visitors);
     int dominant = Probe.NO_CLUSTER;
     for (int cluster : counts.keySet()) {
       if (counts.get(cluster) > counts.get(dominant) && Double.isFinite(leaf.enclosingRadius)) {
@@ -159,9 +200,9 @@ final class ClusterSeparator {
     return dominant;
   }
 
-  private static Int2IntSortedMap countVisitors(Region leaf) {
+  private static Int2IntSortedMap countByCluster(List<Probe> probes) {
     Int2IntRBTreeMap counts = new Int2IntRBTreeMap();
-    leaf.visitors.forEach(probe -> counts.addTo(probe.cluster(), 1));
+    probes.forEach(probe -> counts.addTo(probe.cluster(), 1));
     return counts;
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -65,13 +66,14 @@ final class FanOutBenchmark {
     FanOutBenchmark benchmark = new FanOutBenchmark(arguments);
     String prefix = String.join(" ", Arrays.copyOf(arguments, 5));
     for (String mode : Arrays.copyOfRange(arguments, 5, arguments.length)) {
-      System.out.println(prefix + " " + mode + ": " + benchmark.runMode(mode));
+      benchmark.runMode(mode, line -> System.out.println(prefix + " " + mode + ": " + line));
     }
   }
 
-  private String runMode(String mode) {
+  private void runMode(String mode, Consumer<String> output) {
     if (mode.equals("voronoi")) {
-      return measureVoronoi();
+      output.accept(measureVoronoi());
+      return;
     }
     ModelCluster cluster =
         new ModelCluster(SyntheticData.DIMENSION, maxCellSize, random.nextLong());
@@ -82,8 +84,7 @@ final class FanOutBenchmark {
       case "drifting" -> points.forEach(cluster::insert);
       default -> throw new IllegalArgumentException("unknown mode=" + mode);
     }
-    StringBuilder report = new StringBuilder();
-    report.append(
+    output.accept(
         "visits=%.2f cells=%d nodes=%d largest=%d maxSplitMs=%d loadS=%.1f"
             .formatted(
                 cluster.computeMeanVisits(testQueries),
@@ -96,9 +97,14 @@ final class FanOutBenchmark {
     for (int round = 0; round < MAX_REPAIR_ROUNDS && repairCount > 0; round++) {
       repairQueries = repairQueries == null ? createQueries(REPAIR_QUERY_COUNT) : repairQueries;
       repairCount = cluster.repairFanOut(repairQueries);
-      report.append(" | %d: %.2f".formatted(repairCount, cluster.computeMeanVisits(testQueries)));
+      output.accept(
+          "round=%d repairs=%d visits=%.2f nodes=%d"
+              .formatted(
+                  round + 1,
+                  repairCount,
+                  cluster.computeMeanVisits(testQueries),
+                  cluster.getTree().getNodeCount()));
     }
-    return report + " nodes=" + cluster.getTree().getNodeCount();
   }
 
   /**

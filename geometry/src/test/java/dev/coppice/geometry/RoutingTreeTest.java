@@ -1,0 +1,196 @@
+package dev.coppice.geometry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RoutingTreeTest {
+  private static final Division HALVES = new Division.NearestCenter(new float[] {-1, 1}, 2);
+
+  static IntStream streamSeeds() {
+    return IntStream.range(0, 60);
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void searchesMatchReferenceWhileTreeGrows(int seed) {
+    RandomTree reference = new RandomTree(seed);
+    RoutingTree tree = new RoutingTree(reference.dimension);
+    for (int step = 0; step < 20; step++) {
+      tree.merge(reference.refineLeaf());
+      float[] query = reference.createVector();
+      assertThat(tree.findLeaf(query).id()).isEqualTo(reference.findLeafId(query));
+      for (int trial = 0; trial < 50; trial++) {
+        float[] point = trial == 0 ? query : reference.createVector();
+        double squaredDistance = Distance.computeSquaredDistance(query, point);
+        Double lowerBound =
+            findLeaves(tree, query, squaredDistance).get(reference.findLeafId(point));
+        assertThat(lowerBound).isBetween(0.0, Math.sqrt(squaredDistance));
+      }
+    }
+    assertThat(findLeaves(tree, reference.createVector(), Double.POSITIVE_INFINITY).keySet())
+        .containsExactlyInAnyOrderElementsOf(reference.leafIds);
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void mergeAcceptsAnyOrderAndReportsParentsFirst(int seed) {
+    RandomTree reference = new RandomTree(seed);
+    List<TreeNode> history = new ArrayList<>();
+    for (int step = 0; step < 10; step++) {
+      history.addAll(reference.refineLeaf());
+    }
+    Collections.shuffle(history, reference.random);
+    RoutingTree tree = new RoutingTree(reference.dimension);
+    List<TreeNode> changes = tree.merge(history);
+    RoutingTree.validate(changes, reference.dimension);
+    assertThat(tree.getNodes()).containsExactlyInAnyOrderElementsOf(reference.getNodes());
+    assertThat(changes).hasSize(tree.getNodeCount());
+    assertThat(tree.merge(history)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void selectorAgreesWithRoutingOnOwnedLeaves(int seed) {
+    RandomTree reference = new RandomTree(seed);
+    RoutingTree tree = new RoutingTree(reference.dimension);
+    for (int step = 0; step < 15; step++) {
+      tree.merge(reference.refineLeaf());
+    }
+    long[] owned =
+        reference.leafIds.stream()
+            .filter(_ -> reference.random.nextInt(3) > 0)
+            .mapToLong(id -> id)
+            .sorted()
+            .toArray();
+    long[] selected = Arrays.stream(owned).filter(_ -> reference.random.nextBoolean()).toArray();
+    Predicate<float[]> selector =
+        LeafSelector.create(reference.dimension, tree.getPathNodes(owned), owned, selected);
+    for (int trial = 0; trial < 300; trial++) {
+      float[] vector = reference.createVector();
+      long id = reference.findLeafId(vector);
+      if (Arrays.binarySearch(owned, id) >= 0) {
+        assertThat(selector.test(vector)).isEqualTo(Arrays.binarySearch(selected, id) >= 0);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void centerTableIsBitIdenticalToDistance(int seed) {
+    RandomTree source = new RandomTree(seed);
+    float[] rows = new float[(1 + 5 * seed) * source.dimension];
+    float[] query = source.createVector();
+    double[] expected = new double[1 + 5 * seed];
+    for (int row = 0; row < expected.length; row++) {
+      System.arraycopy(source.createVector(), 0, rows, row * query.length, query.length);
+      expected[row] = Distance.computeSquaredDistance(query, rows, row * query.length);
+    }
+    CenterTable table = new CenterTable(source.dimension, rows);
+    double[] actual = new double[expected.length];
+    for (int repetition = 0; repetition < 200; repetition++) {
+      table.computeSquaredDistances(query, actual);
+    }
+    assertThat(actual).containsExactly(expected);
+  }
+
+  @Test
+  void rebuildDropsDescendantsAndIgnoresTheirRecords() {
+    RoutingTree tree = new RoutingTree(1);
+    List<Long> removedIds = new ArrayList<>();
+    tree.setRemovalListener(removedIds::add);
+    tree.merge(List.of(new TreeNode(0, 2, 1, HALVES, 1), TreeNode.createLeaf(1, 7)));
+    assertThat(tree.findLeaf(new float[] {0}).owner()).isEqualTo(7);
+    assertThat(tree.findLeaf(new float[] {3})).isEqualTo(TreeNode.createPlaceholder(2));
+    assertThat(tree.getParentId(2)).isEqualTo(TreeNode.ROOT_ID);
+
+    TreeNode rebuilt = new TreeNode(0, 4, 1, new Division.NearestCenter(new float[] {4, 6}, 2), 3);
+    assertThat(tree.merge(List.of(new TreeNode(1, 9, 8, null, 0), rebuilt)))
+        .containsExactly(rebuilt);
+    assertThat(removedIds).containsExactly(1L, 2L);
+    assertThat(tree.getNode(1)).isNull();
+    assertThat(tree.getNodeCount()).isEqualTo(1);
+    assertThat(tree.findLeaf(new float[] {3}).id()).isEqualTo(3);
+  }
+
+  @Test
+  void prunesByBisectorsAndSkipsWhatFollowsAnEnclosingBall() {
+    RoutingTree tree = new RoutingTree(2);
+    Division balls = new Division.Balls(new float[] {0, 0, 0, 0}, new double[] {100, 200});
+    Division halves = new Division.NearestCenter(new float[] {-1, 0, 1, 0}, 2);
+    tree.merge(List.of(new TreeNode(0, 1, 1, balls, 1), new TreeNode(1, 1, 1, halves, 4)));
+    assertThat(findLeaves(tree, new float[] {-3, 50}, 8.99)).containsOnlyKeys(4L);
+    assertThat(findLeaves(tree, new float[] {-3, 50}, 9)).containsOnlyKeys(4L, 5L);
+    assertThat(findLeaves(tree, new float[] {-98, 0}, 9)).containsOnlyKeys(4L, 2L);
+  }
+
+  @Test
+  void handlesVeryDeepTrees() {
+    int depth = 50_000;
+    List<TreeNode> nodes = new ArrayList<>();
+    for (long level = 0; level < depth; level++) {
+      nodes.add(new TreeNode(2 * level, 1, 1, HALVES, 2 * level + 1));
+    }
+    RoutingTree tree = new RoutingTree(1);
+    tree.merge(nodes);
+    long[] owned = {2L * depth - 1, 2L * depth};
+    assertThat(tree.findLeaf(new float[] {1}).id()).isEqualTo(owned[1]);
+    assertThat(findLeaves(tree, new float[] {1}, 4)).hasSize(depth + 1);
+    Predicate<float[]> selector =
+        LeafSelector.create(1, tree.getPathNodes(owned), owned, new long[] {owned[1]});
+    assertThat(selector.test(new float[] {1})).isTrue();
+  }
+
+  @Test
+  void rejectsMalformedRecords() {
+    TreeNode root = new TreeNode(0, 1, 1, HALVES, 1);
+    assertInvalid("empty");
+    assertInvalid("parent", root, TreeNode.createLeaf(3, 1));
+    assertInvalid("repeated", root, root);
+    assertInvalid("version=0", TreeNode.createPlaceholder(0));
+    assertInvalid("child id=2", root, new TreeNode(1, 1, 1, HALVES, 2));
+    assertInvalid("childCount=1", createRoot(new Division.NearestCenter(new float[1], 1)));
+    assertInvalid("centers.length=3", createRoot(new Division.NearestCenter(new float[3], 2)));
+    assertInvalid("NaN", createRoot(new Division.NearestCenter(new float[] {0, Float.NaN}, 2)));
+    assertInvalid("radius=-1", createRoot(new Division.Balls(new float[1], new double[] {-1})));
+  }
+
+  @Test
+  void rejectsInvalidSearches() {
+    RoutingTree tree = new RoutingTree(1);
+    assertThatIllegalArgumentException().isThrownBy(() -> tree.findLeaf(new float[2]));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> findLeaves(tree, new float[1], Double.NaN));
+    assertThatIllegalStateException()
+        .isThrownBy(() -> tree.findLeaves(new float[1], 1, (_, _) -> tree.findLeaf(new float[1])));
+  }
+
+  private static TreeNode createRoot(Division division) {
+    return new TreeNode(TreeNode.ROOT_ID, 1, 1, division, 1);
+  }
+
+  private static void assertInvalid(String message, TreeNode... nodes) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> RoutingTree.validate(List.of(nodes), 1))
+        .withMessageContaining(message);
+  }
+
+  private static Map<Long, Double> findLeaves(
+      RoutingTree tree, float[] query, double squaredRadius) {
+    Map<Long, Double> lowerBounds = new HashMap<>();
+    tree.findLeaves(query, squaredRadius, (leaf, bound) -> lowerBounds.put(leaf.id(), bound));
+    return lowerBounds;
+  }
+}

@@ -1,0 +1,231 @@
+package dev.coppice.geometry.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.geometry.Distance;
+import dev.coppice.geometry.Division;
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.ModelCluster.Query;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlannerTest {
+  private static final int MAX_CELL_SIZE = 500;
+  private static final int[] DIMENSIONS = {1, 2, 9, 70};
+  private static final int KIND_COUNT = 7;
+
+  static IntStream streamSeeds() {
+    return IntStream.range(0, KIND_COUNT * DIMENSIONS.length);
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void sizeSplitsBoundCellsAtAnyScale(int seed) {
+    List<float[]> points = createAwkwardPoints(seed);
+    ModelCluster cluster = new ModelCluster(points.getFirst().length, MAX_CELL_SIZE, seed);
+    points.forEach(cluster::insert);
+    assertThat(cluster.getLargestCellSize()).isLessThanOrEqualTo(MAX_CELL_SIZE);
+    assertThat(cluster.getMaxMovedShare()).isBetween(0.19, 0.5);
+    assertInvariants(cluster.getTree());
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void bulkPlansBoundCellsAtAnyScale(int seed) {
+    List<float[]> points = createAwkwardPoints(seed);
+    ModelCluster cluster = new ModelCluster(points.getFirst().length, MAX_CELL_SIZE, seed);
+    cluster.importPoints(points, MAX_CELL_SIZE);
+    assertThat(cluster.getLargestCellSize()).isLessThanOrEqualTo(MAX_CELL_SIZE);
+    assertThat(cluster.getLabels()).hasSizeLessThanOrEqualTo(2 * points.size() / MAX_CELL_SIZE);
+    assertInvariants(cluster.getTree());
+  }
+
+  @Test
+  void plansDependOnlyOnTheSeed() {
+    List<List<TreeNode>> trees = new ArrayList<>();
+    for (int run = 0; run < 2; run++) {
+      ModelCluster cluster = new ModelCluster(9, MAX_CELL_SIZE, 1);
+      createAwkwardPoints(2 * KIND_COUNT + 6).forEach(cluster::insert);
+      trees.add(cluster.getTree().getNodes());
+    }
+    assertThat(trees.getFirst()).usingRecursiveComparison().isEqualTo(trees.getLast());
+  }
+
+  @Test
+  void identicalVectorsCauseNoSplitLoop() {
+    SplittableRandom random = new SplittableRandom(1);
+    ModelCluster cluster = new ModelCluster(8, MAX_CELL_SIZE, 1);
+    Collections.nCopies(5000, new float[8]).forEach(cluster::insert);
+    assertThat(cluster.getLabels()).hasSize(1);
+    generate(2000, () -> createGaussian(new float[8], 1, random)).forEach(cluster::insert);
+    assertThat(cluster.getLabels()).hasSizeBetween(2, 20);
+
+    ModelCluster imported = new ModelCluster(8, MAX_CELL_SIZE, 1);
+    imported.importPoints(Collections.nCopies(5000, new float[8]), MAX_CELL_SIZE);
+    assertThat(imported.getLabels()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void partialSampleMovesAtMostHalf(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int maxCellSize = 3 * CellSample.MAX_POINT_COUNT;
+    ModelCluster cluster = new ModelCluster(4, maxCellSize, seed);
+    generate(maxCellSize + 1, () -> createGaussian(new float[4], 1, random))
+        .forEach(cluster::insert);
+    assertThat(cluster.getMaxMovedShare()).isBetween(0.4, 0.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void smallClustersStayWholeInRandomOrder(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SyntheticData data = new SyntheticData(SyntheticData.Family.BLOBS, 60, random);
+    List<float[]> points = generate(20_000, () -> data.samplePoint(random));
+    ModelCluster cluster = new ModelCluster(SyntheticData.DIMENSION, 3000, seed);
+    points.forEach(cluster::insert);
+    List<Query> queries =
+        FanOutBenchmark.findNeighbors(generate(300, () -> data.samplePoint(random)), points);
+    assertThat(cluster.getLabels()).hasSizeGreaterThan(6);
+    assertThat(cluster.computeMeanVisits(queries)).isLessThan(1.3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void loadSplitNeedsQueriesThatDoNotStraddle(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    float[] first = new float[64];
+    float[] second = createGaussian(first, 2, random);
+    ModelCluster cluster = new ModelCluster(64, 10_000, seed);
+    generate(1000, () -> createGaussian(first, 0.2, random)).forEach(cluster::insert);
+    generate(2000, () -> createGaussian(second, 0.2, random)).forEach(cluster::insert);
+    List<QueryBall> queries =
+        new ArrayList<>(
+            generate(200, () -> new QueryBall(createGaussian(second, 0.2, random), 1.8, true)));
+    assertThat(cluster.planLoadSplit(1, queries)).isEmpty();
+    assertThat(cluster.planLoadSplit(1, Collections.nCopies(200, queries.getFirst()))).isEmpty();
+
+    queries.addAll(
+        generate(250, () -> new QueryBall(createGaussian(first, 0.2, random), 1.8, true)));
+    long label = cluster.split(1, cluster.planLoadSplit(1, queries).orElseThrow());
+    assertThat(cluster.getTree().findLeaf(first).owner()).isEqualTo(label);
+    assertThat(cluster.getCellSize(label)).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void repairRemovesUselessVisitsAndStops(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    float[] first = new float[64];
+    float[] second = createGaussian(first, 1.5, random);
+    ModelCluster cluster = new ModelCluster(64, 10_000, seed);
+    // The ball ends just short of the second cluster, whose queries therefore intersect it.
+    double radius = Math.sqrt(Distance.computeSquaredDistance(first, second)) - 1;
+    TreeNode root = new TreeNode(0, 2, 1, new Division.Balls(first, new double[] {radius}), 1);
+    cluster.split(
+        1,
+        new SplitPlan(
+            List.of(root, TreeNode.createLeaf(1, 1), TreeNode.createLeaf(2, 1)), new long[] {1}));
+    Supplier<float[]> source =
+        () -> createGaussian(random.nextBoolean() ? first : second, 0.2, random);
+    List<float[]> points = generate(3000, source);
+    points.forEach(cluster::insert);
+    List<Query> queries = FanOutBenchmark.findNeighbors(generate(400, source), points);
+    assertThat(cluster.computeMeanVisits(queries)).isGreaterThan(1.4);
+    assertThat(cluster.repairFanOut(queries)).isEqualTo(1);
+    assertThat(cluster.computeMeanVisits(queries)).isLessThan(1.05);
+    assertThat(cluster.repairFanOut(queries)).isZero();
+    assertInvariants(cluster.getTree());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void treeStaysBoundedWhileClustersGrowAndShrink(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ModelCluster cluster = new ModelCluster(16, MAX_CELL_SIZE, seed);
+    List<float[]> centers = generate(8, () -> createGaussian(new float[16], 5, random));
+    for (int epoch = 0; epoch < 200; epoch++) {
+      for (int index = 0; index < 2; index++) {
+        float[] center = centers.get(random.nextInt(centers.size()));
+        generate(600, () -> createGaussian(center, 0.2, random)).forEach(cluster::insert);
+      }
+      cluster.deletePoints(0.5);
+      cluster.mergeSmallCells();
+      assertThat(cluster.getLabels()).hasSizeLessThan(20);
+      assertThat(cluster.getTree().getNodeCount()).as("epoch=%d", epoch).isLessThan(150);
+    }
+    assertInvariants(cluster.getTree());
+  }
+
+  /** Checks that the records are well formed, that every leaf is owned, and that balls shrink. */
+  private static void assertInvariants(RoutingTree tree) {
+    RoutingTree.validate(tree.getNodes(), tree.getDimension());
+    Map<Long, Double> radiiById = new HashMap<>(Map.of(TreeNode.ROOT_ID, Double.POSITIVE_INFINITY));
+    for (TreeNode node : tree.getNodes()) {
+      assertThat(node.owner()).isNotEqualTo(TreeNode.NO_OWNER);
+      double radius = radiiById.get(node.id());
+      Division division = node.division();
+      if (division instanceof Division.Balls balls) {
+        assertThat(balls.radii()).isSorted();
+        if (balls.centerCount() > 1) {
+          assertThat(Arrays.stream(balls.radii())).allMatch(each -> each < radius / 2);
+        }
+      }
+      for (int index = 0; index < node.getChildCount(); index++) {
+        assertThat(tree.getNode(node.firstChildId() + index).version()).isPositive();
+        radiiById.put(
+            node.firstChildId() + index, Region.computeChildRadius(radius, division, index));
+      }
+    }
+  }
+
+  private static List<float[]> createAwkwardPoints(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int dimension = DIMENSIONS[seed / KIND_COUNT];
+    int valueCount = dimension < 3 ? 64 : 2;
+    List<float[]> points = new ArrayList<>();
+    for (int row = 0; row < 4000; row++) {
+      float[] point = new float[dimension];
+      int scale = random.nextInt(-120, 120);
+      for (int axis = 0; axis < dimension; axis++) {
+        point[axis] =
+            switch (seed % KIND_COUNT) {
+              case 0 -> (float) random.nextGaussian();
+              case 1 -> (float) random.nextDouble(-1, 1) * Float.MAX_VALUE;
+              case 2 -> random.nextInt(valueCount) * Float.MIN_VALUE;
+              case 3 -> 1e20f + random.nextInt(valueCount) * Math.ulp(1e20f);
+              case 4 -> Math.scalb((float) random.nextGaussian(), scale);
+              case 5 -> row;
+              default -> (float) (100.0 * ((scale + 120 + axis) % 23) + random.nextGaussian());
+            };
+      }
+      points.add(point);
+    }
+    return points;
+  }
+
+  private static float[] createGaussian(float[] center, double sigma, SplittableRandom random) {
+    float[] point = new float[center.length];
+    for (int axis = 0; axis < point.length; axis++) {
+      point[axis] = (float) random.nextGaussian(center[axis], sigma);
+    }
+    return point;
+  }
+
+  private static <T> List<T> generate(int count, Supplier<T> supplier) {
+    return Stream.generate(supplier).limit(count).toList();
+  }
+}
