@@ -57,6 +57,7 @@ final class GroupModel {
   long lastSplitNanos;
 
   long lastProbeNanos = ClusterModel.NEVER;
+  long previousLeaderNodeId;
   long lastLeaderTransferNanos = ClusterModel.NEVER;
   final Long2LongMap departureNanosByNodeId = new Long2LongArrayMap();
   final Backoff reconfigureBackoff = new Backoff();

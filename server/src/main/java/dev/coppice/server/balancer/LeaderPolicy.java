@@ -33,8 +33,14 @@ final class LeaderPolicy {
     return group.id != Ids.DIRECTORY
         && group.isReadyAndHealthy()
         && group.members.learners().isEmpty()
-        && group.reconfigureBackoff.isElapsed(model.nowNanos)
-        && model.nowNanos - group.lastLeaderTransferNanos >= model.options.cooldownNanos() / 4;
+        && group.reconfigureBackoff.isElapsed(model.nowNanos);
+  }
+
+  private boolean mayLead(NodeModel node, GroupModel group) {
+    boolean wouldUndo =
+        node.id == group.previousLeaderNodeId
+            && model.nowNanos - group.lastLeaderTransferNanos < model.options.cooldownNanos();
+    return node.isEligible() && model.nowNanos >= node.suspectUntilNanos && !wouldUndo;
   }
 
   private boolean tryTransfer(GroupModel group) {
@@ -45,9 +51,7 @@ final class LeaderPolicy {
     NodeModel best = leader;
     for (ReplicaModel voter : group.members.voters()) {
       NodeModel node = voter.node;
-      if (node.getLeaderCount(group) < best.getLeaderCount(group)
-          && node.isEligible()
-          && model.nowNanos >= node.suspectUntilNanos) {
+      if (node.getLeaderCount(group) < best.getLeaderCount(group) && mayLead(node, group)) {
         best = node;
       }
     }
@@ -56,6 +60,7 @@ final class LeaderPolicy {
         < Math.max(2, MIN_RELATIVE_DIFFERENCE * leaderCount)) {
       return false;
     }
+    group.previousLeaderNodeId = leader.id;
     group.lastLeaderTransferNanos = model.nowNanos;
     String reason =
         String.format(

@@ -10,6 +10,7 @@ import java.util.Arrays;
  */
 final class LoadModel {
   private static final double CALIBRATION_TIME_CONSTANT_NANOS = 10e9;
+  private static final double ERROR_TIME_CONSTANT_NANOS = 3e9;
   private static final double MAX_COST_FACTOR = 2.5;
 
   /** A node takes part in the calibration of the cost factor from this scan utilization on. */
@@ -18,14 +19,20 @@ final class LoadModel {
   /** Below the trigger's floor, so that other work alone never causes read replicas. */
   private static final double MAX_BACKGROUND_UTILIZATION = 0.4;
 
-  /** Two random choices send at most 2/3 of the queries to one of three replicas. */
-  private static final double MIN_EVEN_SHARE = 1.0 / 3;
+  /**
+   * Two random choices alone would give 1/3. Routers also need a clear difference in load before
+   * they steer, and near saturation there is no room for one ({@code journal/balancer.md}).
+   */
+  private static final double MIN_EVEN_SHARE = 0.7;
 
   /** The sum of squared utilizations below which the reports say little about the even share. */
   private static final double EVEN_SHARE_DAMPING = 0.02;
 
   /** A replica that is not serving after this part of the copy timeout is no longer counted on. */
   private static final int LATE_COPY_DIVISOR = 12;
+
+  /** Smaller errors in utilization are sampling noise, or below what any router can detect. */
+  private static final double IGNORED_ERROR = 0.08;
 
   private static final double MIN_DEMAND_CORES = 1e-5;
 
@@ -153,10 +160,13 @@ final class LoadModel {
   private void calibrateEvenShare(double gain) {
     double products = 0;
     double squares = EVEN_SHARE_DAMPING;
+    double errorGain = DemandFilter.computeGain(model.elapsedNanos, ERROR_TIME_CONSTANT_NANOS);
     for (NodeModel node : model.eligibleNodes) {
       double measured = (costFactor * node.scanCores + node.backgroundCores) / node.getCoreCount();
       double direction = prediction.getEvenUtilization(node) - node.utilization;
-      products += (measured - node.utilization) * direction;
+      node.predictionError += errorGain * (measured - node.utilization - node.predictionError);
+      double error = node.predictionError;
+      products += (error - Math.clamp(error, -IGNORED_ERROR, IGNORED_ERROR)) * direction;
       squares += direction * direction;
     }
     evenShare =

@@ -15,7 +15,7 @@ record LoadThresholds(double trigger, double target, double release) {
   static LoadThresholds fromMean(double meanUtilization) {
     double margin =
         Math.max(
-            0.025 * meanUtilization, Math.min(0.2 * meanUtilization, 0.5 * (1 - meanUtilization)));
+            0.035 * meanUtilization, Math.min(0.2 * meanUtilization, 0.5 * (1 - meanUtilization)));
     return new LoadThresholds(
         Math.max(0.6, meanUtilization + margin),
         Math.max(0.45, meanUtilization + 0.4 * margin),

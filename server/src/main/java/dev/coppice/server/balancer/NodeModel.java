@@ -49,6 +49,9 @@ final class NodeModel {
   /** The utilization that {@link LoadModel} predicts. */
   double utilization;
 
+  /** The smoothed difference between the reported and the predicted utilization. */
+  double predictionError;
+
   private final Long2ObjectMap<ReplicaModel> replicasByGroupId = new Long2ObjectOpenHashMap<>();
 
   NodeModel(long id, int index, long nowNanos) {

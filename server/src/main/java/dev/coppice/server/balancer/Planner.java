@@ -21,7 +21,7 @@ public final class Planner {
   /**
    * A round takes time linear in the group count, so rounds are at least this far apart per group.
    */
-  private static final long MIN_ROUND_INTERVAL_NANOS_PER_GROUP = 15_000;
+  private static final long MIN_ROUND_INTERVAL_NANOS_PER_GROUP = 20_000;
 
   private final ClusterModel model;
   private final LoadModel loadModel;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class ReadReplicaPolicy {
   private static final double MIN_MOVABLE_UTILIZATION = 0.01;
 
   private static final double MIN_UTILIZATION_GAIN = 0.002;
+  private static final double MIN_MEAN_CHANGE = 0.05;
 
   /**
    * While a cell that causes this share of a node's load is being copied, the node waits for it.
@@ -57,6 +59,9 @@ final class ReadReplicaPolicy {
   private final NodeSelector selector;
   private final Map<GroupModel, Expansion> expansions = new LinkedHashMap<>();
   private double[] excessSecondsByNode = new double[0];
+  private double meanUtilizationAtChange;
+  private long loadChangeNanos = ClusterModel.NEVER;
+  private long reliefEndNanos = ClusterModel.NEVER;
 
   ReadReplicaPolicy(
       ClusterModel model,
@@ -88,27 +93,26 @@ final class ReadReplicaPolicy {
     expansions.clear();
   }
 
+  /**
+   * One node that passes the trigger starts a period in which all nodes above the target are
+   * relieved. Otherwise nodes just below the trigger would be pushed over it by noise, one by one,
+   * for minutes.
+   */
   private List<NodeModel> findOverloadedNodes() {
     LoadThresholds thresholds = loadModel.getThresholds();
     excessSecondsByNode = Arrays.copyOf(excessSecondsByNode, model.nodes.size());
-    List<NodeModel> overloadedNodes = new ArrayList<>();
+    double trigger = isSoonAfterLoadChange() ? thresholds.release() : thresholds.trigger();
     for (NodeModel node : model.nodes) {
-      double excessSeconds = excessSecondsByNode[node.index];
-      if (node.utilization <= thresholds.target()) {
-        excessSeconds = 0;
-      } else if (excessSeconds < MIN_EXCESS_SECONDS) {
-        excessSeconds =
-            Math.max(
-                0,
-                excessSeconds
-                    + (node.utilization - thresholds.trigger()) * model.elapsedNanos / 1e9);
-      }
-      excessSecondsByNode[node.index] = excessSeconds;
-      if (excessSeconds >= MIN_EXCESS_SECONDS) {
-        overloadedNodes.add(node);
+      double increment = (node.utilization - trigger) * model.elapsedNanos / 1e9;
+      excessSecondsByNode[node.index] = Math.max(0, excessSecondsByNode[node.index] + increment);
+      if (excessSecondsByNode[node.index] >= MIN_EXCESS_SECONDS) {
+        excessSecondsByNode[node.index] = 0;
+        reliefEndNanos = model.nowNanos + model.options.settleTimeNanos() / 4;
       }
     }
-    return overloadedNodes;
+    return model.nodes.stream()
+        .filter(node -> model.nowNanos <= reliefEndNanos && node.utilization > thresholds.target())
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /**
@@ -152,8 +156,23 @@ final class ReadReplicaPolicy {
         return true;
       }
     }
-    excessSecondsByNode[node.index] = 0; // Nothing helps: the node has to pass the trigger again.
     return false;
+  }
+
+  /**
+   * Returns whether the mean load has changed, or a node has been far above the trigger, in the
+   * last two settle times. The trigger is lower then, so that marginal cases are decided at once.
+   */
+  private boolean isSoonAfterLoadChange() {
+    double mean = loadModel.getMeanUtilization();
+    LoadThresholds thresholds = loadModel.getThresholds();
+    double severeUtilization = 2 * thresholds.trigger() - thresholds.target();
+    if (Math.abs(mean - meanUtilizationAtChange) > MIN_MEAN_CHANGE
+        || model.nodes.stream().anyMatch(node -> node.utilization > severeUtilization)) {
+      meanUtilizationAtChange = mean;
+      loadChangeNanos = model.nowNanos;
+    }
+    return model.nowNanos - loadChangeNanos < 2 * model.options.settleTimeNanos();
   }
 
   private boolean isExpandable(GroupModel cell, Membership target) {
@@ -176,8 +195,7 @@ final class ReadReplicaPolicy {
 
   private boolean hasHeadroom(NodeModel destination, double sourceUtilization) {
     LoadThresholds thresholds = loadModel.getThresholds();
-    double minDifference =
-        thresholds.target() - Math.max(loadModel.getMeanUtilization(), 0.9 * thresholds.target());
+    double minDifference = thresholds.trigger() - thresholds.release();
     return sourceUtilization - loadModel.getPrediction().getUtilization(destination)
         >= minDifference;
   }

@@ -214,7 +214,8 @@ final class SplitPolicy {
         !cell.members.learners().isEmpty()
             && loadModel.getDemandCores(cell)
                 >= loadModel.getThresholds().target()
-                    * cell.members.voters().getFirst().node.getCoreCount();
+                    * cell.members.voters().getFirst().node.getCoreCount()
+            && canAbsorbHalfOfDemand(cell);
     boolean isWriteSplitDue =
         cell.writeLoadTimer.update(hasWriteLoad, model.nowNanos, settleNanos / 2)
             && size >= MIN_WRITE_SPLIT_SIZE;

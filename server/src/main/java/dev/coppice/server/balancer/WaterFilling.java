@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 final class WaterFilling {
   private static final double TOLERANCE_CORES = 0.0005;
-  private static final int MAX_FILLS_PER_SOLVE = 20_000;
+  private static final int MAX_FILLS_PER_SOLVE = 12_000;
   private static final int MIN_SWEEP_COUNT = 3;
   private static final int MAX_SWEEP_COUNT = 60;
 

@@ -1,0 +1,58 @@
+# The planner's policy for query load
+
+## Problem
+
+Routers already steer by load, so a node's measured load does not say which cell needs a replica, or
+whether a replica is still needed. Reports are noisy and late, and copies take time.
+
+## Design
+
+The planner predicts node load by water-filling each cell's demand over its replicas, with copies in
+flight included. It adds a replica only if the prediction improves, and judges retention from a second
+prediction without read replicas. Rejected without measuring: a fixed load per replica (blind to cells
+that share a node), and dropping replicas by measured load (low exactly when they work).
+
+All figures are from `SimulatedCluster`, a fluid model: 24 one-core nodes, 60 to 100 cells, 4 or 5
+seeds, about 500 s per run. Its routers share no code with the prediction. It has no latency, so
+utilization stands in for p99. Nothing here was measured on real nodes.
+
+## What was tried, in order
+
+| Change | Zipf load at 95%: time of the last change | Busiest node |
+|---|---|---|
+| Each node triggers by itself; margin 2.5% | 157 to 374 s | not measured as a mean |
+| One trigger relieves all nodes above the target; margin 3.5% (changed together) | 44 to 385 s | 0.96 to 0.99 |
+| Lower trigger for 40 s after a change of load | 50 to 501 s | 0.96 to 0.99 |
+| The fit of the even share ignores errors below 0.08 | 124 to 322 s | 0.96 to 0.98 |
+| The fit uses errors smoothed over 3 s | 2 s | 1.00 to 1.01 |
+| Minimum even share 0.5 instead of 1/3 | 2 s | 1.00 to 1.01 |
+| 0.6 | 2 s, once 502 s | 1.00 to 1.01 |
+| **0.7** | 2 s | 0.98 to 0.99 |
+
+The first guess, that noise pushed marginal nodes over the trigger, was mostly wrong: the lower trigger
+showed no gain by itself. The cause was feedback in the fit of the even share (the part of the demand
+that routers do not steer). Balanced nodes look unsteered, so the share crept to 1, the prediction
+became noisy, and more replicas followed. Once that was removed, the theoretical share of 1/3 proved
+too optimistic: routers need a difference in load to steer, and at 95% there is no room for one. The
+value 0.7 costs 10 to 13 replicas for a hotspot instead of 6 to 10. It depends on the model's routers
+and should be checked against real ones.
+
+A test also found that a hot cell was split for query load just as its heat ended, because the new
+voters could then absorb half of the demand. That condition now has to hold for the whole 20 s.
+
+## Other results
+
+Measured with a minimum even share of 1/3:
+
+- A hotspot that alternates every 10 s: the last change came after 12 to 13 s.
+- 1,000 nodes, 40 cores of demand on 5 cells or on 1: below 90% after 2.4 s and 4.6 s, with 76 and 86
+  read replicas.
+- 500,000 points/s into a single cell outrun the model's copy rate. One cell reached 15 times the
+  maximum size, and the backlog cleared after 26 s. A split into more than two cells would help.
+- `plan()` at 70% load with a hotspot, on a shared machine: a median of 4.8 ms at 1,000 nodes and 1,500
+  cells; 14% of a core at 400 nodes and 50,000 cells, in one round per second of up to 225 ms.
+
+## Random operations
+
+`churnIntervalNanos` issues random splits, merges, moves, leader transfers and read replicas. It gains
+nothing in production and is off. Fault tests turn it on so that faults meet operations in flight.

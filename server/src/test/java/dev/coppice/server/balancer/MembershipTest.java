@@ -1,0 +1,147 @@
+package dev.coppice.server.balancer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Repair, drain, joining nodes and zones. */
+final class MembershipTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void repairsAfterDelayWithinCopyBudget(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 12, 80);
+    SimulatedNode node = cluster.nodes.get(2L);
+    node.isRunning = false;
+    cluster.runFor(15);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isZero();
+    cluster.stepListener =
+        () -> assertThat(cluster.leaders.findMaxInboundCellCopyCount()).isLessThanOrEqualTo(3);
+    cluster.runFor(25);
+    assertThat(node.groups).isEmpty();
+    assertFullyReplicated(cluster);
+  }
+
+  @Test
+  void waitsOutMassFailure() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(3, 12, 40);
+    LongStream.of(1, 7, 8, 9).forEach(id -> cluster.nodes.get(id).isRunning = false);
+    cluster.runFor(200);
+    assertThat(cluster.events).isEmpty();
+    cluster.runFor(160);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isPositive();
+    assertThat(cluster.events)
+        .allMatch(
+            event ->
+                cluster
+                    .groups
+                    .get(event.decision().operation().groupId())
+                    .hasMajority(cluster.nowNanos));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DRAINING, 5", "DRAINING, 10", "REPLACED, 10"})
+  void emptiesNodeAtOnce(NodeState state, int nodeCount) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(4, nodeCount, 30);
+    SimulatedNode node = cluster.nodes.get(1L);
+    node.record = node.record.withState(state);
+    node.isRunning = state == NodeState.DRAINING;
+    cluster.runUntilIdle(14);
+    assertThat(node.groups).isEmpty();
+    assertThat(cluster.getCells()).allMatch(cell -> cell.getNodes(true).size() == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8})
+  void replacesDestroyedReplica(int nodeCount) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, nodeCount, 6);
+    SimulatedGroup cell = cluster.getCells().get(2);
+    cell.replicas.stream()
+            .filter(replica -> replica.node != cell.leader)
+            .findFirst()
+            .orElseThrow()
+            .isDestroyed =
+        true;
+    cluster.runFor(25);
+    assertThat(cell.replicas)
+        .hasSize(3)
+        .allMatch(replica -> replica.isVoter && replica.isServing(cluster.nowNanos));
+  }
+
+  @Test
+  void abandonsCopiesThatNeverEnd() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(6, 8, 24);
+    cluster.addNodes(1, "");
+    SimulatedNode node = cluster.nodes.get(9L);
+    node.isStalled = true;
+    cluster.runFor(30);
+    assertThat(node.groups).isNotEmpty();
+    cluster.runFor(70);
+    assertThat(node.groups).isEmpty();
+    assertFullyReplicated(cluster);
+  }
+
+  @Test
+  void fillsJoiningNodesWithoutReturningReplicas() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(7, 1, 60);
+    cluster.addNodes(5, "");
+    cluster.runUntilIdle(90);
+    assertFullyReplicated(cluster);
+    cluster.addNodes(6, "");
+    cluster.clearHistory();
+    cluster.runUntilIdle(90);
+    double meanPointCount =
+        cluster.nodes.values().stream()
+            .mapToDouble(SimulatedNode::countCellPoints)
+            .average()
+            .orElseThrow();
+    assertThat(cluster.nodes.values())
+        .allMatch(node -> Math.abs(node.countCellPoints() / meanPointCount - 1) < 0.16);
+    assertThat(cluster.leaders.copiedPointCount).isLessThan(1.1 * 6 * meanPointCount);
+    cluster.runFor(10);
+    cluster.clearHistory();
+    cluster.runFor(120);
+    assertThat(cluster.events).isEmpty();
+  }
+
+  @Test
+  void spreadsShardsWhileClusterGrowsToThousandNodes() {
+    SimulatedCluster cluster = new SimulatedCluster(8, 5);
+    for (int batch = 0; batch < 5; batch++) {
+      cluster.addNodes(199, "");
+      cluster.runFor(2);
+    }
+    cluster.runUntilIdle(15);
+    assertThat(cluster.nodes.values()).allMatch(node -> node.countShards() <= 1);
+    assertThat(cluster.groups.get(Ids.DIRECTORY).getNodes(true))
+        .allMatch(node -> node.groups.size() == 1);
+  }
+
+  @Test
+  void spreadsVotersOverZones() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(9, 5, 20);
+    cluster.addNodes(4, "b");
+    cluster.addNodes(4, "c");
+    cluster.getCells().getFirst().pointCount *= 8;
+    cluster.runUntilIdle(90);
+    assertThat(cluster.groups.values())
+        .allMatch(
+            group ->
+                group.getNodes(true).stream().map(node -> node.record.zone()).distinct().count()
+                    == 3);
+  }
+
+  private static void assertFullyReplicated(SimulatedCluster cluster) {
+    for (SimulatedGroup group : cluster.groups.values()) {
+      assertThat(group.replicas)
+          .hasSize(group.isCell() ? 3 : 5)
+          .allMatch(replica -> replica.isVoter && replica.isServing(cluster.nowNanos));
+    }
+  }
+}

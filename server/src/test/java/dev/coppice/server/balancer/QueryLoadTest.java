@@ -1,0 +1,156 @@
+package dev.coppice.server.balancer;
+
+import static dev.coppice.server.balancer.SimulatedCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The reaction to query load, on 24 nodes unless a test says otherwise. */
+final class QueryLoadTest {
+  private static final int NODE_COUNT = 24;
+  private static final double MEAN_UTILIZATION = 0.7;
+
+  @ParameterizedTest
+  @CsvSource({"1, 60, 1", "2, 80, 2", "3, 100, 3"})
+  void relievesHotspotAndDropsReplicasAfterIt(long seed, int cellCount, int hotCellCount) {
+    SimulatedCluster cluster = createServing(seed, cellCount);
+    cluster.setHotspot(10, hotCellCount, 0.4);
+    cluster.runFor(6);
+    assertThat(cluster.runFor(30)).isLessThan(1.3 * MEAN_UTILIZATION);
+    assertThat(cluster.countReadReplicas()).isBetween(1, 20);
+
+    cluster.clearHistory();
+    cluster.runFor(330);
+    assertThat(cluster.events).isEmpty();
+
+    cluster.hotspotShare = 0;
+    cluster.runFor(300);
+    assertThat(cluster.events).isEmpty();
+    cluster.runFor(40);
+    assertThat(cluster.countReadReplicas()).isZero();
+  }
+
+  @Test
+  void dropsReplicasOfOldHotspotWhileNewOneLasts() {
+    SimulatedCluster cluster = createServing(4, 80);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(30);
+    cluster.setHotspot(40, 1, 0.4);
+    cluster.runFor(6);
+    assertThat(cluster.runFor(340)).isLessThan(1.3 * MEAN_UTILIZATION);
+    assertThat(cluster.getCells().get(10).getNodes(false)).isEmpty();
+  }
+
+  @Test
+  void followsRamp() {
+    SimulatedCluster cluster = createServing(5, 80);
+    for (int second = 1; second <= 40; second++) {
+      cluster.setHotspot(10, 2, second / 100.0);
+      assertThat(cluster.runFor(1)).isLessThan(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void stopsChangingUnderAlternatingHotspot(long seed) {
+    SimulatedCluster cluster = createServing(seed, 80);
+    long startNanos = cluster.nowNanos;
+    for (int period = 0; period < 42; period++) {
+      cluster.setHotspot(period % 2 == 0 ? 10 : 40, 2, 0.4);
+      double maxUtilization = cluster.runFor(10);
+      assertThat(maxUtilization).isLessThan(period < 3 ? 3 : 1.3 * MEAN_UTILIZATION);
+    }
+    assertThat(cluster.events.getLast().timeNanos() - startNanos).isLessThan(120 * SECOND);
+    assertThat(cluster.countEvents(EventKind.DROP_READ_REPLICA)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void balancesZipfLoadNearSaturation(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, NODE_COUNT, 80);
+    List<SimulatedGroup> cells = cluster.getCells();
+    IntStream.range(0, cells.size())
+        .forEach(index -> cells.get(index * 37 % cells.size()).popularity = 1.0 / (index + 1));
+    cluster.demandCores = 0.95 * NODE_COUNT;
+    cluster.runFor(120);
+    cluster.clearHistory();
+    double[] coreSums = new double[NODE_COUNT + 1];
+    cluster.stepListener =
+        () -> cluster.nodes.values().forEach(node -> coreSums[(int) node.id] += node.offeredCores);
+    cluster.runFor(180);
+    assertThat(Arrays.stream(coreSums).max().orElseThrow() / 1800).isLessThan(1);
+    assertThat(cluster.events).isEmpty();
+  }
+
+  @Test
+  void addsMoreReplicasForRoutersThatIgnoreLoad() {
+    SimulatedCluster cluster = createServing(6, 80);
+    cluster.routerResolution = 10;
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(60);
+    assertThat(cluster.runFor(10)).isLessThan(1.3 * MEAN_UTILIZATION);
+  }
+
+  @Test
+  void relievesHotspotOnThousandNodesWithoutEqualizingThem() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(7, 1000, 640);
+    cluster.demandCores = 90;
+    cluster.setHotspot(100, 5, 0.44);
+    cluster.runFor(6);
+    assertThat(cluster.runFor(10)).isLessThan(0.7);
+    assertThat(cluster.countReadReplicas()).isLessThan(130);
+  }
+
+  @Test
+  void leavesBalancedLoadAlone() {
+    SimulatedCluster cluster = createServing(8, 80);
+    cluster.runFor(60);
+    cluster.replacePlanner(true, PlannerOptions.createDefault());
+    cluster.runFor(60);
+    assertThat(cluster.events).isEmpty();
+  }
+
+  @Test
+  void ignoresLoadWhenBalancerIsDisabled() {
+    SimulatedCluster cluster = createServing(9, 80);
+    cluster.replacePlanner(false, PlannerOptions.createDefault());
+    cluster.setHotspot(10, 1, 0.4);
+    assertThat(cluster.runFor(60)).isGreaterThan(2);
+    assertThat(cluster.events).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void splitsForQueryLoadWithoutLooping(boolean isDivisible) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(10, NODE_COUNT, 60);
+    cluster.leaders.isQueryLoadDivisible = isDivisible;
+    cluster.getCells().get(10).pointCount = 0.9 * SimulatedCluster.MAX_CELL_SIZE;
+    cluster.demandCores = 2.5;
+    cluster.setHotspot(10, 1, 0.9);
+    cluster.runFor(300);
+    assertThat(cluster.countEvents(EventKind.SPLIT)).isBetween(1L, 2L);
+    assertThat(cluster.getCells().size()).isBetween(isDivisible ? 61 : 60, isDivisible ? 62 : 60);
+  }
+
+  @Test
+  void backsOffFromFanOutRepairsThatDoNotHelp() {
+    SimulatedCluster cluster = createServing(11, 60);
+    cluster.getCells().get(3).vainScanShare = 0.9;
+    cluster.runFor(300);
+    assertThat(cluster.countEvents(EventKind.FAN_OUT_REPAIR)).isBetween(1L, 2L);
+  }
+
+  private static SimulatedCluster createServing(long seed, int cellCount) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, NODE_COUNT, cellCount);
+    cluster.demandCores = MEAN_UTILIZATION * NODE_COUNT;
+    cluster.runFor(10);
+    return cluster;
+  }
+}

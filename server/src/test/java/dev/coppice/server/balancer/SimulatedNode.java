@@ -1,0 +1,46 @@
+package dev.coppice.server.balancer;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** A node of {@link SimulatedCluster}. */
+final class SimulatedNode {
+  final long id;
+  NodeRecord record;
+  boolean isRunning = true;
+
+  /** Whether copies to this node never finish. */
+  boolean isStalled;
+
+  final Set<SimulatedGroup> groups = new LinkedHashSet<>();
+  long lastReportNanos;
+  long nextReportNanos;
+
+  /** The cores that the scans offered in the current step need. */
+  double offeredCores;
+
+  /** The utilization that routers see: it lags behind {@link #offeredCores}. */
+  double advertisedUtilization;
+
+  /** The offered cores, averaged over about one second. */
+  double utilization;
+
+  SimulatedNode(long id, String zone) {
+    this.id = id;
+    record = new NodeRecord(id, 1, "node" + id, "", zone, NodeState.UP);
+  }
+
+  double countCellPoints() {
+    return groups.stream()
+        .filter(SimulatedGroup::isCell)
+        .mapToDouble(group -> group.pointCount)
+        .sum();
+  }
+
+  long countShards() {
+    return groups.stream().filter(group -> Ids.isShard(group.id)).count();
+  }
+}
