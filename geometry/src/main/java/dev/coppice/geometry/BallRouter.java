@@ -10,12 +10,19 @@ import java.util.List;
  * as one ordered list of balls.
  */
 final class BallRouter implements Router {
-  private final CenterTable table;
+  /** Distances are computed a block at a time, because most searches stop at an enclosing ball. */
+  private static final int BLOCK_SIZE = 512;
+
+  private final List<CenterTable> blocks = new ArrayList<>();
+  private final double[] blockDistances;
   private final double[] radii;
   private final TreeEntry[] children;
   private final TreeEntry remainder;
   private final double[] squaredDistances;
   private long queryNumber;
+
+  /** The length of the prefix of {@link #squaredDistances} that belongs to the current query. */
+  private int computedCount;
 
   BallRouter(int dimension, TreeEntry head) {
     FloatArrayList chainCenters = new FloatArrayList();
@@ -29,7 +36,11 @@ final class BallRouter implements Router {
       entry = chainChildren.removeLast();
     }
     remainder = entry;
-    table = new CenterTable(dimension, chainCenters.toFloatArray());
+    for (int start = 0; start < chainCenters.size(); start += BLOCK_SIZE * dimension) {
+      int end = Math.min(start + BLOCK_SIZE * dimension, chainCenters.size());
+      blocks.add(new CenterTable(dimension, chainCenters.subList(start, end).toFloatArray()));
+    }
+    blockDistances = new double[blocks.getFirst().getCenterCount()];
     radii = chainRadii.toDoubleArray();
     children = chainChildren.toArray(TreeEntry.NO_CHILDREN);
     squaredDistances = new double[radii.length];
@@ -37,8 +48,11 @@ final class BallRouter implements Router {
 
   @Override
   public TreeEntry findChild(Traversal traversal) {
-    computeDistances(traversal);
+    startQuery(traversal);
     for (int ball = 0; ball < radii.length; ball++) {
+      if (ball == computedCount) {
+        computeNextBlock(traversal);
+      }
       if (squaredDistances[ball] <= radii[ball] * radii[ball]) {
         return children[ball];
       }
@@ -48,9 +62,12 @@ final class BallRouter implements Router {
 
   @Override
   public void pushChildren(Traversal traversal, double radius, double lowerBound) {
-    computeDistances(traversal);
+    startQuery(traversal);
     double exteriorBound = lowerBound;
     for (int ball = 0; ball < radii.length; ball++) {
+      if (ball == computedCount) {
+        computeNextBlock(traversal);
+      }
       double limit = Bounds.roundUp(radii[ball] + radius);
       if (squaredDistances[ball] <= limit * limit) {
         double distance = Math.sqrt(squaredDistances[ball]);
@@ -68,10 +85,17 @@ final class BallRouter implements Router {
     traversal.push(remainder, exteriorBound);
   }
 
-  private void computeDistances(Traversal traversal) {
+  private void startQuery(Traversal traversal) {
     if (queryNumber != traversal.getQueryNumber()) {
       queryNumber = traversal.getQueryNumber();
-      table.computeSquaredDistances(traversal.getQuery(), squaredDistances);
+      computedCount = 0;
     }
+  }
+
+  private void computeNextBlock(Traversal traversal) {
+    CenterTable block = blocks.get(computedCount / BLOCK_SIZE);
+    block.computeSquaredDistances(traversal.getQuery(), blockDistances);
+    System.arraycopy(blockDistances, 0, squaredDistances, computedCount, block.getCenterCount());
+    computedCount += block.getCenterCount();
   }
 }

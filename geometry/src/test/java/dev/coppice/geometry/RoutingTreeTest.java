@@ -137,6 +137,23 @@ class RoutingTreeTest {
   }
 
   @Test
+  void routesThroughLongChainsOfBalls() {
+    RoutingTree tree = new RoutingTree(1);
+    int ballCount = 1300;
+    for (int ball = 0; ball < ballCount; ball++) {
+      Division division = new Division.Balls(new float[] {10f * ball}, new double[] {4});
+      tree.merge(List.of(new TreeNode(2L * ball, 1, 1, division, 2L * ball + 1)));
+      assertThat(tree.findLeaf(new float[] {10f * ball}).id()).isEqualTo(2L * ball + 1);
+    }
+    for (int ball = 0; ball < ballCount - 1; ball++) {
+      float[] query = {10f * ball + 3};
+      assertThat(findLeaves(tree, query, 0.5)).containsOnlyKeys(2L * ball + 1);
+      assertThat(findLeaves(tree, query, 9))
+          .containsOnlyKeys(2L * ball + 1, 2L * ball + 3, 2L * ballCount);
+    }
+  }
+
+  @Test
   void handlesVeryDeepTrees() {
     int depth = 50_000;
     List<TreeNode> nodes = new ArrayList<>();

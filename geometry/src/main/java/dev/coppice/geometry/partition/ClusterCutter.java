@@ -4,6 +4,7 @@ import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,9 @@ final class ClusterCutter {
 
   /** A cut that misses the requested share by more than this is used only as a last resort. */
   private static final double SHARE_TOLERANCE = 0.03;
+
+  /** A leaf with less of the cluster than this stays whole, so that a cut adds few nodes. */
+  private static final double MIN_LEAF_SHARE = 0.002;
 
   /** A two-way division with its results on the training probes. */
   private record Candidate(Division division, double shareError, int visitCount) {}
@@ -56,7 +60,13 @@ final class ClusterCutter {
     for (int part = 0; part < division.getChildCount(); part++) {
       parts.add(new ArrayList<>());
     }
+    int weight = Region.computeWeight(leaves);
+    int heaviestWeight = leaves.stream().mapToInt(Region::computeWeight).max().orElse(0);
     for (Region leaf : leaves) {
+      if (leaf.computeWeight() < Math.min(MIN_LEAF_SHARE * weight, 0.1 * heaviestWeight)) {
+        parts.get(findBusiestPart(distribute(leaf.visitors, division))).add(leaf);
+        continue;
+      }
       Region bounded = leaf;
       Region remainder = null;
       if (Double.isInfinite(leaf.enclosingRadius) && !leaf.members.isEmpty()) {
@@ -69,12 +79,7 @@ final class ClusterCutter {
       List<Region> children = bounded.refine(division);
       // A child that no probe visits follows its busiest sibling, so that the build omits a
       // division that separates nothing.
-      int busiestPart = 0;
-      for (int part = 0; part < parts.size(); part++) {
-        if (children.get(part).visitors.size() > children.get(busiestPart).visitors.size()) {
-          busiestPart = part;
-        }
-      }
+      int busiestPart = findBusiestPart(children);
       for (int part = 0; part < parts.size(); part++) {
         Region child = children.get(part);
         parts.get(child.visitors.isEmpty() ? busiestPart : part).add(child);
@@ -84,6 +89,19 @@ final class ClusterCutter {
       }
     }
     return parts;
+  }
+
+  private static int findBusiestPart(List<Region> children) {
+    return children.indexOf(
+        Collections.max(children, Comparator.comparingInt(child -> child.visitors.size())));
+  }
+
+  /** Routes probes through a division without changing the draft. */
+  private static List<Region> distribute(List<Probe> probes, Division division) {
+    Region region = new Region(Double.POSITIVE_INFINITY);
+    region.members.addAll(probes);
+    region.visitors.addAll(probes);
+    return region.refine(division);
   }
 
   /** Returns counted members, thinned at random to about {@code maxCount}. */
@@ -154,10 +172,7 @@ final class ClusterCutter {
   }
 
   private static Candidate evaluate(Division division, List<Probe> probes, double share) {
-    Region region = new Region(Double.POSITIVE_INFINITY);
-    region.members.addAll(probes);
-    region.visitors.addAll(probes);
-    List<Region> children = region.refine(division);
+    List<Region> children = distribute(probes, division);
     int firstCount = children.getFirst().members.size();
     boolean isOneSided = firstCount == 0 || firstCount == probes.size();
     return new Candidate(

@@ -33,6 +33,12 @@ final class ClusterSeparator {
   /** Any other cluster gets one if that ends this share of its visits to the dominant cluster. */
   private static final double MIN_PRUNED_SHARE = 0.7;
 
+  /**
+   * A cluster that arrives under existing bisectors visits all their leaves. Dividing each of them
+   * would double the subtree for every such cluster, so a plan divides only the most visited.
+   */
+  private static final int MAX_SPARSE_LEAF_COUNT = 4;
+
   /** Limits the growth of a ball that takes in the clusters that it overlaps. */
   private static final double MAX_GROWTH = 1.5;
 
@@ -73,7 +79,16 @@ final class ClusterSeparator {
   /** Refines {@code draft}, and returns its leaves grouped by cluster. */
   List<Unit> separate(DraftTree draft) {
     draft.listLeaves().forEach(this::divideByBalls);
-    draft.listLeaves().forEach(this::divideByCenters);
+    List<Region> leaves = new ArrayList<>(draft.listLeaves());
+    leaves.sort(Comparator.comparingInt(leaf -> -leaf.visitors.size()));
+    int sparseLeafCount = 0;
+    for (Region leaf : leaves) {
+      boolean isSparse = isSparse(leaf);
+      if (!isSparse || sparseLeafCount < MAX_SPARSE_LEAF_COUNT) {
+        divideByCenters(leaf);
+        sparseLeafCount += isSparse && leaf.getDivision() != null ? 1 : 0;
+      }
+    }
     List<Unit> units = new ArrayList<>();
     Unit[] unitsByCluster = new Unit[clusters.size()];
     for (Region leaf : draft.listLeaves()) {
@@ -165,6 +180,15 @@ final class ClusterSeparator {
     if (centers.size() > 1) {
       leaf.refine(new Division.NearestCenter(Vectors.concatenate(centers), centers.size()));
     }
+  }
+
+  /** Returns whether the leaf holds only small fragments of clusters. */
+  private boolean isSparse(Region leaf) {
+    Int2IntSortedMap memberCounts = countByCluster(leaf.members);
+    return streamVisitingClusters(leaf)
+        .noneMatch(
+            cluster ->
+                memberCounts.get(cluster) >= MIN_MEMBER_SHARE * clusters.get(cluster).size());
   }
 
   /** Returns whether the probe is wholly on its cluster's side of the bisector with another. */
