@@ -9,4 +9,46 @@
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-geometry</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration><excludes><exclude>SearcherAllocationTest</exclude></excludes></configuration>
+          </execution>
+          <execution>
+            <id>allocation</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>${jvm.options} -Xbatch</argLine>
+              <includes><include>SearcherAllocationTest</include></includes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>vectors-256-bit</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>${jvm.options} -XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2</argLine>
+              <includes><include>SearcherTest</include></includes>
+              <reportNameSuffix>256</reportNameSuffix>
+              <systemPropertyVariables><seed>2</seed></systemPropertyVariables>
+            </configuration>
+          </execution>
+          <execution>
+            <id>vectors-128-bit</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>${jvm.options} -XX:MaxVectorSize=16</argLine>
+              <includes><include>SearcherTest</include></includes>
+              <reportNameSuffix>128</reportNameSuffix>
+              <systemPropertyVariables><seed>3</seed></systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

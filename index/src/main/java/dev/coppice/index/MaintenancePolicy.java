@@ -81,7 +81,7 @@ final class MaintenancePolicy {
     }
     List<StoreMember> merged = chooseSegments(members, 0, mergeRatio);
     if (merged.size() > 1) {
-      return new Plan(merged, needsCodes);
+      return new Plan(merged, needsCodes || merged.getLast().hasCodes());
     }
     for (StoreMember member : members) {
       boolean isWasteful =

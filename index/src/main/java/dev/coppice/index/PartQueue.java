@@ -76,22 +76,15 @@ final class PartQueue {
     return nearest;
   }
 
-  /**
-   * Removes a part and returns true if it remains, meets the ball, and can be scanned now. Before
-   * the radius is finite only the nearest parts can, as they are the ones to make it small.
-   */
-  boolean takePartIfReady(int part, double squaredRadius) {
-    boolean isReady =
-        lowerBounds[part] <= squaredRadius
-            && (squaredRadius < Double.POSITIVE_INFINITY
-                || centroidDistances[part] <= NEAR_FACTOR * minCentroidDistance);
-    if (isReady) {
-      takePart(part);
-    }
-    return isReady;
+  /** Returns whether a part is about as good as the nearest one for making the radius small. */
+  boolean isNear(int part) {
+    return centroidDistances[part] <= NEAR_FACTOR * minCentroidDistance;
   }
 
-  void takePart(int part) {
+  /** Removes a part; returns false if it was removed before or does not meet the ball. */
+  boolean takePart(int part, double squaredRadius) {
+    boolean isNeeded = lowerBounds[part] <= squaredRadius;
     lowerBounds[part] = Double.NaN;
+    return isNeeded;
   }
 }

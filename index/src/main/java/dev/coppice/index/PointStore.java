@@ -306,7 +306,7 @@ public final class PointStore {
 
   private void invalidateSnapshot() {
     if (currentSnapshot != null) {
-      currentSnapshot.release();
+      currentSnapshot.retire();
       currentSnapshot = null;
     }
   }

@@ -15,6 +15,8 @@ final class Reranker {
   private static final int BATCH_SIZE = 64;
 
   private final float[] estimates = new float[BATCH_SIZE];
+  private final int[] passedRows = new int[BATCH_SIZE];
+  private final long[] ids = new long[BATCH_SIZE];
   private final int[] consecutiveRows = new int[BATCH_SIZE];
   private final float[] vector;
 
@@ -27,10 +29,22 @@ final class Reranker {
       Segment segment, int[] rows, int count, float[] query, NeighborCollector collector) {
     for (int from = 0; from < count; from += BATCH_SIZE) {
       int to = Math.min(count, from + BATCH_SIZE);
+
       FloatKernels.estimateSquaredDistances(query, segment.getVectors(), rows, from, to, estimates);
-      for (int position = from; position < to; position++) {
-        if (isCandidate(estimates[position - from], collector)) {
-          offerRow(segment, rows[position], query, collector);
+      int passedCount = 0;
+      for (int index = 0; index < to - from; index++) {
+        float estimate = estimates[index];
+        passedRows[passedCount] = rows[from + index];
+        estimates[passedCount] = estimate;
+        passedCount += isCandidate(estimate, collector) ? 1 : 0;
+      }
+      // In a loop of their own, the cache misses on the ids overlap.
+      for (int index = 0; index < passedCount; index++) {
+        ids[index] = segment.getId(passedRows[index]);
+      }
+      for (int index = 0; index < passedCount; index++) {
+        if (isCandidate(estimates[index], collector)) {
+          offerRow(segment, passedRows[index], ids[index], query, collector);
         }
       }
     }
@@ -52,7 +66,7 @@ final class Reranker {
       for (int row = from; row < to; row++) {
         if (isCandidate(buffer.estimateSquaredDistance(query, row), collector)
             && !view.deletions().contains(row)) {
-          offerRow(buffer, row, query, collector);
+          offerRow(buffer, row, buffer.getId(row), query, collector);
         }
       }
     }
@@ -62,8 +76,9 @@ final class Reranker {
     return FloatKernels.getLowerBound(estimate, vector.length) <= collector.getSquaredRadius();
   }
 
-  private void offerRow(RowSource source, int row, float[] query, NeighborCollector collector) {
-    long id = source.getId(row);
+  private void offerRow(
+      RowSource source, int row, long id, float[] query, NeighborCollector collector) {
+
     source.copyVector(row, vector, 0);
     collector.offer(id, Distance.computeSquaredDistance(query, vector));
   }

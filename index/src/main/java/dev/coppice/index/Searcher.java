@@ -16,6 +16,8 @@ public final class Searcher {
   /** How many queries share a pass. The scores of more would evict the codes from the L2 cache. */
   private static final int PASS_QUERY_COUNT = 8;
 
+  private static final int SEED_PART_COUNT = 3;
+
   /** Rows without codes are scanned in ranges of this many components, which stay in the cache. */
   private static final int RANGE_COMPONENT_COUNT = 1 << 16;
 
@@ -27,6 +29,15 @@ public final class Searcher {
   /** Creates a searcher for snapshots of any dimension. */
   public Searcher() {
     Arrays.setAll(queues, _ -> new PartQueue());
+  }
+
+  /**
+   * Gets the scan compiled, which takes a few seconds of CPU time. Until then it is about 1,000
+   * times slower, so call this before serving queries, from any thread. It writes one temporary
+   * segment to {@code catalog}, because compiled code is specific to the kind of mapping.
+   */
+  public static void warmUp(int dimension, SegmentCatalog catalog) {
+    new WarmUp(dimension).run(catalog);
   }
 
   /**
@@ -50,7 +61,8 @@ public final class Searcher {
         queues[index].addParts(views, queries[first + index]);
         scanners[index].startQuery(queries[first + index], collectors[first + index]);
       }
-      scannedCount += scanParts(views, collectors, first, count);
+      scannedCount += scanParts(views, collectors, first, count, /* isSeeding= */ true);
+      scannedCount += scanParts(views, collectors, first, count, /* isSeeding= */ false);
       scannedCount += scanRowsWithoutCodes(views, queries, collectors, first, count);
       for (int index = 0; index < count; index++) {
         scanners[index].finishQuery();
@@ -80,22 +92,26 @@ public final class Searcher {
   }
 
   /**
-   * Each query takes its parts nearest first, and later queries scan them while they are cached.
+   * Each query in turn takes its parts nearest first, and the other queries scan them while they
+   * are cached. While seeding, a query takes only a few parts and joins only those near it, so that
+   * no query reaches its distant parts with a large radius.
    */
   private long scanParts(
-      List<RowView> views, NeighborCollector[] collectors, int first, int count) {
+      List<RowView> views,
+      NeighborCollector[] collectors,
+      int first,
+      int count,
+      boolean isSeeding) {
     long scannedCount = 0;
     for (int leader = 0; leader < count; leader++) {
-      while (true) {
+      for (int taken = 0; !isSeeding || taken < SEED_PART_COUNT; taken++) {
         int part = queues[leader].findNearestPart(collectors[first + leader].getSquaredRadius());
         if (part == PartQueue.NO_PART) {
           break;
         }
-        queues[leader].takePart(part);
-        for (int index = leader; index < count; index++) {
-          if (index == leader
-              || queues[index].takePartIfReady(
-                  part, collectors[first + index].getSquaredRadius())) {
+        for (int index = 0; index < count; index++) {
+          if ((!isSeeding || index == leader || queues[index].isNear(part))
+              && queues[index].takePart(part, collectors[first + index].getSquaredRadius())) {
             scannedCount += scanPart(scanners[index], views, part);
           }
         }

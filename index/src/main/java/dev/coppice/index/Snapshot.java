@@ -12,8 +12,9 @@ public final class Snapshot {
   private final SegmentCatalog catalog;
   private final List<RowView> views;
 
-  /** Owner thread only. The store holds one reference while this is its current snapshot. */
-  private int referenceCount = 1;
+  // Owner thread only. The files are released when neither of these needs them.
+  private int acquisitionCount;
+  private boolean isCurrent = true;
 
   Snapshot(int dimension, SegmentCatalog catalog, List<RowView> views) {
     this.dimension = dimension;
@@ -83,16 +84,27 @@ public final class Snapshot {
 
   /** Releases one acquisition, on the owner thread. */
   public void release() {
-    if (referenceCount == 0) {
+    if (acquisitionCount == 0) {
       throw new IllegalStateException("the snapshot was released more often than acquired");
     }
-    if (--referenceCount == 0) {
+    acquisitionCount--;
+    releaseFilesIfUnused();
+  }
+
+  /** Records that the store has changed and will not hand this snapshot out again. */
+  void retire() {
+    isCurrent = false;
+    releaseFilesIfUnused();
+  }
+
+  private void releaseFilesIfUnused() {
+    if (acquisitionCount == 0 && !isCurrent) {
       catalog.releaseAll(views);
     }
   }
 
   Snapshot retain() {
-    referenceCount++;
+    acquisitionCount++;
     return this;
   }
 

@@ -54,7 +54,7 @@ class SearcherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"BLOBS, 1", "BLOBS, 30"})
+  @CsvSource({"BLOBS, 1", "BLOBS, 30", "SHEETS, 8"})
   void scansLittleMoreThanTheClusterOfTheQuery(VectorFamily family, int clusterCount) {
     var store = new PointStore(64, true, catalog);
     Supplier<float[]> sampler = family.createSampler(64, clusterCount, SEED);

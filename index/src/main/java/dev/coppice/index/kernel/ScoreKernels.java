@@ -23,8 +23,11 @@ public final class ScoreKernels {
   /** The number of blocks that {@link #scoreBlocks} reads together. */
   public static final int GROUP_SIZE = 4;
 
-  /** The number of elements of {@code terms} per word: four multipliers and four shifts. */
-  public static final int TERM_STRIDE = 8;
+  /** The number of elements of {@code terms} per word: four multipliers, then four 4-bit shifts. */
+  public static final int TERM_STRIDE = 5;
+
+  /** Set in the shifts of the last word. */
+  public static final int LAST_WORD_FLAG = 1 << 16;
 
   /** The score of an item that no threshold selects. */
   public static final short EXCLUDED = Short.MAX_VALUE;
@@ -57,7 +60,8 @@ public final class ScoreKernels {
   /**
    * Scores the items of {@code blocks[from..to)} into {@code scores[32 * from..32 * to)}. A score
    * is {@code bias} plus, for each word and each of its four terms, {@code (word >>> shift) *
-   * multiplier}, modulo 2^16. The first shift of a word is 0.
+   * multiplier}, modulo 2^16. The first shift of a word is 0; a third or fourth term with shift 0
+   * is omitted.
    */
   public static void scoreBlocks(
       MemorySegment codes,
@@ -85,8 +89,11 @@ public final class ScoreKernels {
         ShortVector sum1 = sum0;
         ShortVector sum2 = sum0;
         ShortVector sum3 = sum0;
-        for (int word = 0; word < wordCount; word++) {
-          long step = (long) word * WORD_BYTES;
+        long step = 0;
+        int term = 0;
+        int shifts;
+        // Not a counted loop: C2 would split that in three, which costs more than it saves here.
+        do {
           ShortVector word0 =
               ShortVector.fromMemorySegment(SHORTS, codes, offset0 + step, LITTLE_ENDIAN);
           ShortVector word1 =
@@ -95,21 +102,38 @@ public final class ScoreKernels {
               ShortVector.fromMemorySegment(SHORTS, codes, offset2 + step, LITTLE_ENDIAN);
           ShortVector word3 =
               ShortVector.fromMemorySegment(SHORTS, codes, offset3 + step, LITTLE_ENDIAN);
-          int term = word * TERM_STRIDE;
+          shifts = terms[term + 4];
           ShortVector multiplier = IntVector.broadcast(INTS, terms[term]).reinterpretAsShorts();
           sum0 = word0.mul(multiplier).add(sum0);
           sum1 = word1.mul(multiplier).add(sum1);
           sum2 = word2.mul(multiplier).add(sum2);
           sum3 = word3.mul(multiplier).add(sum3);
-          for (int field = 1; field < 4; field++) {
-            multiplier = IntVector.broadcast(INTS, terms[term + field]).reinterpretAsShorts();
-            int shift = terms[term + 4 + field];
+          // Unrolled by hand: as a loop, each field gets its own range checks.
+          multiplier = IntVector.broadcast(INTS, terms[term + 1]).reinterpretAsShorts();
+          int shift = (shifts >>> 4) & 15;
+          sum0 = word0.lanewise(LSHR, shift).mul(multiplier).add(sum0);
+          sum1 = word1.lanewise(LSHR, shift).mul(multiplier).add(sum1);
+          sum2 = word2.lanewise(LSHR, shift).mul(multiplier).add(sum2);
+          sum3 = word3.lanewise(LSHR, shift).mul(multiplier).add(sum3);
+          shift = (shifts >>> 8) & 15;
+          if (shift != 0) {
+            multiplier = IntVector.broadcast(INTS, terms[term + 2]).reinterpretAsShorts();
             sum0 = word0.lanewise(LSHR, shift).mul(multiplier).add(sum0);
             sum1 = word1.lanewise(LSHR, shift).mul(multiplier).add(sum1);
             sum2 = word2.lanewise(LSHR, shift).mul(multiplier).add(sum2);
             sum3 = word3.lanewise(LSHR, shift).mul(multiplier).add(sum3);
           }
-        }
+          shift = (shifts >>> 12) & 15;
+          if (shift != 0) {
+            multiplier = IntVector.broadcast(INTS, terms[term + 3]).reinterpretAsShorts();
+            sum0 = word0.lanewise(LSHR, shift).mul(multiplier).add(sum0);
+            sum1 = word1.lanewise(LSHR, shift).mul(multiplier).add(sum1);
+            sum2 = word2.lanewise(LSHR, shift).mul(multiplier).add(sum2);
+            sum3 = word3.lanewise(LSHR, shift).mul(multiplier).add(sum3);
+          }
+          step += WORD_BYTES;
+          term += TERM_STRIDE;
+        } while ((shifts & LAST_WORD_FLAG) == 0);
         sum0.intoArray(scores, position0 * BLOCK_SIZE + lane);
         sum1.intoArray(scores, position1 * BLOCK_SIZE + lane);
         sum2.intoArray(scores, position2 * BLOCK_SIZE + lane);

@@ -28,7 +28,7 @@ final class CodePlanner {
   /** A re-ranked row costs as much as streaming this many times its size, plus the latency. */
   private static final double RERANK_COST_FACTOR = 2;
 
-  private static final double RERANK_LATENCY_BYTES = 512;
+  private static final double RERANK_LATENCY_BYTES = 1024;
 
   private final float[] rows;
   private final int rowCount;

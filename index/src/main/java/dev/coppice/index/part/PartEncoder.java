@@ -1,12 +1,22 @@
 package dev.coppice.index.part;
 
 import dev.coppice.index.kernel.FloatKernels;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the model, codes and boxes of parts, one at a time, reusing its buffers. */
 public final class PartEncoder {
   /** One encoded part. {@code rows} lists its source rows in the order of the codes. */
   public record EncodedPart(PartModel model, int[] rows, short[] boxes, short[] codes) {}
+
+  /** A row is an outlier if its residual exceeds both this multiple of the mean and the minimum. */
+  private static final float OUTLIER_FACTOR = 4;
+
+  private static final float MIN_OUTLIER_RESIDUAL = 0.125f;
 
   private final VectorSource source;
   private final int dimension;
@@ -18,8 +28,7 @@ public final class PartEncoder {
 
   private final float[] projectedFeatures;
 
-  /** Creates an encoder for parts of at most {@code maxRowCount} rows of {@code source}. */
-  public PartEncoder(VectorSource source, int dimension, int maxRowCount) {
+  private PartEncoder(VectorSource source, int dimension, int maxRowCount) {
     this.source = source;
     this.dimension = dimension;
     vector = new float[dimension];
@@ -29,15 +38,42 @@ public final class PartEncoder {
         new float[maxRowCount * (Math.min(dimension, PrincipalAxes.MAX_AXIS_COUNT) + 1)];
   }
 
-  /** Encodes the given rows, of which there must be at least one. */
-  public EncodedPart encodePart(int[] rows) {
-    int rowCount = rows.length;
+  /** Divides the first {@code rowCount} rows of {@code source} into parts and encodes them. */
+  public static List<EncodedPart> encodeRows(VectorSource source, int rowCount, int dimension) {
+    int maxRowCount = Math.min(rowCount, Partitioner.getMaxPartRowCount(dimension));
+    var encoder = new PartEncoder(source, dimension, maxRowCount);
+    List<EncodedPart> parts = new ArrayList<>();
+    int[] rows = IntStream.range(0, rowCount).toArray();
+    for (int round = 1; rows.length > 0; round++) {
+      var outliers = new IntArrayList();
+      for (int[] group : Partitioner.partitionRows(source, rows, dimension)) {
+        parts.add(encoder.encodePart(group, round == 1 ? outliers : null));
+      }
+      rows = outliers.toIntArray();
+    }
+    return parts;
+  }
+
+  /** Encodes a group, less any rows that it moves to {@code outliers}. */
+  private EncodedPart encodePart(int[] rows, @Nullable IntArrayList outliers) {
     float[] centroid = new float[dimension];
     double scale = loadRows(rows, centroid);
-    double radius = normalizeRows(rowCount, centroid, scale) / scale;
-    CodePlanner.Plan plan = CodePlanner.createPlan(matrix, rowCount, dimension);
+    double radius = normalizeRows(rows.length, centroid, scale) / scale;
+    CodePlanner.Plan plan = CodePlanner.createPlan(matrix, rows.length, dimension);
 
-    float meanResidual = plan.axes().length == 0 ? 0 : projectRows(rowCount, plan.axes());
+    int rowCount = rows.length;
+    float meanResidual = 0;
+    if (plan.axes().length > 0) {
+      int featureCount = plan.layout().features().length;
+      projectRows(rowCount, plan.axes());
+      if (outliers != null) {
+        rowCount = removeOutliers(rows, featureCount, outliers);
+      }
+      meanResidual = computeMeanResidual(rowCount, featureCount);
+      for (int row = 1; row <= rowCount; row++) {
+        projectedFeatures[row * featureCount - 1] -= meanResidual;
+      }
+    }
     var featureMap = new FeatureMap(centroid, scale, plan.axes(), meanResidual);
     FeatureTable table =
         FeatureTable.create(
@@ -97,25 +133,48 @@ public final class PartEncoder {
     return Math.sqrt(maxSquaredNorm * (1 + FloatKernels.getRelativeError(dimension)));
   }
 
-  /** Computes the features as {@link FeatureMap} defines them, and returns the mean residual. */
-  private float projectRows(int rowCount, float[] axes) {
+  /** Computes the features as {@link FeatureMap} defines them, with a mean residual of 0. */
+  private void projectRows(int rowCount, float[] axes) {
     int axisCount = axes.length / dimension;
     int featureCount = axisCount + 1;
     float[] columns = Matrices.transpose(axes, axisCount, dimension);
     float[] coordinates = new float[Matrices.padColumnCount(axisCount)];
-    double residualSum = 0;
     for (int row = 0; row < rowCount; row++) {
       System.arraycopy(matrix, row * dimension, vector, 0, dimension);
       FloatKernels.combineRows(columns, dimension, coordinates.length, vector, 0, coordinates, 0);
       System.arraycopy(coordinates, 0, projectedFeatures, row * featureCount, axisCount);
-      float residual = FeatureMap.computeResidual(axes, vector, dimension, coordinates, scratch);
-      projectedFeatures[row * featureCount + axisCount] = residual;
-      residualSum += residual;
+      projectedFeatures[row * featureCount + axisCount] =
+          FeatureMap.computeResidual(axes, vector, dimension, coordinates, scratch);
     }
-    float meanResidual = (float) (residualSum / rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      projectedFeatures[row * featureCount + axisCount] -= meanResidual;
+  }
+
+  private float computeMeanResidual(int rowCount, int featureCount) {
+    double sum = 0;
+    for (int row = 1; row <= rowCount; row++) {
+      sum += projectedFeatures[row * featureCount - 1];
     }
-    return meanResidual;
+    return (float) (sum / rowCount);
+  }
+
+  /**
+   * Moves rows far from the span of the axes to {@code outliers}, and returns the number left. The
+   * range of the residual is what excludes the part for queries from other clusters.
+   */
+  private int removeOutliers(int[] rows, int featureCount, IntArrayList outliers) {
+    float limit =
+        Math.max(
+            MIN_OUTLIER_RESIDUAL, OUTLIER_FACTOR * computeMeanResidual(rows.length, featureCount));
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      int offset = row * featureCount;
+      if (projectedFeatures[offset + featureCount - 1] > limit) {
+        outliers.add(rows[row]);
+      } else {
+        System.arraycopy(
+            projectedFeatures, offset, projectedFeatures, count * featureCount, featureCount);
+        rows[count++] = rows[row];
+      }
+    }
+    return count;
   }
 }

@@ -126,9 +126,8 @@ public final class PartQuery {
     int errorWeight = (int) (2 * scale * norm * codebook.errorStep()) + 1;
     terms[0] = ScoreKernels.packMultiplier(normWeight);
     terms[1] = ScoreKernels.packMultiplier(-errorWeight - (normWeight << CodeLayout.NORM_BITS));
-    terms[2] = 0;
-    terms[3] = 0;
-    terms[5] = CodeLayout.NORM_BITS;
+
+    terms[4] = CodeLayout.NORM_BITS << 4;
 
     // Moves the lowest possible score to the bottom of the 16-bit range.
     int origin =
@@ -159,11 +158,12 @@ public final class PartQuery {
       int[] fieldBits = layout.getFieldBits(word);
       int term = word * TERM_STRIDE;
       int shift = 0;
+      int shifts = 0;
       // A shifted word still holds its higher fields, so each multiplier cancels the one before.
       int carried = 0;
       for (int index = 0; index < 4; index++) {
         int multiplier = 0;
-        terms[term + 4 + index] = shift;
+        shifts |= (shift & 15) << (4 * index);
         if (index < fieldBits.length && field < order.length) {
           int feature = order[field++];
           double exact = -2 * scale * features[feature] * codebook.steps()[feature];
@@ -177,7 +177,9 @@ public final class PartQuery {
         }
         terms[term + index] = ScoreKernels.packMultiplier(multiplier);
       }
+      terms[term + 4] = shifts;
     }
+    terms[layout.getWordCount() * TERM_STRIDE - 1] |= ScoreKernels.LAST_WORD_FLAG;
     bias = (short) biasSum;
     return Math.sqrt(squaredRounding);
   }

@@ -1,12 +1,10 @@
 package dev.coppice.index.part;
 
-import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /**
  * Groups rows into parts by recursive 2-means. A group is divided while it is too large or has a
@@ -15,18 +13,14 @@ import java.util.stream.IntStream;
  *
  * <p>The grouping affects only speed, so overflow and NaN need only leave it terminating.
  */
-public final class Partitioner {
+final class Partitioner {
   private static final int MAX_PART_ROW_COUNT = 16_384;
   private static final int MAX_PART_COMPONENT_COUNT = 1 << 22;
   private static final int MIN_PART_ROW_COUNT = 96;
   private static final int SAMPLE_COUNT = 256;
-  private static final int ITERATION_COUNT = 5;
 
   /** Below this depth only median splits follow, which bounds the build time for any input. */
   private static final int MAX_DEPTH = 24;
-
-  /** Half the width of a gap, as a fraction of the distance between the two means. */
-  private static final float GAP_WIDTH = 0.125f;
 
   /** The most rows in a gap, relative to the smaller side. A normal distribution has 0.32. */
   private static final float MAX_GAP_FRACTION = 0.1f;
@@ -45,14 +39,18 @@ public final class Partitioner {
   private Partitioner(VectorSource source, int dimension) {
     this.source = source;
     this.dimension = dimension;
-    maxPartRowCount = Math.min(MAX_PART_ROW_COUNT, MAX_PART_COMPONENT_COUNT / dimension);
+    maxPartRowCount = getMaxPartRowCount(dimension);
     vector = new float[dimension];
   }
 
-  /** Returns the row indexes of each part. */
-  public static List<int[]> partitionRows(VectorSource source, int rowCount, int dimension) {
+  static int getMaxPartRowCount(int dimension) {
+    return Math.min(MAX_PART_ROW_COUNT, MAX_PART_COMPONENT_COUNT / dimension);
+  }
+
+  /** Returns the rows of each part. May reorder {@code allRows}. */
+  static List<int[]> partitionRows(VectorSource source, int[] allRows, int dimension) {
     var partitioner = new Partitioner(source, dimension);
-    int[] rows = IntStream.range(0, rowCount).toArray();
+    int[] rows = allRows;
     for (int depth = 0; rows.length > 0; depth += MAX_DEPTH / 3) {
       partitioner.divideRows(rows, depth);
       rows = partitioner.outliers.toIntArray();
@@ -67,20 +65,19 @@ public final class Partitioner {
       parts.add(rows);
       return;
     }
-    float[] center = new float[dimension];
-    float[] direction = new float[dimension];
-    float boundary = findBisector(rows, center, direction);
+    Bisector bisector = Bisector.fit(sampleVectors(rows), dimension);
     float[] positions = new float[rows.length];
     float[] squaredNorms = new float[rows.length];
     int lowerCount = 0;
     int gapCount = 0;
     for (int index = 0; index < rows.length; index++) {
-      loadCentered(rows[index], center);
-      float position = FloatKernels.computeDot(vector, 0, direction, 0, dimension) - boundary;
+      source.copyVector(rows[index], vector, 0);
+      bisector.subtractCenter(vector);
+      float position = bisector.getPosition(vector, 0);
       positions[index] = position;
       squaredNorms[index] = isTooLarge ? 0 : Matrices.computeSquaredNorm(vector, 0, dimension);
       lowerCount += position < 0 ? 1 : 0;
-      gapCount += Math.abs(position) < GAP_WIDTH ? 1 : 0;
+      gapCount += Math.abs(position) < Bisector.GAP_WIDTH ? 1 : 0;
     }
     int smallerCount = Math.min(lowerCount, rows.length - lowerCount);
     boolean hasGap = gapCount < MAX_GAP_FRACTION * smallerCount && depth < MAX_DEPTH;
@@ -92,6 +89,14 @@ public final class Partitioner {
     } else {
       addWithoutOutliers(rows, squaredNorms);
     }
+  }
+
+  private float[] sampleVectors(int[] rows) {
+    float[] sample = new float[SAMPLE_COUNT * dimension];
+    for (int offset = 0; offset < sample.length; offset += dimension) {
+      source.copyVector(rows[random.nextInt(rows.length)], sample, offset);
+    }
+    return sample;
   }
 
   private void divideOrPoolRows(int[] rows, int depth) {
@@ -133,53 +138,5 @@ public final class Partitioner {
       count += (values[index] < limit) == isBelow ? 1 : 0;
     }
     return Arrays.copyOf(selected, count);
-  }
-
-  /**
-   * Runs 2-means on a sample. On return {@code (x - center) . direction} minus the result is -0.5
-   * at one mean and 0.5 at the other.
-   */
-  private float findBisector(int[] rows, float[] center, float[] direction) {
-    float[] sample = new float[SAMPLE_COUNT * dimension];
-    float[] weights = new float[SAMPLE_COUNT];
-    for (int index = 0; index < SAMPLE_COUNT; index++) {
-      source.copyVector(rows[random.nextInt(rows.length)], sample, index * dimension);
-    }
-    Arrays.fill(weights, 1f / SAMPLE_COUNT);
-    FloatKernels.combineRows(sample, SAMPLE_COUNT, dimension, weights, 0, center, 0);
-    for (int offset = 0; offset < sample.length; offset += dimension) {
-      for (int column = 0; column < dimension; column++) {
-        sample[offset + column] -= center[column];
-      }
-    }
-    System.arraycopy(sample, 0, direction, 0, dimension);
-    float boundary = 0;
-    for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-      int upperCount = 0;
-      for (int index = 0; index < SAMPLE_COUNT; index++) {
-        float position =
-            FloatKernels.computeDot(sample, index * dimension, direction, 0, dimension);
-        weights[index] = position > boundary ? 1 : 0;
-        upperCount += position > boundary ? 1 : 0;
-      }
-      // The sample sums to zero, so the sum of the upper side determines both means.
-      FloatKernels.combineRows(sample, SAMPLE_COUNT, dimension, weights, 0, direction, 0);
-      float upperWeight = 1f / upperCount;
-      float lowerWeight = 1f / (SAMPLE_COUNT - upperCount);
-      float factor =
-          1 / (Matrices.computeSquaredNorm(direction, 0, dimension) * (upperWeight + lowerWeight));
-      for (int column = 0; column < dimension; column++) {
-        direction[column] *= factor;
-      }
-      boundary = (upperWeight - lowerWeight) / (2 * (upperWeight + lowerWeight));
-    }
-    return boundary;
-  }
-
-  private void loadCentered(int row, float[] center) {
-    source.copyVector(row, vector, 0);
-    for (int column = 0; column < center.length; column++) {
-      vector[column] -= center[column];
-    }
   }
 }

@@ -8,7 +8,6 @@ import static dev.coppice.index.segment.SegmentLayout.SHORT;
 
 import dev.coppice.index.part.PartEncoder;
 import dev.coppice.index.part.PartEncoder.EncodedPart;
-import dev.coppice.index.part.Partitioner;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
@@ -79,11 +78,8 @@ public final class SegmentWriter {
   }
 
   private List<EncodedPart> encodeParts() {
-    List<int[]> groups =
-        Partitioner.partitionRows(this::copyVector, order.length, layout.dimension());
-    int maxRowCount = groups.stream().mapToInt(rows -> rows.length).max().orElse(0);
-    var encoder = new PartEncoder(this::copyVector, layout.dimension(), maxRowCount);
-    List<EncodedPart> parts = groups.stream().map(encoder::encodePart).toList();
+    List<EncodedPart> parts =
+        PartEncoder.encodeRows(this::copyVector, order.length, layout.dimension());
     int firstRow = 0;
     for (EncodedPart part : parts) {
       System.arraycopy(part.rows(), 0, order, firstRow, part.rows().length);

@@ -1,0 +1,79 @@
+package dev.coppice.index;
+
+import static dev.coppice.index.StoreFixtures.insertRows;
+import static dev.coppice.index.StoreFixtures.runMaintenance;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MaintenancePolicyTest {
+  private static final int DIMENSION = 8;
+
+  private final InMemorySegmentStorage storage = new InMemorySegmentStorage();
+  private final SegmentCatalog catalog = new SegmentCatalog(storage);
+  private final Supplier<float[]> sampler = VectorFamily.BLOBS.createSampler(DIMENSION, 1, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bulkLoadWritesEachRowAboutThreeTimes(boolean isSearchable) {
+    // The default options, scaled down 64 times.
+    var store = new PointStore(DIMENSION, isSearchable, catalog, new StoreOptions(64, 8192));
+    long writtenRowCount = 0;
+    for (int first = 0; first < 100_000; first += 16) {
+      insertRows(store, sampler, first, 16);
+      writtenRowCount += runMaintenance(store, false);
+    }
+
+    assertThat(writtenRowCount).isLessThan(410_000);
+    assertThat(storage.getFileIds()).hasSizeLessThan(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trickleKeepsBufferSmallWithBoundedRewriting(boolean isIdle) {
+    var store = new PointStore(DIMENSION, true, catalog);
+    insertRows(store, sampler, 0, 20_000);
+    runMaintenance(store, true);
+    long writtenRowCount = 0;
+    for (int first = 20_000; first < 25_000; first++) {
+      insertRows(store, sampler, first, 1);
+      for (int scan = 0; scan < 10; scan++) {
+        store.acquireSnapshot().release();
+      }
+      writtenRowCount += runMaintenance(store, isIdle);
+
+      assertThat(store.getBufferedRowCount()).isLessThan(200);
+      assertThat(storage.getFileIds()).hasSizeLessThan(6);
+    }
+
+    assertThat(writtenRowCount).isLessThan(20 * 5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionReclaimsSpace(boolean isSearchable) {
+    var store = new PointStore(DIMENSION, isSearchable, catalog);
+    List<Row> rows = insertRows(store, sampler, 0, 20_000);
+    runMaintenance(store, true);
+    long fullByteCount = storage.getByteCount();
+
+    rows.subList(0, 18_000).forEach(row -> store.remove(row.id(), row.version()));
+    runMaintenance(store, false);
+
+    assertThat(storage.getByteCount()).isEqualTo(store.getByteCount());
+    assertThat(storage.getByteCount()).isLessThan(fullByteCount * 12 / 100);
+  }
+
+  @Test
+  void rowOf64DimensionsTakesAtMost360Bytes() {
+    var store = new PointStore(64, true, catalog);
+    insertRows(store, VectorFamily.BLOBS.createSampler(64, 3, 1), 0, 10_000);
+    runMaintenance(store, true);
+
+    assertThat(storage.getByteCount()).isLessThan(360 * 10_000);
+  }
+}
