@@ -60,7 +60,7 @@ public final class BulkPlanner {
     DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
     List<List<Region>> parts = new ArrayList<>();
     for (ClusterSeparator.Unit unit : new ClusterSeparator(probes).separate(draft)) {
-      cutToCapacity(unit.leaves(), capacity, parts, random);
+      cutToCapacity(unit.leaves(), capacity, true, parts, random);
     }
     List<List<Region>> groups = new AffinityGraph(parts).packGroups(capacity);
     if (groups.size() == 1) {
@@ -71,7 +71,11 @@ public final class BulkPlanner {
   }
 
   private static void cutToCapacity(
-      List<Region> leaves, double capacity, List<List<Region>> parts, RandomGenerator random) {
+      List<Region> leaves,
+      double capacity,
+      boolean allowsKMeans,
+      List<List<Region>> parts,
+      RandomGenerator random) {
     int weight = Region.computeWeight(leaves);
     if (weight <= capacity) {
       parts.add(leaves);
@@ -79,16 +83,19 @@ public final class BulkPlanner {
     }
     // The margin keeps the error of each cut from forcing one more.
     int partCount = (int) Math.ceil(1.03 * weight / capacity);
+    boolean usesKMeans = allowsKMeans && partCount > MAX_BINARY_PART_COUNT;
     List<List<Region>> pieces =
-        partCount > MAX_BINARY_PART_COUNT
+        usesKMeans
             ? ClusterCutter.cutInMany(leaves, (int) (partCount / K_MEANS_FILL), random)
             : ClusterCutter.cutInTwo(
                 leaves, (double) Math.floorDiv(partCount, 2) / partCount, random);
     for (List<Region> piece : pieces) {
-      if (Region.computeWeight(piece) > 0.99 * weight) {
+      // On heavy-tailed data k-means spends its centers on the tail; a binary cut does not.
+      boolean hasShrunk = Region.computeWeight(piece) <= 0.99 * weight;
+      if (!hasShrunk && !usesKMeans) {
         parts.add(piece);
       } else if (!piece.isEmpty()) {
-        cutToCapacity(piece, capacity, parts, random);
+        cutToCapacity(piece, capacity, allowsKMeans && hasShrunk, parts, random);
       }
     }
   }

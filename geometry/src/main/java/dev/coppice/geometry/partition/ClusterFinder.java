@@ -17,6 +17,9 @@ final class ClusterFinder {
 
   private static final double MAX_EDGE_RATIO = 1.25;
 
+  /** A point whose bucket lacks most of its cluster must not link the cluster to the outliers. */
+  private static final double MAX_DENSITY_RATIO = 1.5;
+
   /** A component that surrounds this many much smaller ones is background, not a cluster. */
   private static final int MIN_SURROUNDED_COUNT = 3;
 
@@ -66,6 +69,7 @@ final class ClusterFinder {
         double first = graph.getDistance(point, DENSITY_RANK);
         double second = graph.getDistance(neighbor, DENSITY_RANK);
         if (Double.isFinite(first + second)
+            && Math.max(first, second) <= MAX_DENSITY_RATIO * Math.min(first, second)
             && graph.getDistance(point, rank) <= MAX_EDGE_RATIO * Math.min(first, second)) {
           sets.unite(point, neighbor);
         }
