@@ -113,10 +113,15 @@ final class MaintenancePolicy {
     long rowCount = 0;
     for (StoreMember member : members) {
       if (member.isBuffer()
-          && rowCount + member.getLiveRowCount() <= options.maxSegmentRowCount()) {
+          && (buffers.isEmpty()
+              || rowCount + member.getLiveRowCount() <= options.maxSegmentRowCount())) {
         buffers.add(member);
         rowCount += member.getLiveRowCount();
       }
+    }
+    // Otherwise each retry of a failing flush would close the newest buffer and start another.
+    if (2L * buffers.getLast().getLiveRowCount() < rowCount) {
+      buffers.removeLast();
     }
     return buffers;
   }

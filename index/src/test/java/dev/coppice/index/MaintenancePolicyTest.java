@@ -69,6 +69,22 @@ class MaintenancePolicyTest {
   }
 
   @Test
+  void failingFlushesLeaveFewBuffers() {
+    var store = new PointStore(DIMENSION, true, catalog, new StoreOptions(16, 100_000));
+    for (int first = 0; first < 2000; first++) {
+      insertRows(store, sampler, first, 1);
+      MaintenanceTask task = store.startMaintenance(false);
+      if (task != null) {
+        store.finishMaintenance(task);
+      }
+    }
+
+    assertThat(store.acquireSnapshot().getViews()).hasSizeLessThan(10);
+    runMaintenance(store, false);
+    assertThat(store.getBufferedRowCount()).isLessThan(16);
+  }
+
+  @Test
   void rowOf64DimensionsTakesAtMost360Bytes() {
     var store = new PointStore(64, true, catalog);
     insertRows(store, VectorFamily.BLOBS.createSampler(64, 3, 1), 0, 10_000);

@@ -4,8 +4,6 @@ import dev.coppice.index.part.PartModel;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import java.io.IOException;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
@@ -23,15 +21,19 @@ import java.util.stream.Stream;
 /**
  * Times segment builds and searches on one thread. The arguments are either the name of a {@link
  * VectorFamily}, or two float32 .npy files (base and queries) that become one store. System
- * properties: dimension, cells, rows, clusters (per cell), k, deleted (percent of rows), writes
- * (inserted after the build, while the store is searched).
+ * properties: runs, dimension, cells, rows, clusters (per cell), k, deleted (percent of rows),
+ * writes (inserted after the build, while the store is searched).
  */
 final class ScanBenchmark {
   private static final int DIMENSION = Integer.getInteger("dimension", 64);
   private static final int K = Integer.getInteger("k", 20);
   private static final int QUERY_COUNT = 512;
   private static final int RUN_QUERY_COUNT = 256;
-  private static final int RUN_COUNT = 21;
+  private static final int RUN_COUNT = Integer.getInteger("runs", 61);
+  private static final int WARM_UP_RUN_COUNT = RUN_COUNT / 3;
+
+  /** A miss sends a query of another cell, with a radius that excludes this cell's data. */
+  private record Scenario(String name, int cellCount, int batchSize, boolean isMiss) {}
 
   private record Cell(PointStore store, Snapshot snapshot, float[][] queries) {}
 
@@ -134,64 +136,56 @@ final class ScanBenchmark {
         rowCountByCodeBytes);
   }
 
+  /** Interleaves the scenarios, so that a change in the machine's load affects all of them. */
   private void printSearchTimes() {
-    long startNanos = System.nanoTime();
-    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    for (long quietNanos = startNanos; System.nanoTime() - quietNanos < 1_500_000_000; ) {
-      long compilationMillis = compiler.getTotalCompilationTime();
-      measureSearches(cells.size(), 1, false);
-      measureSearches(cells.size(), 8, false);
-      if (compiler.getTotalCompilationTime() > compilationMillis + 20) {
-        quietNanos = System.nanoTime();
+    List<Scenario> scenarios = new ArrayList<>();
+    if (cells.size() > 1) {
+      scenarios.add(new Scenario("hot", 1, 1, false));
+      scenarios.add(new Scenario("miss", cells.size(), 1, true));
+    }
+    for (int batchSize = 1; batchSize <= 8; batchSize *= 2) {
+      scenarios.add(new Scenario("cold", cells.size(), batchSize, false));
+    }
+    double[][] micros = new double[scenarios.size()][RUN_COUNT];
+    long[] scannedCounts = new long[scenarios.size()];
+    for (int run = -WARM_UP_RUN_COUNT; run < RUN_COUNT; run++) {
+      for (int index = 0; index < scenarios.size(); index++) {
+        long startNanos = System.nanoTime();
+        scannedCounts[index] = runSearches(scenarios.get(index));
+        micros[index][Math.max(0, run)] = (System.nanoTime() - startNanos) / 1e3 / RUN_QUERY_COUNT;
       }
     }
-    System.out.printf("compiler quiet after %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
-    if (cells.size() > 1) {
-      printSearchTime("hot", 1, 1, false);
-      printSearchTime("miss", cells.size(), 1, true);
-    }
-    for (int batchSize : new int[] {1, 2, 4, 8}) {
-      printSearchTime("cold", cells.size(), batchSize, false);
+    for (int index = 0; index < scenarios.size(); index++) {
+      Arrays.sort(micros[index]);
+      System.out.printf(
+          "%-4s batch %d: %7.1f us/query (%.1f-%.1f), %d rows scanned%n",
+          scenarios.get(index).name(),
+          scenarios.get(index).batchSize(),
+          micros[index][RUN_COUNT / 2],
+          micros[index][0],
+          micros[index][RUN_COUNT - 1],
+          scannedCounts[index] / RUN_QUERY_COUNT);
     }
   }
 
-  private record Measurement(double microsPerQuery, long rowsPerQuery) {}
-
-  private void printSearchTime(String name, int cellCount, int batchSize, boolean isMiss) {
-    var runs = new Measurement[RUN_COUNT];
-    Arrays.setAll(runs, _ -> measureSearches(cellCount, batchSize, isMiss));
-    double[] micros = Stream.of(runs).mapToDouble(Measurement::microsPerQuery).sorted().toArray();
-    System.out.printf(
-        "%-4s batch %d: %7.1f us/query (%.1f-%.1f), %d rows scanned%n",
-        name,
-        batchSize,
-        micros[RUN_COUNT / 2],
-        micros[0],
-        micros[RUN_COUNT - 1],
-        runs[0].rowsPerQuery());
-  }
-
-  /** A miss sends a query of another cell, with a radius that excludes this cell's data. */
-  private Measurement measureSearches(int cellCount, int batchSize, boolean isMiss) {
-    float[][] queries = new float[batchSize][];
-    var collectors = new NeighborCollector[batchSize];
+  /** Returns the number of rows scanned. */
+  private long runSearches(Scenario scenario) {
+    float[][] queries = new float[scenario.batchSize()][];
+    var collectors = new NeighborCollector[queries.length];
     // Every run repeats the same queries. Over 40 cells they read more than an L3 cache holds.
     var random = new SplittableRandom(2);
     long scannedCount = 0;
-    long startNanos = System.nanoTime();
-    for (int batch = 0; batch < RUN_QUERY_COUNT / batchSize; batch++) {
-      int cell = random.nextInt(cellCount);
-      for (int index = 0; index < batchSize; index++) {
-        queries[index] =
-            cells.get(isMiss ? (cell + 1) % cellCount : cell)
-                .queries()[random.nextInt(QUERY_COUNT)];
+    for (int batch = 0; batch < RUN_QUERY_COUNT / queries.length; batch++) {
+      int cell = random.nextInt(scenario.cellCount());
+      Cell querySource = cells.get(scenario.isMiss() ? (cell + 1) % cells.size() : cell);
+      for (int index = 0; index < queries.length; index++) {
+        queries[index] = querySource.queries()[random.nextInt(QUERY_COUNT)];
         collectors[index] = new NeighborCollector(K);
-        collectors[index].limitRadius(isMiss ? 3 : Double.POSITIVE_INFINITY);
+        collectors[index].limitRadius(scenario.isMiss() ? 3 : Double.POSITIVE_INFINITY);
       }
-      scannedCount += searcher.search(cells.get(cell).snapshot(), queries, collectors, batchSize);
+      scannedCount +=
+          searcher.search(cells.get(cell).snapshot(), queries, collectors, queries.length);
     }
-    return new Measurement(
-        (System.nanoTime() - startNanos) / 1000.0 / RUN_QUERY_COUNT,
-        scannedCount / RUN_QUERY_COUNT);
+    return scannedCount;
   }
 }

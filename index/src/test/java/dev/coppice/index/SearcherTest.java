@@ -44,6 +44,8 @@ class SearcherTest {
     "SHEETS, 64, 40000",
     "IDENTICAL, 2, 40000",
     "BLOBS, 2, 150000",
+    "BLOBS, 300, 2000",
+    "LATTICE, 200, 2000",
     "SHEETS, 769, 1500",
     "HEAVY_TAILS, 769, 600",
     "BLOBS, 4096, 300",

@@ -1,5 +1,7 @@
 package dev.coppice.index.kernel;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -19,6 +21,7 @@ public final class FloatKernels {
   /** A matrix for {@link #combineRows} is fastest if its column count is a multiple of this. */
   public static final int COLUMN_ALIGNMENT = 16;
 
+  private static final int CACHE_LINE_BYTES = 64;
   private static final ValueLayout.OfFloat FLOAT =
       ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_PREFERRED;
@@ -137,13 +140,26 @@ public final class FloatKernels {
 
   /**
    * Writes the float32 squared distances from {@code query} to {@code rows[from..to)} of a
-   * row-major matrix to {@code estimates[0..to-from)}. No branch depends on the matrix, so the
-   * cache misses of consecutive rows overlap.
+   * row-major matrix to {@code estimates[0..to-from)}. The first four cache lines of all those rows
+   * should fit in the L1 cache.
    */
   public static void estimateSquaredDistances(
       float[] query, MemorySegment matrix, int[] rows, int from, int to, float[] estimates) {
+    long rowBytes = (long) query.length * Float.BYTES;
+    long lineStride = Math.min(CACHE_LINE_BYTES, rowBytes / 4);
+    // Java has no prefetch instruction. So short a loop keeps dozens of cache misses in flight, and
+    // storing the sum keeps the compiler from removing it.
     for (int position = from; position < to; position++) {
-      long offset = (long) rows[position] * query.length * Float.BYTES;
+      long offset = rows[position] * rowBytes;
+      estimates[position - from] =
+          (float)
+              (matrix.get(JAVA_BYTE, offset)
+                  + matrix.get(JAVA_BYTE, offset + lineStride)
+                  + matrix.get(JAVA_BYTE, offset + 2 * lineStride)
+                  + matrix.get(JAVA_BYTE, offset + 3 * lineStride));
+    }
+    for (int position = from; position < to; position++) {
+      long offset = rows[position] * rowBytes;
       FloatVector sums = FloatVector.zero(SPECIES);
       int index = 0;
       for (; index <= query.length - LANES; index += LANES) {

@@ -1,9 +1,9 @@
 package dev.coppice.index.part;
 
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
-import static dev.coppice.index.kernel.ScoreKernels.TERM_STRIDE;
 
 import dev.coppice.index.kernel.ScoreKernels;
+import it.unimi.dsi.fastutil.shorts.ShortArrays;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -18,10 +18,14 @@ public final class PartQuery {
   /** The score range, less the rounding of the bias and of the error weight. */
   private static final int USABLE_SCORE_RANGE = 65_500 - CodeLayout.MAX_ERROR_CODE;
 
+  private static final int MIN_TWO_PASS_FEATURE_COUNT = 160;
+
   private final float[] normalized;
   private final float[] scratch;
   private final float[] features;
-  private final int[] terms;
+  private final double[] realWeights;
+  private final IntegerWeights weights;
+  private final IntegerWeights fractionWeights;
   private final short[] boxEdges = new short[2 * BoxGrid.MAX_AXIS_COUNT];
   private double featureError;
   private double squaredFeatureNorm;
@@ -32,14 +36,19 @@ public final class PartQuery {
   /** The same on all other features. */
   private double squaredUnboxedGap;
 
-  private short bias;
+  /** The fraction weights are scaled by 2 to this power; 0 if there is no second pass. */
+  private int fractionShift;
+
+  private short[] fractionScores = ShortArrays.EMPTY_ARRAY;
 
   /** Creates the buffers for queries of one dimension. */
   public PartQuery(int dimension) {
     normalized = new float[dimension];
     scratch = new float[dimension];
     features = new float[dimension + 1];
-    terms = new int[(dimension / 2 + 3) * TERM_STRIDE];
+    realWeights = new double[features.length];
+    weights = new IntegerWeights(features.length);
+    fractionWeights = new IntegerWeights(features.length);
   }
 
   /** Computes the query's features; returns false if it is too distant for any filter to work. */
@@ -124,10 +133,7 @@ public final class PartQuery {
       scale = normWeight / codebook.normStep();
     }
     int errorWeight = (int) (2 * scale * norm * codebook.errorStep()) + 1;
-    terms[0] = ScoreKernels.packMultiplier(normWeight);
-    terms[1] = ScoreKernels.packMultiplier(-errorWeight - (normWeight << CodeLayout.NORM_BITS));
-
-    terms[4] = CodeLayout.NORM_BITS << 4;
+    weights.setRowWeights(normWeight, -errorWeight);
 
     // Moves the lowest possible score to the bottom of the 16-bit range.
     int origin =
@@ -135,64 +141,69 @@ public final class PartQuery {
             + 2
             + errorWeight * CodeLayout.MAX_ERROR_CODE
             + (int) (scale * maxDot + maxRounding);
-    double rounding = computeFeatureTerms(codebook, scale, origin) * codebook.maxCodeNorm();
+    float[] steps = codebook.steps();
+    for (int feature = 0; feature < steps.length; feature++) {
+      realWeights[feature] = -2 * scale * features[feature] * steps[feature];
+    }
+    double rounding =
+        weights.roundFeatureWeights(codebook, realWeights, origin) * codebook.maxCodeNorm();
+    double quantizationSlack =
+        scale * (2 * norm * codebook.meanError() + 2 * model.residualVariance());
+    fractionShift = 0;
+    if (steps.length >= MIN_TWO_PASS_FEATURE_COUNT && 3 * rounding > quantizationSlack) {
+      rounding = computeFractionWeights(codebook, rounding, maxRounding);
+    }
     double constant = squaredFeatureNorm + codebook.minSquaredNorm();
-    double expectedSlack =
-        scale * (2 * norm * codebook.meanError() + 2 * model.residualVariance()) + rounding;
+
     bound.set(
         model.featureMap().scale(),
         featureError,
         scale,
         origin + rounding + 1 - scale * constant * (1 - 0x1p-30),
-        expectedSlack);
+        quantizationSlack + rounding);
   }
 
-  /** Sets the bias and the terms of words 1 and up; returns the norm of the rounding errors. */
-  private double computeFeatureTerms(Codebook codebook, double scale, int origin) {
-    CodeLayout layout = codebook.layout();
-    int[] order = layout.features();
-    double squaredRounding = 0;
-    int biasSum = origin;
-    int field = 0;
-    for (int word = 1; word < layout.getWordCount(); word++) {
-      int[] fieldBits = layout.getFieldBits(word);
-      int term = word * TERM_STRIDE;
-      int shift = 0;
-      int shifts = 0;
-      // A shifted word still holds its higher fields, so each multiplier cancels the one before.
-      int carried = 0;
-      for (int index = 0; index < 4; index++) {
-        int multiplier = 0;
-        shifts |= (shift & 15) << (4 * index);
-        if (index < fieldBits.length && field < order.length) {
-          int feature = order[field++];
-          double exact = -2 * scale * features[feature] * codebook.steps()[feature];
-          double rounded = Math.rint(exact);
-          squaredRounding += (exact - rounded) * (exact - rounded);
-          int weight = (int) (long) rounded;
-          biasSum -= weight * codebook.zeroCodes()[feature];
-          multiplier = weight - carried;
-          carried = weight << fieldBits[index];
-          shift += fieldBits[index];
-        }
-        terms[term + index] = ScoreKernels.packMultiplier(multiplier);
-      }
-      terms[term + 4] = shifts;
+  /**
+   * Sets up a second pass that recovers the fractions lost in rounding the weights, and returns the
+   * new bound on their effect. With hundreds of features they cost as much as quantization.
+   */
+  private double computeFractionWeights(Codebook codebook, double rounding, double maxRounding) {
+    fractionShift =
+        Math.clamp(Math.getExponent((Short.MAX_VALUE - 1 - maxRounding) / rounding), 0, 8);
+    double factor = 1 << fractionShift;
+    for (int feature = 0; feature < codebook.steps().length; feature++) {
+      realWeights[feature] *= factor;
     }
-    terms[layout.getWordCount() * TERM_STRIDE - 1] |= ScoreKernels.LAST_WORD_FLAG;
-    bias = (short) biasSum;
-    return Math.sqrt(squaredRounding);
+    double remaining = fractionWeights.roundFeatureWeights(codebook, realWeights, 0);
+    return fractionShift == 0 ? rounding : remaining * codebook.maxCodeNorm() / factor;
   }
 
   /** Scores the rows of {@code blocks[from..to)} into {@code scores[32 * from..32 * to)}. */
   public void scoreBlocks(
       PartModel model, MemorySegment codes, int[] blocks, int from, int to, short[] scores) {
-    int wordCount = model.codebook().layout().getWordCount();
-    ScoreKernels.scoreBlocks(codes, wordCount, terms, bias, blocks, from, to, scores);
+    if (fractionShift == 0) {
+      weights.scoreBlocks(codes, blocks, from, to, scores);
+    } else {
+      scoreBlocksTwice(codes, blocks, from, to, scores);
+    }
     int lastBlock = model.getBlockCount() - 1;
     if (to > from && blocks[to - 1] == lastBlock) {
       int paddingCount = (lastBlock + 1) * BLOCK_SIZE - model.rowCount();
       Arrays.fill(scores, to * BLOCK_SIZE - paddingCount, to * BLOCK_SIZE, ScoreKernels.EXCLUDED);
+    }
+  }
+
+  private void scoreBlocksTwice(
+      MemorySegment codes, int[] blocks, int from, int to, short[] scores) {
+    fractionScores = ShortArrays.grow(fractionScores, scores.length);
+    // A few blocks at a time, so that the second pass finds them in the cache.
+    for (int start = from; start < to; start += ScoreKernels.GROUP_SIZE) {
+      int end = Math.min(to, start + ScoreKernels.GROUP_SIZE);
+      weights.scoreBlocks(codes, blocks, start, end, scores);
+      fractionWeights.scoreBlocks(codes, blocks, start, end, fractionScores);
+    }
+    for (int index = from * BLOCK_SIZE; index < to * BLOCK_SIZE; index++) {
+      scores[index] = (short) (scores[index] + (fractionScores[index] >> fractionShift));
     }
   }
 }
