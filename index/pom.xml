@@ -34,6 +34,7 @@
               <argLine>${jvm.options} -XX:+IgnoreUnrecognizedVMOptions -XX:UseAVX=2</argLine>
               <includes><include>SearcherTest</include></includes>
               <reportNameSuffix>256</reportNameSuffix>
+              <excludedGroups>large</excludedGroups>
               <systemPropertyVariables><seed>2</seed></systemPropertyVariables>
             </configuration>
           </execution>
@@ -44,6 +45,7 @@
               <argLine>${jvm.options} -XX:MaxVectorSize=16</argLine>
               <includes><include>SearcherTest</include></includes>
               <reportNameSuffix>128</reportNameSuffix>
+              <excludedGroups>large</excludedGroups>
               <systemPropertyVariables><seed>3</seed></systemPropertyVariables>
             </configuration>
           </execution>

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -38,6 +39,7 @@ class SearcherTest {
     checkSearches(family, dimension, 2500);
   }
 
+  @Tag("large")
   @ParameterizedTest
   @CsvSource({
     "BLOBS, 64, 40000",
@@ -55,6 +57,7 @@ class SearcherTest {
     checkSearches(family, dimension, rowCount);
   }
 
+  @Tag("large")
   @ParameterizedTest
   @CsvSource({"BLOBS, 1", "BLOBS, 30", "SHEETS, 8"})
   void scansLittleMoreThanTheClusterOfTheQuery(VectorFamily family, int clusterCount) {

@@ -31,6 +31,8 @@ public final class Segment implements RowSource {
   private final MemorySegment vectors;
   private final MemorySegment keys;
   private final MemorySegment idTable;
+  private final MemorySegment filter;
+  private final int filterWordCount;
   private final List<Part> parts = new ArrayList<>();
 
   // The balls of all parts, contiguous because a query that misses the segment reads only these.
@@ -52,6 +54,8 @@ public final class Segment implements RowSource {
     vectors = file.asSlice(SegmentLayout.HEADER_BYTES, rowCount * layout.getVectorBytes());
     keys = file.asSlice(layout.getKeysOffset(), (long) rowCount * KEY_BYTES);
     idTable = file.asSlice(layout.getIdTableOffset(), (long) slotCount * Integer.BYTES);
+    filterWordCount = layout.getFilterWordCount();
+    filter = file.asSlice(layout.getFilterOffset(), (long) filterWordCount * Long.BYTES);
     readParts(layout.getPartsOffset());
     centroids = new float[parts.size() * dimension];
     radii = new double[parts.size()];
@@ -181,6 +185,11 @@ public final class Segment implements RowSource {
       return NO_ROW;
     }
     long hash = SegmentLayout.hashId(id, hashSeed);
+    long filterWord = filter.getAtIndex(LONG, SegmentLayout.getFirstSlot(hash, filterWordCount));
+    // Unlike the probe loop this branch is predictable, so cache misses overlap across segments.
+    if ((SegmentLayout.getFilterBits(hash) & ~filterWord) != 0) {
+      return NO_ROW;
+    }
     int best = NO_ROW;
     int slot = SegmentLayout.getFirstSlot(hash, slotCount);
     for (int entry; (entry = idTable.getAtIndex(INT, slot)) != 0; ) {

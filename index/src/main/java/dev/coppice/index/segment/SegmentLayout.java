@@ -20,6 +20,7 @@ import java.util.zip.CRC32C;
  * keys     {int64 id, int64 version}[row count]
  * id table int32[row count * 3 / 2 + 1], linear probing: 0 is empty, else the low 22 bits are
  *          the row plus 1 and the high 10 bits are those bits of the id's hash
+ * filter   int64[row count / 5 + 1], a Bloom filter in which each id sets four bits of one word
  * per part its model ({@link PartModelCodec}), its boxes, its codes; parts own consecutive rows
  * </pre>
  */
@@ -34,7 +35,7 @@ record SegmentLayout(int dimension, int rowCount) {
       ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   static final int MAGIC = 0x47455343;
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final int ALIGNMENT_BYTES = 64;
 
   static final int MAGIC_OFFSET = 0;
@@ -76,6 +77,12 @@ record SegmentLayout(int dimension, int rowCount) {
     return (int) hash & ~SLOT_ROW_MASK;
   }
 
+  /** Returns the bits that an id sets in its filter word. A shift uses the low six bits. */
+  static long getFilterBits(long hash) {
+    int bits = (int) hash;
+    return (1L << bits) | (1L << (bits >>> 6)) | (1L << (bits >>> 12)) | (1L << (bits >>> 18));
+  }
+
   static int getFirstSlot(long hash, int slotCount) {
     return (int) (((hash >>> 32) * slotCount) >>> 32);
   }
@@ -96,7 +103,15 @@ record SegmentLayout(int dimension, int rowCount) {
     return alignOffset(getKeysOffset() + (long) rowCount * KEY_BYTES);
   }
 
+  int getFilterWordCount() {
+    return rowCount / 5 + 1;
+  }
+
   long getPartsOffset() {
+    return alignOffset(getFilterOffset() + (long) getFilterWordCount() * Long.BYTES);
+  }
+
+  long getFilterOffset() {
     return alignOffset(getIdTableOffset() + (long) getSlotCount() * Integer.BYTES);
   }
 }

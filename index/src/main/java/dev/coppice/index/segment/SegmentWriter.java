@@ -129,8 +129,10 @@ public final class SegmentWriter {
     file.set(LONG, SegmentLayout.MAX_ID_OFFSET, maxId);
     file.set(LONG, SegmentLayout.HASH_SEED_OFFSET, seed);
     int[] slots = new int[layout.getSlotCount()];
+    long[] filter = new long[layout.getFilterWordCount()];
     for (int row = 0; row < ids.length; row++) {
       long hash = SegmentLayout.hashId(ids[row], seed);
+      filter[SegmentLayout.getFirstSlot(hash, filter.length)] |= SegmentLayout.getFilterBits(hash);
       int slot = SegmentLayout.getFirstSlot(hash, slots.length);
       while (slots[slot] != 0) {
         slot = slot + 1 == slots.length ? 0 : slot + 1;
@@ -138,6 +140,7 @@ public final class SegmentWriter {
       slots[slot] = SegmentLayout.getFingerprint(hash) | (row + 1);
     }
     MemorySegment.copy(slots, 0, file, INT, layout.getIdTableOffset(), slots.length);
+    MemorySegment.copy(filter, 0, file, LONG, layout.getFilterOffset(), filter.length);
   }
 
   private void writeParts(MemorySegment file, List<EncodedPart> parts) {
