@@ -32,7 +32,7 @@ public final class Searcher {
   }
 
   /**
-   * Gets the scan compiled, which takes a few seconds of CPU time. Until then it is about 1,000
+   * Gets the scan compiled, which takes a few seconds of CPU time. Until then it is thousands of
    * times slower, so call this before serving queries, from any thread. It writes one temporary
    * segment to {@code catalog}, because compiled code is specific to the kind of mapping.
    */

@@ -3,8 +3,9 @@ package dev.coppice.index;
 import java.util.SplittableRandom;
 
 /**
- * Searches synthetic rows until the JIT compiler has compiled the scan. The rows and queries take
- * every branch of the kernels, since a branch that is first taken later discards the compiled code.
+ * Searches synthetic rows until the JIT compiler has compiled the scan. The rows and queries vary
+ * in code width, boxes, deletions and radius, since a branch that is first taken later discards the
+ * compiled code.
  */
 final class WarmUp {
   /** Enough for C2 to compile what runs once per search. Most of them run after it has. */
