@@ -58,6 +58,10 @@ public final class Ids {
     return memberId >>> INCARNATION_BITS;
   }
 
+  public static long getIncarnation(long memberId) {
+    return memberId & ((1L << INCARNATION_BITS) - 1);
+  }
+
   public static long[] getNodeIds(long[] memberIds) {
     return Arrays.stream(memberIds).map(Ids::getNodeId).toArray();
   }

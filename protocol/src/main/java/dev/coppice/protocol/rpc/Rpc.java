@@ -43,7 +43,7 @@ public final class Rpc implements Transport.Listener {
   private final Transport transport;
   private final @Nullable String localAddress;
   private final Map<String, PeerState> peersByAddress = new LinkedHashMap<>();
-  private final Map<Connection, PeerState> peersByConnection = new IdentityHashMap<>();
+  private final IdentityHashMap<Connection, PeerState> peersByConnection = new IdentityHashMap<>();
   private Consumer<Request> requestHandler = _ -> {};
   private Consumer<String> disconnectListener = _ -> {};
   private IntSupplier loadSupplier = () -> 0;

@@ -12,7 +12,9 @@ public interface Workers {
     /** WAL writes and fsync, in order, on one thread. */
     LOG,
     /** Segment builds, split planning and file I/O, at a lower priority than queries. */
-    BACKGROUND
+    BACKGROUND,
+    /** Short reads and writes of copies and exports, which must not queue behind a build. */
+    COPY
   }
 
   /** Runs {@code work} on {@code lane}, then {@code onDone} on the owner thread in a later turn. */

@@ -1,0 +1,38 @@
+package dev.coppice.client;
+
+import dev.coppice.protocol.message.Limits;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How a client connects.
+ *
+ * @param seeds the addresses ({@code host:port}) of any nodes; one reachable node is enough
+ * @param timeout the deadline of each request, retries included
+ */
+public record ClientOptions(List<String> seeds, Duration timeout, TransportSecurity security) {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  public ClientOptions {
+    if (seeds.isEmpty()) {
+      throw Limits.createInvalidArgument("seeds is empty; give at least one host:port");
+    }
+    Limits.checkTimeout(timeout.toMillis());
+    seeds = List.copyOf(seeds);
+  }
+
+  /** Returns the options for a cluster without credentials. */
+  public static ClientOptions create(List<String> seeds) {
+    return new ClientOptions(seeds, DEFAULT_TIMEOUT, TransportSecurity.createPlaintext());
+  }
+
+  public ClientOptions withTimeout(Duration newTimeout) {
+    return new ClientOptions(seeds, newTimeout, security);
+  }
+
+  /** Returns options that use TLS, trust {@code caCertificate} and present {@code token}. */
+  public ClientOptions withCredentials(Path caCertificate, String token) {
+    return new ClientOptions(seeds, timeout, TransportSecurity.forClient(caCertificate, token));
+  }
+}

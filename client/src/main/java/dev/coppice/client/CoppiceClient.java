@@ -1,0 +1,254 @@
+package dev.coppice.client;
+
+import dev.coppice.client.core.AdminSender;
+import dev.coppice.client.core.ClientCore;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.NodeStats;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The routing client. It caches the routing tree, sends each request straight to a node that holds
+ * its data, batches concurrent requests and retries them safely. It is thread-safe; share one.
+ *
+ * <p>A failed request throws, or completes its future with, a {@link CoppiceException}; a failed
+ * write uses the subclass {@link WriteException}. Ids are unsigned. Arrays are not copied: leave
+ * them unchanged until the request completes. Futures complete on the client's I/O thread, so their
+ * callbacks must not block. Writes that are in flight together are applied in any order.
+ */
+public final class CoppiceClient implements AutoCloseable {
+  private static final MessageCodec CODEC = MessageCodec.of(List.of(ClientMessage.class));
+  private static final Logger LOGGER = LoggerFactory.getLogger(CoppiceClient.class);
+
+  private final EventLoop eventLoop;
+  private final boolean ownsEventLoop;
+  private final NettyTransport transport;
+  private final ClientCore core;
+
+  /** The unfinished requests, which {@link #close} fails. */
+  private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean isClosed;
+
+  private CoppiceClient(ClientOptions options, EventLoop eventLoop, boolean ownsEventLoop) {
+    this.eventLoop = eventLoop;
+    this.ownsEventLoop = ownsEventLoop;
+    transport = new NettyTransport(eventLoop, CODEC, options.security());
+    try {
+      core =
+          await(
+              CompletableFuture.supplyAsync(
+                      () ->
+                          ClientCore.connect(
+                              eventLoop, transport, options.seeds(), options.timeout()),
+                      eventLoop)
+                  .thenCompose(future -> future));
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Connects to a cluster without credentials. */
+  public static CoppiceClient connect(String... seeds) {
+    return connect(ClientOptions.create(List.of(seeds)));
+  }
+
+  public static CoppiceClient connect(ClientOptions options) {
+    var eventLoop =
+        new EventLoop(
+            "coppice-client", failure -> LOGGER.error("The client's I/O thread failed", failure));
+    return new CoppiceClient(options, eventLoop, true);
+  }
+
+  /**
+   * Connects a client that runs on the caller's {@code eventLoop}, which other clients may share.
+   */
+  public static CoppiceClient connect(ClientOptions options, EventLoop eventLoop) {
+    return new CoppiceClient(options, eventLoop, false);
+  }
+
+  public ClusterSettings getSettings() {
+    return core.getSettings();
+  }
+
+  /** Returns the exact {@code k} nearest points, or all points if there are fewer. */
+  public List<SearchResult.Neighbor> search(float[] vector, int k) {
+    return search(Query.create(vector, k)).neighbors();
+  }
+
+  public SearchResult search(Query query) {
+    return await(searchAsync(query));
+  }
+
+  public CompletableFuture<SearchResult> searchAsync(Query query) {
+    return submit(() -> core.search(query));
+  }
+
+  /** Searches around a stored point, which is then one of its own neighbors. */
+  public List<SearchResult.Neighbor> searchById(long id, int k) {
+    return await(searchByIdAsync(id, vector -> Query.create(vector, k))).neighbors();
+  }
+
+  /** Searches with the query that {@code createQuery} makes from the vector of {@code id}. */
+  public CompletableFuture<SearchResult> searchByIdAsync(
+      long id, Function<float[], Query> createQuery) {
+    Supplier<CoppiceException> createNotFound =
+        () ->
+            new CoppiceException(
+                ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id));
+    return submit(
+        () ->
+            core.get(id)
+                .thenCompose(
+                    vector -> core.search(createQuery.apply(vector.orElseThrow(createNotFound)))));
+  }
+
+  public void upsert(long id, float[] vector) {
+    upsert(new long[] {id}, vector);
+  }
+
+  /**
+   * Inserts or replaces points, and returns when all are durable. If an id repeats, its last row
+   * wins.
+   *
+   * @param vectors the rows, concatenated in the order of {@code ids}
+   */
+  public void upsert(long[] ids, float[] vectors) {
+    await(upsertAsync(ids, vectors));
+  }
+
+  public CompletableFuture<@Nullable Void> upsertAsync(long[] ids, float[] vectors) {
+    return upsertAsync(ids, vectors, null);
+  }
+
+  public CompletableFuture<@Nullable Void> upsertAsync(
+      long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
+    return submit(() -> core.upsert(ids, vectors, identity));
+  }
+
+  /** Deletes points. Deleting an absent id succeeds. */
+  public void delete(long... ids) {
+    await(deleteAsync(ids));
+  }
+
+  public CompletableFuture<@Nullable Void> deleteAsync(long[] ids) {
+    return deleteAsync(ids, null);
+  }
+
+  public CompletableFuture<@Nullable Void> deleteAsync(
+      long[] ids, @Nullable WriteIdentity identity) {
+    return submit(() -> core.delete(ids, identity));
+  }
+
+  public Optional<float[]> get(long id) {
+    return await(getAsync(id));
+  }
+
+  public CompletableFuture<Optional<float[]>> getAsync(long id) {
+    return submit(() -> core.get(id));
+  }
+
+  /**
+   * Passes every point to {@code consumer} exactly once, on the calling thread and in no particular
+   * order. The points reflect every write that was acknowledged before the call.
+   */
+  public void export(Consumer<PointBatch> consumer) {
+    new Exporter(this, consumer).exportAllShards();
+  }
+
+  public ClusterStatus getStatus() {
+    return await(getStatusAsync());
+  }
+
+  public CompletableFuture<ClusterStatus> getStatusAsync() {
+    return submitAdmin(AdminSender::getStatus);
+  }
+
+  public CompletableFuture<NodeStats> getNodeStatsAsync(String address) {
+    return submitAdmin(admin -> admin.getNodeStats(address));
+  }
+
+  /** Starts or cancels moving all replicas off a node. {@link #getStatus} shows the progress. */
+  public void setDraining(String address, boolean isDraining) {
+    await(this.<@Nullable Void>submitAdmin(admin -> admin.setDraining(address, isDraining)));
+  }
+
+  public ClientStats getStats() {
+    return await(submit(() -> CompletableFuture.completedFuture(core.getStats())));
+  }
+
+  /** Closes the connections. Unfinished requests fail with an unknown outcome. */
+  @Override
+  public void close() {
+    isClosed = true;
+    transport.close();
+    if (ownsEventLoop) {
+      eventLoop.close();
+    }
+    var failure =
+        new CoppiceException(
+            ErrorCode.OUTCOME_UNKNOWN, "the client was closed before the request completed");
+    pendingResults.forEach(result -> result.completeExceptionally(failure));
+  }
+
+  <T extends @Nullable Object> CompletableFuture<T> submitAdmin(
+      Function<AdminSender, CompletableFuture<T>> start) {
+    return submit(() -> start.apply(core.getAdmin()));
+  }
+
+  /** Waits for {@code future} and rethrows its failure unwrapped. */
+  static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> submit(
+      Supplier<CompletableFuture<T>> start) {
+    var result = new CompletableFuture<T>();
+    pendingResults.add(result);
+    if (isClosed) {
+      pendingResults.remove(result);
+      throw new IllegalStateException("the client is closed");
+    }
+    BiConsumer<@Nullable T, @Nullable Throwable> complete =
+        (value, failure) -> {
+          pendingResults.remove(result);
+          if (failure == null) {
+            result.complete(value);
+          } else {
+            result.completeExceptionally(
+                failure instanceof CompletionException && failure.getCause() != null
+                    ? failure.getCause()
+                    : failure);
+          }
+        };
+    eventLoop.execute(
+        () -> {
+          try {
+            var _ = start.get().whenComplete(complete);
+          } catch (RuntimeException e) {
+            complete.accept(null, e);
+          }
+        });
+    return result;
+  }
+}

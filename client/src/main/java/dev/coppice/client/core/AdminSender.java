@@ -1,0 +1,165 @@
+package dev.coppice.client.core;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.BulkPlan;
+import dev.coppice.protocol.cluster.ClusterMap;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.DrainRequest;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.ExportReply;
+import dev.coppice.protocol.message.ClientMessage.ExportRequest;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.StatsReply;
+import dev.coppice.protocol.message.ClientMessage.StatsRequest;
+import dev.coppice.protocol.message.ClientMessage.StatusReply;
+import dev.coppice.protocol.message.ClientMessage.StatusRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.NoReply;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.NodeStats;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the requests of operators and tools. */
+public final class AdminSender {
+  /** One page of an export, with the node that holds the cursor for the next one. */
+  public record ExportPage(ExportReply reply, String address) {}
+
+  private final Rpc rpc;
+  private final ClusterMap map;
+  private final MapSynchronizer synchronizer;
+  private final GroupCaller caller;
+  private final long timeoutNanos;
+
+  AdminSender(
+      Rpc rpc,
+      ClusterMap map,
+      MapSynchronizer synchronizer,
+      GroupCaller caller,
+      long timeoutNanos) {
+    this.rpc = rpc;
+    this.map = map;
+    this.synchronizer = synchronizer;
+    this.caller = caller;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  public CompletableFuture<ClusterStatus> getStatus() {
+    var future = new CompletableFuture<ClusterStatus>();
+    callAnyNode(
+        new StatusRequest(),
+        createDeadline(),
+        reply -> Replies.complete(future, reply, StatusReply.class, StatusReply::status));
+    return future;
+  }
+
+  public CompletableFuture<NodeStats> getNodeStats(String address) {
+    var future = new CompletableFuture<NodeStats>();
+    rpc.call(
+        address,
+        new StatsRequest(),
+        timeoutNanos,
+        2,
+        reply -> Replies.complete(future, reply, StatsReply.class, StatsReply::stats));
+    return future;
+  }
+
+  public CompletableFuture<@Nullable Void> setDraining(String address, boolean isDraining) {
+    var future = new CompletableFuture<@Nullable Void>();
+    callAnyNode(
+        new DrainRequest(address, isDraining),
+        createDeadline(),
+        reply -> Replies.complete(future, reply, OkReply.class, _ -> null));
+    return future;
+  }
+
+  /** Brings the cached map up to date with some node. */
+  public CompletableFuture<@Nullable Void> syncMap() {
+    var future = new CompletableFuture<@Nullable Void>();
+    synchronizer.sync(synchronizer.chooseAnyAddress(), () -> future.complete(null));
+    return future;
+  }
+
+  /** Returns whether the cached tree is a single leaf, which a bulk import can still divide. */
+  public boolean isUndivided() {
+    return getRoot().isLeaf();
+  }
+
+  /** Grafts {@code plan} at the root. It has no effect if the root has been divided. */
+  public CompletableFuture<@Nullable Void> partition(BulkPlan plan) {
+    var future = new CompletableFuture<@Nullable Void>();
+    long label = getRoot().owner();
+    caller.callLeader(
+        label,
+        () -> new PartitionRequest(label, plan.nodes(), plan.leafGroups()),
+        createDeadline(),
+        outcome -> Replies.complete(future, outcome.reply(), OkReply.class, _ -> null));
+    return future;
+  }
+
+  /** Reads the page of an ID shard after {@code previous}, or the first page of a new snapshot. */
+  public CompletableFuture<ExportPage> readExportPage(
+      int shardIndex, @Nullable ExportPage previous) {
+    var future = new CompletableFuture<ExportPage>();
+    BiConsumer<Message, @Nullable String> onReply =
+        (reply, address) ->
+            Replies.complete(
+                future,
+                reply,
+                ExportReply.class,
+                page -> new ExportPage(page, requireNonNull(address)));
+    if (previous == null) {
+      caller.callLeader(
+          Ids.getShardGroupId(shardIndex),
+          () -> new ExportRequest(shardIndex, 0),
+          createDeadline(),
+          outcome -> onReply.accept(outcome.reply(), outcome.address()));
+    } else {
+      rpc.call(
+          previous.address(),
+          new ExportRequest(shardIndex, previous.reply().cursorId()),
+          timeoutNanos,
+          4,
+          reply -> onReply.accept(reply, previous.address()));
+    }
+    return future;
+  }
+
+  private TreeNode getRoot() {
+    return requireNonNull(map.getTree().getNode(TreeNode.ROOT_ID));
+  }
+
+  private void callAnyNode(Message request, long deadlineNanos, Consumer<Message> onReply) {
+    Scheduler scheduler = rpc.getScheduler();
+    rpc.call(
+        synchronizer.chooseAnyAddress(),
+        request,
+        deadlineNanos - scheduler.nanoTime(),
+        reply -> {
+          boolean isRetried =
+              reply instanceof NoReply
+                  || (reply instanceof ErrorReply error && error.code() == ErrorCode.UNAVAILABLE);
+          if (isRetried && scheduler.nanoTime() < deadlineNanos) {
+            scheduler.schedule(
+                MILLISECONDS.toNanos(50), () -> callAnyNode(request, deadlineNanos, onReply));
+          } else {
+            onReply.accept(reply);
+          }
+        });
+  }
+
+  private long createDeadline() {
+    return rpc.getScheduler().nanoTime() + timeoutNanos;
+  }
+}

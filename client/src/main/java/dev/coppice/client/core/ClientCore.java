@@ -1,0 +1,115 @@
+package dev.coppice.client.core;
+
+import dev.coppice.client.ClientStats;
+import dev.coppice.client.Query;
+import dev.coppice.client.SearchResult;
+import dev.coppice.client.WriteIdentity;
+import dev.coppice.protocol.cluster.ClusterMap;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.GetReply;
+import dev.coppice.protocol.message.ClientMessage.GetRequest;
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.ReplicaPreference;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routing client's logic. Every method runs on the scheduler's thread and completes its future
+ * there. An invalid argument throws a {@link CoppiceException}.
+ */
+public final class ClientCore {
+  private final Scheduler scheduler;
+  private final ClusterMap map;
+  private final MapSynchronizer synchronizer;
+  private final GroupCaller caller;
+  private final SearchSender searchSender;
+  private final WriteSender writeSender;
+  private final AdminSender adminSender;
+  private final Duration timeout;
+
+  private ClientCore(Rpc rpc, ClusterMap map, List<String> seeds, Duration timeout) {
+    this.scheduler = rpc.getScheduler();
+    this.map = map;
+    this.timeout = timeout;
+    synchronizer = new MapSynchronizer(rpc, map, seeds);
+    caller = new GroupCaller(rpc, map, synchronizer);
+    searchSender = new SearchSender(scheduler, map, synchronizer, caller);
+    writeSender = new WriteSender(scheduler, map.getSettings(), caller);
+    adminSender = new AdminSender(rpc, map, synchronizer, caller, timeout.toNanos());
+  }
+
+  /** Fetches the cluster map from one of {@code seeds}. */
+  public static CompletableFuture<ClientCore> connect(
+      Scheduler scheduler, Transport transport, List<String> seeds, Duration timeout) {
+    var rpc = new Rpc(scheduler, transport, null);
+    return new SeedConnector(rpc, seeds, timeout.toNanos())
+        .fetchMap()
+        .thenApply(map -> new ClientCore(rpc, map, seeds, timeout));
+  }
+
+  public ClusterSettings getSettings() {
+    return map.getSettings();
+  }
+
+  public ClientStats getStats() {
+    return new ClientStats(
+        map.getVersion(),
+        map.getTree().getNodeCount(),
+        synchronizer.getSyncCount(),
+        synchronizer.getSyncedFactCount(),
+        caller.getHedgeCount());
+  }
+
+  public AdminSender getAdmin() {
+    return adminSender;
+  }
+
+  public CompletableFuture<SearchResult> search(Query query) {
+    Limits.checkSearch(query.vector(), query.k(), getSettings().dimension());
+    Duration queryTimeout = Objects.requireNonNullElse(query.timeout(), timeout);
+    Limits.checkTimeout(queryTimeout.toMillis());
+    return searchSender.search(query, scheduler.nanoTime() + queryTimeout.toNanos());
+  }
+
+  public CompletableFuture<@Nullable Void> upsert(
+      long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
+    Limits.checkPoints(ids, vectors, getSettings().dimension());
+    return writeSender.write(ids, vectors, identity, createDeadline());
+  }
+
+  public CompletableFuture<@Nullable Void> delete(long[] ids, @Nullable WriteIdentity identity) {
+    Limits.checkPointCount(ids.length);
+    return writeSender.write(ids, new float[0], identity, createDeadline());
+  }
+
+  public CompletableFuture<Optional<float[]>> get(long id) {
+    var future = new CompletableFuture<Optional<float[]>>();
+    long groupId = Ids.getShardGroupId(Ids.findShardIndex(id, getSettings().shardCount()));
+    caller.callReplica(
+        groupId,
+        ReplicaPreference.LEAST_LOADED,
+        () -> new GetRequest(id),
+        createDeadline(),
+        outcome ->
+            Replies.complete(
+                future,
+                outcome.reply(),
+                GetReply.class,
+                reply -> Optional.ofNullable(reply.vector())));
+    return future;
+  }
+
+  private long createDeadline() {
+    return scheduler.nanoTime() + timeout.toNanos();
+  }
+}

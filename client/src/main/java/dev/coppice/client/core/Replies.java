@@ -1,0 +1,38 @@
+package dev.coppice.client.core;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Converts replies to the results of futures. */
+final class Replies {
+  private Replies() {}
+
+  static <R, T extends @Nullable Object> void complete(
+      CompletableFuture<T> future, Message reply, Class<R> expectedType, Function<R, T> convert) {
+    if (expectedType.isInstance(reply)) {
+      future.complete(convert.apply(expectedType.cast(reply)));
+    } else {
+      future.completeExceptionally(toError(reply).toException());
+    }
+  }
+
+  static ErrorReply toError(Message reply) {
+    return reply instanceof ErrorReply error
+        ? error
+        : new ErrorReply(
+            ErrorCode.UNAVAILABLE,
+            "the node did not serve the request: " + reply.getClass().getSimpleName());
+  }
+
+  /** Returns the whole milliseconds until {@code deadlineNanos}, at least 1. */
+  static int getRemainingMillis(Scheduler scheduler, long deadlineNanos) {
+    return (int) Math.max(1, NANOSECONDS.toMillis(deadlineNanos - scheduler.nanoTime()));
+  }
+}

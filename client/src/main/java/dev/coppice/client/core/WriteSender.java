@@ -1,0 +1,154 @@
+package dev.coppice.client.core;
+
+import dev.coppice.client.WriteException;
+import dev.coppice.client.WriteIdentity;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Divides a write among the ID shards, and combines their outcomes. */
+final class WriteSender {
+  private final Scheduler scheduler;
+  private final ClusterSettings settings;
+  private final GroupCaller caller;
+  private final String clientId;
+
+  /** The sequences of this client's unfinished writes, in increasing order. */
+  private final LongLinkedOpenHashSet openSequences = new LongLinkedOpenHashSet();
+
+  private long nextSequence = 1;
+
+  WriteSender(Scheduler scheduler, ClusterSettings settings, GroupCaller caller) {
+    this.scheduler = scheduler;
+    this.settings = settings;
+    this.caller = caller;
+    clientId =
+        new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong()).toString();
+  }
+
+  /** Upserts the points, or deletes the ids if {@code vectors} is empty. */
+  CompletableFuture<@Nullable Void> write(
+      long[] ids, float[] vectors, @Nullable WriteIdentity identity, long deadlineNanos) {
+    if (ids.length == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var write = new Write(identity, deadlineNanos);
+    int rowLength = vectors.length / ids.length;
+    groupRowsByShard(ids)
+        .forEach(
+            (shardIndex, rows) -> {
+              long[] shardIds = new long[rows.size()];
+              float[] shardVectors = new float[rows.size() * rowLength];
+              for (int index = 0; index < shardIds.length; index++) {
+                int row = rows.getInt(index);
+                shardIds[index] = ids[row];
+                System.arraycopy(
+                    vectors, row * rowLength, shardVectors, index * rowLength, rowLength);
+              }
+              write.send(shardIndex, shardIds, shardVectors);
+            });
+    return write.future;
+  }
+
+  /** Returns the rows for each shard, keeping only the last row of a repeated id. */
+  private Map<Integer, IntList> groupRowsByShard(long[] ids) {
+    var rowsByShard = new LinkedHashMap<Integer, IntList>();
+    var seenIds = new LongOpenHashSet(ids.length);
+    for (int row = ids.length - 1; row >= 0; row--) {
+      if (seenIds.add(ids[row])) {
+        rowsByShard
+            .computeIfAbsent(
+                Ids.findShardIndex(ids[row], settings.shardCount()), _ -> new IntArrayList())
+            .add(row);
+      }
+    }
+    return rowsByShard;
+  }
+
+  private final class Write {
+    final CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
+    private final boolean isOwnIdentity;
+    private final WriteIdentity identity;
+    private final long deadlineNanos;
+    private final LongArrayList refusedIds = new LongArrayList();
+    private final LongArrayList unknownIds = new LongArrayList();
+    private @Nullable ErrorReply error;
+    private int pendingShardCount;
+
+    Write(@Nullable WriteIdentity callerIdentity, long deadlineNanos) {
+      this.deadlineNanos = deadlineNanos;
+      isOwnIdentity = callerIdentity == null;
+      identity =
+          callerIdentity == null ? new WriteIdentity(clientId, nextSequence++) : callerIdentity;
+      if (isOwnIdentity) {
+        openSequences.add(identity.sequence());
+      }
+    }
+
+    void send(int shardIndex, long[] ids, float[] vectors) {
+      pendingShardCount++;
+      caller.callLeader(
+          Ids.getShardGroupId(shardIndex),
+          () ->
+              new WriteRequest(
+                  shardIndex,
+                  identity.clientId(),
+                  identity.sequence(),
+                  isOwnIdentity ? openSequences.firstLong() : identity.sequence(),
+                  ids,
+                  vectors,
+                  Replies.getRemainingMillis(scheduler, deadlineNanos)),
+          deadlineNanos,
+          outcome -> recordOutcome(ids, outcome));
+    }
+
+    private void recordOutcome(long[] ids, GroupCaller.Outcome outcome) {
+      // A delayed earlier attempt may still apply what this one refused.
+      LongArrayList deniedIds = outcome.hasUnansweredAttempt() ? unknownIds : refusedIds;
+      if (outcome.reply() instanceof WriteReply reply) {
+        deniedIds.addAll(LongArrayList.wrap(reply.refusedIds()));
+        unknownIds.addAll(LongArrayList.wrap(reply.unknownIds()));
+        if (reply.refusedIds().length + reply.unknownIds().length > 0) {
+          error = new ErrorReply(ErrorCode.UNAVAILABLE, reply.reason());
+        }
+      } else {
+        deniedIds.addAll(LongArrayList.wrap(ids));
+        error = Replies.toError(outcome.reply());
+      }
+      if (--pendingShardCount == 0) {
+        finish();
+      }
+    }
+
+    private void finish() {
+      if (isOwnIdentity) {
+        openSequences.remove(identity.sequence());
+      }
+      if (error == null) {
+        future.complete(null);
+        return;
+      }
+      String message =
+          "%d ids were refused and %d have an unknown outcome: %s"
+              .formatted(refusedIds.size(), unknownIds.size(), error.message());
+      ErrorCode code = unknownIds.isEmpty() ? error.code() : ErrorCode.OUTCOME_UNKNOWN;
+      future.completeExceptionally(
+          new WriteException(code, message, refusedIds.toLongArray(), unknownIds.toLongArray()));
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.coppice.server;
+
+/**
+ * A storage node without threads or sockets of its own. It starts in steps: replay the WAL, join a
+ * cluster, check the disk against the peers, recover the replicas, serve.
+ */
+public final class Node {
+  /** Exists on a disk whose earlier contents were set aside. Such a node never founds a cluster. */
+  private static final String REJOIN_MARKER = "rejoin";
+
+  private final NodeConfig config;
+  private final Workers workers;
+  private final Rpc rpc;
+  private final NodeStore store;
+  private final NodeRecord self;
+  private final Runnable onRollback;
+  private @Nullable NodeContext context;
+  private @Nullable RollbackDetector rollbackDetector;
+  private volatile @Nullable NodeServices services;
+  private boolean isIdentityDurable;
+
+  /**
+   * Starts a node. Call it on the scheduler's thread.
+   *
+   * @param onRollback the disk is an old copy: the caller must stop this node, call {@link #resetDisk}
+   *     and start a new one
+   * @throws CorruptLogException if the WAL is damaged; the caller reacts in the same way
+   */
+  public Node(NodeConfig config, Scheduler scheduler, Transport transport, Workers workers, Disk disk, Runnable onRollback) {
+    this.config = config;
+    this.workers = workers;
+    this.onRollback = onRollback;
+    store = new NodeStore(disk, scheduler, workers, config.tuning());
+    rpc = new Rpc(scheduler, transport, config.address());
+    self = new NodeRecord(store.getNodeId(), 1, config.address(), config.httpUrl(), config.zone(), NodeState.UP);
+    rpc.setRequestHandler(this::handleRequest);
+    ClusterSettings foundingSettings = disk.list().contains(REJOIN_MARKER) ? null : config.settings();
+    store.whenAllDurable(() -> scheduler.defer(() -> join(foundingSettings)));
+  }
+
+  /** Sets the disk's contents aside, so that the node rejoins with a new identity. */
+  public static void resetDisk(Disk disk) {
+    disk.quarantine();
+    SmallFile.write(disk, REJOIN_MARKER, new byte[0]);
+  }
+
+  public boolean isReady() {
+    return services != null;
+  }
+
+  /** Returns the counters of a node that is ready. */
+  public NodeStats getStats() {
+    if (services == null) {
+      throw createNotReadyError().toException();
+    }
+    return services.reporter.getStats();
+  }
+
+  /** Stops serving reads and gives leadership away. Call it again until it returns true. */
+  public boolean handOverLeadership() {
+    return services == null || services.replicas.handOverLeadership();
+  }
+
+  private void join(@Nullable ClusterSettings foundingSettings) {
+    isIdentityDurable = true;
+    ClusterMap recoveredMap = store.getMap();
+    if (recoveredMap != null) {
+      recover(recoveredMap);
+      return;
+    }
+    Consumer<ClusterMap> onJoined =
+        map -> {
+          store.setMap(map);
+          store.whenAllDurable(() -> rpc.getScheduler().defer(() -> recover(map)));
+        };
+    new ClusterJoiner(rpc, self, config.seeds(), foundingSettings, onJoined).start();
+  }
+
+  private void recover(ClusterMap map) {
+    var synchronizer = new MapSynchronizer(rpc, map, config.seeds());
+    var newContext =
+        new NodeContext(
+            self.nodeId(), rpc.getScheduler(), workers, rpc, map, synchronizer, new GroupCaller(rpc, map, synchronizer), new SegmentCatalog(store.getSegments()), config.tuning(), new Counters());
+    var detector = new RollbackDetector(newContext, store, onRollback);
+    context = newContext;
+    rollbackDetector = detector;
+    var newServices = new NodeServices(newContext, store, self, detector, config.plannerOptions());
+    List<ReplicaCheckpoint> checkpoints = store.takeRecoveredReplicas();
+    Runnable serve =
+        () -> {
+          services = newServices;
+          newServices.start();
+        };
+    boolean isRestart = store.getBootPosition().durableSequence() > 0;
+    LongStream groupIds = LongStream.concat(LongStream.of(Ids.DIRECTORY), checkpoints.stream().mapToLong(ReplicaCheckpoint::groupId));
+    detector.checkDisk(isRestart ? groupIds : LongStream.empty(), () -> newServices.replicas.recover(checkpoints, serve));
+  }
+
+  private void handleRequest(Request request) {
+    Message message = request.getMessage();
+    try {
+      RequestValidator.checkPermission(message, request.getRole());
+      if (context != null) {
+        RequestValidator.checkArguments(message, context.getSettings());
+      }
+    } catch (CoppiceException e) {
+      request.reply(e.toReply());
+      return;
+    }
+    switch (message) {
+      // A founder whose map is not yet durable has no context, and answers as one that has no cluster.
+      case JoinRequest _ when isIdentityDurable -> request.reply(new JoinReply(self, context == null ? null : context.map().createDelta(0)));
+      case WitnessRequest witness -> request.reply(new WitnessReport(store.getWitnessedPosition(witness.nodeId())));
+      case WitnessReport report when rollbackDetector != null -> rollbackDetector.checkReport(report);
+      case Message _ when services != null -> services.dispatch(request);
+      case SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ -> request.reply(createNotReadyError());
+      default -> request.reply(new RedirectReply(0, null));
+    }
+  }
+
+  private ErrorReply createNotReadyError() {
+    return new ErrorReply(ErrorCode.UNAVAILABLE, "node %s is starting".formatted(config.address()));
+  }
+}

@@ -1,0 +1,8 @@
+package dev.coppice.server;
+
+/**
+ * What a node is told at start.
+ *
+ * @param settings used only if this node founds the cluster
+ */
+public record NodeConfig(String address, String httpUrl, String zone, List<String> seeds, ClusterSettings settings, NodeTuning tuning, PlannerOptions plannerOptions) {}

@@ -1,0 +1,10 @@
+package dev.coppice.server;
+
+/**
+ * The options of a node process.
+ *
+ * @param settings used only if this node founds the cluster
+ * @param isChurnEnabled orders random splits, merges and moves all the time, for fault tests
+ */
+public record NodeOptions(
+    Path dataDirectory, String listenAddress, String advertiseAddress, String httpListenAddress, List<String> seeds, String zone, ClusterSettings settings, @Nullable Path credentialsDirectory, boolean isChurnEnabled) {}

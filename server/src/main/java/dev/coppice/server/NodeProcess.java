@@ -1,0 +1,136 @@
+package dev.coppice.server;
+
+/** Runs a {@link Node} on real threads, sockets and files, with its HTTP server. A fatal error halts the JVM. */
+public final class NodeProcess implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** One run of the node. A node whose disk is reset gets another. */
+  private record Run(EventLoop loop, ThreadWorkers workers, NettyTransport transport, Node node) {}
+
+  private final NodeOptions options;
+  private final TransportSecurity security;
+  private final FileDisk disk;
+  private final HttpServer httpServer;
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+  private volatile Run run;
+
+  private NodeProcess(NodeOptions options) {
+    this.options = options;
+    Path credentials = options.credentialsDirectory();
+    security = credentials == null ? TransportSecurity.createPlaintext() : TransportSecurity.forNode(credentials);
+    disk = new FileDisk(options.dataDirectory());
+    // Until the JIT has compiled it, the scan is a thousand times slower.
+    Searcher.warmUp(options.settings().dimension(), new SegmentCatalog(new DiskSegmentStorage(disk)));
+    run = startRun();
+    try {
+      httpServer = HttpServer.start(options.httpListenAddress(), security, new Access());
+    } catch (RuntimeException e) {
+      stopRun(run);
+      throw e;
+    }
+  }
+
+  public static NodeProcess start(NodeOptions options) {
+    return new NodeProcess(options);
+  }
+
+  public void awaitTermination() {
+    termination.join();
+  }
+
+  /** Finishes the HTTP requests in flight, hands leadership over and stops. */
+  @Override
+  public synchronized void close() {
+    if (termination.isDone()) {
+      return;
+    }
+    httpServer.close();
+    Run current = run;
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+    while (!current.loop().call(current.node()::handOverLeadership) && System.nanoTime() < deadlineNanos) {
+      LockSupport.parkNanos(HANDOVER_POLL_INTERVAL.toNanos());
+    }
+    current.transport().close();
+    current.loop().close();
+    termination.complete(true);
+  }
+
+  private Run startRun() {
+    var loop = new EventLoop("coppice-node", NodeProcess::halt);
+    var workers = new ThreadWorkers(loop);
+    var transport = new NettyTransport(loop, MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class)), security);
+    try {
+      transport.listen(options.listenAddress());
+      return new Run(loop, workers, transport, loop.call(() -> createNode(loop, transport, workers)));
+    } catch (RuntimeException e) {
+      loop.close();
+      throw e;
+    }
+  }
+
+  private Node createNode(EventLoop loop, Transport transport, Workers workers) {
+    var httpAddress = new HostAndPort(HostAndPort.parse(options.advertiseAddress()).host(), HostAndPort.parse(options.httpListenAddress()).port());
+    PlannerOptions plannerOptions =
+        options.isChurnEnabled() ? PlannerOptions.createAccelerated().withChurnInterval(SECONDS.toNanos(1)) : PlannerOptions.createDefault();
+    var config =
+        new NodeConfig(
+            options.advertiseAddress(), (security.isPlaintext() ? "http://" : "https://") + httpAddress, options.zone(), options.seeds(), options.settings(), NodeTuning.createDefault(), plannerOptions);
+    Runnable onRollback =
+        () -> {
+          LOGGER.error("A peer has seen more of this node's log than its disk holds. It rejoins as a new node.");
+          loop.close();
+          Thread.ofPlatform().start(() -> restartWithEmptyDisk(loop));
+        };
+    try {
+      return new Node(config, loop, transport, workers, disk, onRollback);
+    } catch (CorruptLogException e) {
+      LOGGER.error("The log is damaged, so the node rejoins as a new node: {}", e.getMessage());
+      Node.resetDisk(disk);
+      return new Node(config, loop, transport, workers, disk, onRollback);
+    }
+  }
+
+  private synchronized void restartWithEmptyDisk(EventLoop failedLoop) {
+    if (run.loop().equals(failedLoop) && !termination.isDone()) {
+      try {
+        failedLoop.close();
+        run.workers().close();
+        Node.resetDisk(disk);
+        run = startRun();
+      } catch (RuntimeException e) {
+        halt(e);
+      }
+    }
+  }
+
+  private static void stopRun(Run stopped) {
+    stopped.transport().close();
+    stopped.loop().close();
+    stopped.workers().close();
+  }
+
+  private static void halt(Throwable failure) {
+    LOGGER.error("The node stops after a fatal error", failure);
+    Runtime.getRuntime().halt(1);
+  }
+
+  private final class Access implements NodeAccess {
+    @Override
+    public boolean isReady() {
+      return run.node().isReady();
+    }
+
+    @Override
+    public CompletableFuture<NodeStats> getStats() {
+      Run current = run;
+      return CompletableFuture.supplyAsync(current.node()::getStats, current.loop());
+    }
+
+    @Override
+    public ClientOptions getClientOptions() {
+      return new ClientOptions(List.of(options.advertiseAddress()), ClientOptions.DEFAULT_TIMEOUT, security);
+    }
+  }
+}

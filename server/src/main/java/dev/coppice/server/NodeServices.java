@@ -1,0 +1,117 @@
+package dev.coppice.server;
+
+/** The parts of a node that has joined a cluster, and the dispatch of requests to them. */
+final class NodeServices implements GroupFactory {
+  private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long DIRECTORY_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
+
+  final ReplicaSet replicas;
+  final LoadReporter reporter;
+  private final NodeContext context;
+  private final NodeStore store;
+  private final RollbackDetector rollbackDetector;
+  private final PlannerOptions plannerOptions;
+  private final CellWriter cellWriter;
+  private final ScanService scanService;
+  private final QueryCoordinator coordinator;
+  private final ShardReader shardReader;
+  private final SnapshotServer snapshotServer;
+
+  NodeServices(NodeContext context, NodeStore store, NodeRecord self, RollbackDetector rollbackDetector, PlannerOptions plannerOptions) {
+    this.context = context;
+    this.store = store;
+    this.rollbackDetector = rollbackDetector;
+    this.plannerOptions = plannerOptions;
+    replicas = new ReplicaSet(context, store, this);
+    cellWriter = new CellWriter(context);
+    var loadMeter = new LoadMeter(context.scheduler(), context.workers().getParallelism(Workers.Lane.SCAN));
+    scanService = new ScanService(context, replicas, loadMeter);
+    coordinator = new QueryCoordinator(context, scanService, loadMeter);
+    shardReader = new ShardReader(context, replicas);
+    snapshotServer = new SnapshotServer(replicas, new Scrubber(replicas));
+    reporter = new LoadReporter(context, store, self, replicas, coordinator);
+    replicas.setStructureListener(reporter::scheduleReport);
+    context.rpc().setLoadSupplier(loadMeter::getLoad);
+    context.rpc().setDisconnectListener(replicas::onPeerDisconnected);
+    context.map().setChangeListener(
+        facts -> {
+          store.saveMapChange(facts);
+          for (Fact fact : facts) {
+            if (fact instanceof Placement placement) {
+              replicas.onPlacementChanged(placement);
+            }
+          }
+        });
+  }
+
+  /** Starts the periodic work, and the replicas that the founding of the cluster gave this node. */
+  void start() {
+    for (Placement placement : context.map().getActivePlacements()) {
+      if (placement.groupId() <= Ids.FIRST_LABEL) {
+        replicas.bootstrap(placement);
+      }
+    }
+    reporter.scheduleReport();
+    context.scheduler().scheduleRepeating(TICK_INTERVAL_NANOS, this::tick);
+  }
+
+  @Override
+  public StateMachine createMachine(long groupId, byte[] metadata, List<PointStore> stores) {
+    if (Ids.isCell(groupId)) {
+      return new Cell(context, groupId, metadata, stores);
+    }
+    return Ids.isShard(groupId) ? new IdShard(context, Ids.getShardIndex(groupId), metadata, stores) : new Directory(context, metadata);
+  }
+
+  @Override
+  public LeaderRole createLeaderRole(Replica replica) {
+    if (Ids.isCell(replica.getGroupId())) {
+      return new CellLeader(context, replica, reporter::scheduleReport);
+    }
+    return Ids.isShard(replica.getGroupId()) ? new ShardLeader(context, replica, cellWriter) : new DirectoryLeader(context, replica, plannerOptions);
+  }
+
+  void dispatch(Request request) {
+    switch (request.getMessage()) {
+      case SearchRequest search -> coordinator.search(search, request);
+      case ScanRequest scan -> scanService.scan(scan, request);
+      case RaftBatch batch -> {
+        if (rollbackDetector.witness(batch.sender())) {
+          batch.packets().forEach(replicas::deliver);
+        }
+      }
+      case WriteRequest write -> replicas.handleLeaderRequest(Ids.getShardGroupId(write.shardIndex()), request);
+      case NodeReport report -> {
+        if (rollbackDetector.witness(report.position())) {
+          replicas.handleLeaderRequest(Ids.DIRECTORY, request);
+        }
+      }
+      case LeaderRequest leaderRequest -> replicas.handleLeaderRequest(leaderRequest.groupId(), request);
+      case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
+      case GetRequest get -> shardReader.getPoint(get, request);
+      case ExportRequest export -> shardReader.exportPage(export, request);
+      case SyncRequest sync -> request.reply(context.map().createDelta(sync.sinceVersion()));
+      case StatsRequest _ -> request.reply(new StatsReply(reporter.getStats()));
+      case StatusRequest status ->
+          callDirectory(status, reply -> request.reply(reply instanceof StatusReply ? reply : new StatusReply(StatusBuilder.buildWithoutDirectory(context.map()))));
+      case DrainRequest drain -> callDirectory(drain, request::reply);
+      case CreateGroup create -> replicas.bootstrap(create.placement());
+      case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
+      case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
+      case SnapshotRelease release -> snapshotServer.closeSession(release);
+      default -> request.replyError(ErrorCode.INVALID_ARGUMENT, request.getMessage().getClass().getSimpleName() + " is not a request");
+    }
+  }
+
+  private void callDirectory(ClientMessage message, Consumer<Message> onReply) {
+    context.caller().callLeader(Ids.DIRECTORY, () -> new DirectoryRequest(message), context.nanoTime() + DIRECTORY_TIMEOUT_NANOS, outcome -> onReply.accept(outcome.reply()));
+  }
+
+  private void tick() {
+    replicas.tick();
+    snapshotServer.expireSessions();
+    shardReader.expireCursors();
+    store.saveWitnessedPositions();
+    reporter.scheduleReport();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.coppice.server;
+
+/** Checks a request's permission and arguments before anything acts on it. */
+final class RequestValidator {
+  private RequestValidator() {}
+
+  /** Throws a {@link CoppiceException} if {@code role} may not send {@code message}. */
+  static void checkPermission(Message message, Role role) {
+    Role required =
+        switch (message) {
+          case WriteRequest _, PartitionRequest _ -> Role.READ_WRITE;
+          case DrainRequest _ -> Role.ADMIN;
+          case ClientMessage _ -> Role.READ_ONLY;
+          default -> Role.NODE;
+        };
+    if (!role.includes(required)) {
+      throw new CoppiceException(ErrorCode.PERMISSION_DENIED, "the request needs role %s, but the token has %s".formatted(required, role));
+    }
+  }
+
+  /** Throws a {@link CoppiceException} if a client's arguments are invalid. */
+  static void checkArguments(Message message, ClusterSettings settings) {
+    switch (message) {
+      case SearchRequest search -> {
+        Limits.checkSearch(search.vector(), search.k(), settings.dimension());
+        Limits.checkTimeout(search.timeoutMillis());
+      }
+      case WriteRequest write -> checkWrite(write, settings);
+      case ExportRequest export when export.shardIndex() < 0 || export.shardIndex() >= settings.shardCount() ->
+          throw Limits.createInvalidArgument("shardIndex=%d does not exist".formatted(export.shardIndex()));
+      case PartitionRequest partition -> checkPartition(partition, settings);
+      default -> {}
+    }
+  }
+
+  private static void checkWrite(WriteRequest write, ClusterSettings settings) {
+    Limits.checkTimeout(write.timeoutMillis());
+    Limits.checkWriteIdentity(write.clientId(), write.sequence());
+    Limits.checkPointCount(write.ids().length);
+    if (write.vectors().length > 0) {
+      Limits.checkPoints(write.ids(), write.vectors(), settings.dimension());
+    }
+    var distinctIds = new LongOpenHashSet(write.ids());
+    if (distinctIds.isEmpty()
+        || distinctIds.size() != write.ids().length
+        || Arrays.stream(write.ids()).anyMatch(id -> Ids.findShardIndex(id, settings.shardCount()) != write.shardIndex())) {
+      throw Limits.createInvalidArgument("ids must be one or more distinct ids of shardIndex=" + write.shardIndex());
+    }
+  }
+
+  private static void checkPartition(PartitionRequest partition, ClusterSettings settings) {
+    try {
+      RoutingTree.validate(partition.nodes(), settings.dimension());
+    } catch (IllegalArgumentException e) {
+      throw Limits.createInvalidArgument(String.valueOf(e.getMessage()));
+    }
+    List<TreeNode> nodes = partition.nodes();
+    long childCount = nodes.stream().mapToLong(TreeNode::getChildCount).sum();
+    long[] leafIds = nodes.stream().filter(TreeNode::isLeaf).mapToLong(TreeNode::id).sorted().toArray();
+    if (!Ids.isCell(partition.label())
+        || childCount + 1 != nodes.size()
+        || nodes.stream().anyMatch(node -> node.id() < 0 || node.id() >= nodes.size())
+        || partition.leafGroups().stream().anyMatch(group -> group.length == 0)
+        || !Arrays.equals(leafIds, partition.leafGroups().stream().flatMapToLong(Arrays::stream).sorted().toArray())) {
+      throw Limits.createInvalidArgument("nodes must form a whole tree with consecutive ids, and leafGroups must list each leaf once");
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.coppice.server.directory;
+
+/** The state machine of the directory. */
+public final class Directory implements StateMachine {
+  /** The stored form of the directory. */
+  record Metadata(MapDelta map, long labelLimit, long[] drainingNodeIds, List<ClusterStatus.Event> events, ClusterStatus.Totals totals) {}
+
+  private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
+  private static final int MAX_EVENT_COUNT = 200;
+
+  final ClusterMap map;
+  final Deque<ClusterStatus.Event> events = new ArrayDeque<>();
+  long labelLimit = Ids.FIRST_LABEL + 1;
+  long[] drainingNodeIds = new long[0];
+  ClusterStatus.Totals totals = new ClusterStatus.Totals(0, 0, 0, 0);
+
+  public Directory(NodeContext context, byte[] encodedMetadata) {
+    map = new ClusterMap(context.map().getClusterId(), context.getSettings());
+    if (encodedMetadata.length > 0) {
+      Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
+      map.merge(metadata.map());
+      labelLimit = metadata.labelLimit();
+      drainingNodeIds = metadata.drainingNodeIds();
+      events.addAll(metadata.events());
+      totals = metadata.totals();
+    }
+  }
+
+  @Override
+  public Message apply(long index, byte[] command) {
+    DirectoryUpdate update = DirectoryUpdate.CODEC.decode(command);
+    for (Fact fact : update.facts()) {
+      if (fact instanceof Placement placement && Ids.isCell(placement.groupId()) && map.isNewer(placement)) {
+        countChange(placement);
+        map.publish(List.of(placement));
+      }
+    }
+    if (!update.facts().isEmpty()) {
+      map.publish(update.facts());
+    }
+    labelLimit = Math.max(labelLimit, update.labelLimit());
+    drainingNodeIds = Objects.requireNonNullElse(update.drainingNodeIds(), drainingNodeIds);
+    events.addAll(update.events());
+    while (events.size() > MAX_EVENT_COUNT) {
+      events.remove();
+    }
+    return new OkReply();
+  }
+
+  @Override
+  public byte[] saveMetadata() {
+    return METADATA_CODEC.encode(new Metadata(map.createDelta(0), labelLimit, drainingNodeIds, List.copyOf(events), totals));
+  }
+
+  @Override
+  public List<PointStore> getStores() {
+    return List.of();
+  }
+
+  @Override
+  public boolean hasUnfinishedWork() {
+    return false;
+  }
+
+  /** Counts outcomes, because a leader may decline an order. */
+  private void countChange(Placement placement) {
+    Placement old = map.getPlacement(placement.groupId());
+    boolean isSplit = old == null && placement.groupId() != Ids.FIRST_LABEL;
+    long newVoterCount = 0;
+    long learnerChangeCount = 0;
+    if (old != null && !placement.isRetired()) {
+      newVoterCount = Arrays.stream(placement.voterNodeIds()).filter(id -> !LongArrayList.wrap(old.voterNodeIds()).contains(id)).count();
+      learnerChangeCount = Math.abs(placement.learnerNodeIds().length - old.learnerNodeIds().length);
+    }
+    totals =
+        new ClusterStatus.Totals(
+            totals.splitCount() + (isSplit ? 1 : 0),
+            totals.mergeCount() + (placement.isRetired() ? 1 : 0),
+            totals.moveCount() + newVoterCount,
+            totals.readReplicaChangeCount() + learnerChangeCount);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.coppice.server.directory;
+
+/** The leader role of the directory: takes the nodes' reports, detects failed nodes and runs the planner. */
+public final class DirectoryLeader implements LeaderRole {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryLeader.class);
+  private static final long PLAN_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long DOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  private static final int LABEL_BLOCK_SIZE = 1024;
+
+  private final NodeContext context;
+  private final Replica replica;
+  private final Directory directory;
+  private final Planner planner;
+  private final Long2LongOpenHashMap lastReportNanos = new Long2LongOpenHashMap();
+  private final Set<Long> completelyReportedNodeIds = new HashSet<>();
+  private final List<Fact> pendingFacts = new ArrayList<>();
+  private final List<ClusterStatus.Event> pendingEvents = new ArrayList<>();
+
+  /** The newest record of each node that this leader has proposed, applied or not. */
+  private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
+
+  private final LongSet drainingNodeIds;
+  private long nextLabel;
+  private boolean isProposing;
+  private boolean isClosed;
+
+  public DirectoryLeader(NodeContext context, Replica replica, PlannerOptions options) {
+    this.context = context;
+    this.replica = replica;
+    directory = (Directory) replica.getMachine();
+    planner = new Planner(context.getSettings(), options, context.scheduler().getRandom());
+    lastReportNanos.defaultReturnValue(context.nanoTime());
+    directory.map.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
+    drainingNodeIds = new LongLinkedOpenHashSet(directory.drainingNodeIds);
+    nextLabel = directory.labelLimit;
+    context.scheduler().defer(this::plan);
+  }
+
+  @Override
+  public void handle(Request request) {
+    switch (request.getMessage()) {
+      case NodeReport report -> request.reply(recordReport(report));
+      case DirectoryRequest(DrainRequest drain) -> drain(drain, request);
+      case DirectoryRequest(StatusRequest _) ->
+          request.reply(new StatusReply(StatusBuilder.build(directory.map, planner, List.copyOf(directory.events), directory.totals)));
+      default -> request.replyError(ErrorCode.INVALID_ARGUMENT, "the directory does not handle this request");
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private Message recordReport(NodeReport report) {
+    long nodeId = report.node().nodeId();
+    for (Fact fact : report.facts()) {
+      if (fact instanceof NodeRecord node) {
+        if (!nodes.containsKey(node.nodeId())) {
+          updateNode(node);
+        }
+      } else if (directory.map.isNewer(fact)) {
+        pendingFacts.add(fact);
+      }
+    }
+    register(report.node());
+    lastReportNanos.put(nodeId, context.nanoTime());
+    planner.recordReport(nodeId, report.load(), report.replicas(), report.isComplete(), context.nanoTime());
+    if (report.isComplete()) {
+      completelyReportedNodeIds.add(nodeId);
+    }
+    proposePending();
+    return new ReportReply(directory.map.createDelta(report.mapVersion()), !completelyReportedNodeIds.contains(nodeId));
+  }
+
+  private void register(NodeRecord reported) {
+    NodeRecord known = nodes.get(reported.nodeId());
+    NodeState state = drainingNodeIds.contains(reported.nodeId()) ? NodeState.DRAINING : NodeState.UP;
+    long version = known == null ? 0 : known.version();
+    var current = new NodeRecord(reported.nodeId(), version, reported.address(), reported.httpUrl(), reported.zone(), state);
+    if (current.equals(known)) {
+      return;
+    }
+    for (NodeRecord other : List.copyOf(nodes.values())) {
+      if (other.nodeId() != reported.nodeId() && other.address().equals(reported.address()) && other.state() != NodeState.REPLACED) {
+        // A delayed report must not displace the node that now reports from this address.
+        if (other.state() != NodeState.DOWN) {
+          return;
+        }
+        updateNode(other.withState(NodeState.REPLACED));
+      }
+    }
+    updateNode(current.withState(state));
+  }
+
+  private void updateNode(NodeRecord node) {
+    NodeRecord previous = nodes.put(node.nodeId(), node);
+    pendingFacts.add(node);
+    if (previous != null && previous.state() != node.state()) {
+      recordEvent(ClusterStatus.EventKind.NODE_STATE, Ids.DIRECTORY, "Node %s is %s.".formatted(node.address(), node.state()));
+    }
+  }
+
+  private void recordEvent(ClusterStatus.EventKind kind, long groupId, String reason) {
+    LOGGER.info("{} of {}: {}", kind, Ids.formatGroup(groupId), reason);
+    pendingEvents.add(new ClusterStatus.Event(context.scheduler().currentTimeMillis(), kind, groupId, reason));
+  }
+
+  private void drain(DrainRequest drain, Request request) {
+    Optional<NodeRecord> node =
+        nodes.values().stream().filter(known -> known.address().equals(drain.address()) && known.state() != NodeState.REPLACED).findFirst();
+    if (node.isEmpty()) {
+      request.replyError(ErrorCode.NOT_FOUND, "no node has address=" + drain.address());
+      return;
+    }
+    if (drain.isDraining()) {
+      drainingNodeIds.add(node.get().nodeId());
+    } else {
+      drainingNodeIds.remove(node.get().nodeId());
+    }
+    replica.propose(DirectoryUpdate.CODEC.encode(new DirectoryUpdate(List.of(), List.of(), 0, drainingNodeIds.toLongArray())), request::reply);
+  }
+
+  private void plan() {
+    if (isClosed) {
+      return;
+    }
+    context.scheduler().schedule(PLAN_INTERVAL_NANOS, this::plan);
+    long nowNanos = context.nanoTime();
+    for (NodeRecord node : List.copyOf(nodes.values())) {
+      boolean isLive = node.state() == NodeState.UP || node.state() == NodeState.DRAINING;
+      if (isLive && nowNanos - lastReportNanos.get(node.nodeId()) > DOWN_TIMEOUT_NANOS) {
+        updateNode(node.withState(NodeState.DOWN));
+      }
+    }
+    if (directory.map.getVersion() > 0) {
+      for (Decision decision : planner.plan(new View(), nowNanos)) {
+        context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
+        if (decision.kind() != null) {
+          recordEvent(decision.kind(), decision.operation().groupId(), decision.reason());
+        }
+      }
+    }
+    proposePending();
+  }
+
+  private void proposePending() {
+    boolean needsLabels = directory.labelLimit - nextLabel < LABEL_BLOCK_SIZE / 2;
+    if (isClosed || isProposing || (pendingFacts.isEmpty() && pendingEvents.isEmpty() && !needsLabels)) {
+      return;
+    }
+    byte[] command = DirectoryUpdate.CODEC.encode(new DirectoryUpdate(pendingFacts, pendingEvents, nextLabel + LABEL_BLOCK_SIZE, null));
+    pendingFacts.clear();
+    pendingEvents.clear();
+    isProposing = true;
+    replica.propose(
+        command,
+        _ -> {
+          isProposing = false;
+          context.map().merge(directory.map.createDelta(context.map().getVersion()));
+          proposePending();
+        });
+  }
+
+  private final class View implements ClusterView {
+    @Override
+    public Collection<NodeRecord> getNodes() {
+      return directory.map.getNodes();
+    }
+
+    @Override
+    public Collection<Placement> getPlacements() {
+      return directory.map.getActivePlacements();
+    }
+
+    @Override
+    public RoutingTree getTree() {
+      return directory.map.getTree();
+    }
+
+    @Override
+    public long allocateLabel() {
+      return nextLabel < directory.labelLimit ? nextLabel++ : 0;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.coppice.server.directory;
+
+/** Describes a cluster for operators. */
+public final class StatusBuilder {
+  private StatusBuilder() {}
+
+  /** Returns the status that one node's map gives while the directory is unavailable. */
+  public static ClusterStatus buildWithoutDirectory(ClusterMap map) {
+    return build(map, null, List.of(), new ClusterStatus.Totals(0, 0, 0, 0));
+  }
+
+  static ClusterStatus build(ClusterMap map, @Nullable Planner planner, List<ClusterStatus.Event> events, ClusterStatus.Totals totals) {
+    var groups = new Long2ObjectLinkedOpenHashMap<ClusterStatus.GroupStatus>();
+    var replicaCounts = new Long2IntOpenHashMap();
+    var leaderCounts = new Long2IntOpenHashMap();
+    for (Placement placement : map.getActivePlacements()) {
+      GroupLoad load = planner == null ? new GroupLoad(0, 0, 0, 0, 0, 0) : planner.getGroupLoad(placement.groupId());
+      LongStream.concat(Arrays.stream(placement.voterNodeIds()), Arrays.stream(placement.learnerNodeIds())).forEach(id -> replicaCounts.addTo(id, 1));
+      leaderCounts.addTo(load.leaderNodeId(), 1);
+      groups.put(
+          placement.groupId(),
+          new ClusterStatus.GroupStatus(
+              placement.groupId(),
+              load.pointCount(),
+              load.leafCount(),
+              map.getAddress(load.leaderNodeId()),
+              getAddresses(map, placement.voterNodeIds()),
+              getAddresses(map, placement.learnerNodeIds()),
+              load.scanRate(),
+              load.scanCores(),
+              load.writeRate()));
+    }
+    var nodes = new ArrayList<ClusterStatus.NodeStatus>();
+    for (NodeRecord node : map.getNodes()) {
+      long id = node.nodeId();
+      if (node.state() != NodeState.REPLACED) {
+        nodes.add(
+            new ClusterStatus.NodeStatus(
+                id, node.address(), node.httpUrl(), node.zone(), node.state(), replicaCounts.get(id), leaderCounts.get(id), planner == null ? null : planner.getNodeLoad(id)));
+      }
+    }
+    nodes.sort(Comparator.comparing(ClusterStatus.NodeStatus::address));
+    LongStream labels = LongStream.concat(map.getTree().getNodes().stream().mapToLong(TreeNode::owner), groups.keySet().longStream());
+    return new ClusterStatus(
+        map.getSettings(),
+        planner != null,
+        planner == null ? 0 : planner.getPendingOperationCount(),
+        map.getTree().getNodeCount(),
+        nodes,
+        labels.filter(id -> Ids.isCell(id) && groups.containsKey(id)).distinct().mapToObj(groups::get).toList(),
+        groups.values().stream().filter(group -> Ids.isShard(group.groupId())).toList(),
+        groups.getOrDefault(Ids.DIRECTORY, new ClusterStatus.GroupStatus(Ids.DIRECTORY, 0, 0, null, List.of(), List.of(), 0, 0, 0)),
+        events,
+        totals);
+  }
+
+  private static List<String> getAddresses(ClusterMap map, long[] nodeIds) {
+    return Arrays.stream(nodeIds).mapToObj(map::getAddress).filter(Objects::nonNull).toList();
+  }
+}

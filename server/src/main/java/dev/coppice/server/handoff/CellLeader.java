@@ -1,0 +1,172 @@
+package dev.coppice.server.handoff;
+
+/** The leader role of a cell. */
+public final class CellLeader implements LeaderRole {
+  private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+
+  /** Writes are refused while this many flushes' worth of rows wait for a segment. */
+  private static final int MAX_BUFFERED_FLUSH_COUNT = 32;
+
+  private static final long INQUIRY_DELAY_NANOS = SECONDS.toNanos(2);
+
+  private final NodeContext context;
+  private final Replica replica;
+  private final Cell cell;
+  private final Runnable onOperationEnded;
+  private final OperationStarter starter;
+  private @Nullable DonorDriver driver;
+  private long lastStagingNanos;
+  private boolean isInquiring;
+  private boolean isClosed;
+
+  public CellLeader(NodeContext context, Replica replica, Runnable onOperationEnded) {
+    this.context = context;
+    this.replica = replica;
+    this.cell = (Cell) replica.getMachine();
+    this.onOperationEnded = onOperationEnded;
+    starter = new OperationStarter(context, replica, cell, () -> isClosed, this::onStartEnded);
+    lastStagingNanos = context.nanoTime();
+    // An earlier leader's copy cannot be continued, because its log tail was in its memory.
+    OutgoingHandoff inherited = cell.getOutgoing();
+    if (inherited != null) {
+      driver = new DonorDriver(context, replica, inherited, this::onHandoffEnded);
+      context.scheduler().defer(driver::recover);
+    }
+  }
+
+  public boolean isBusy() {
+    return starter.isBusy() || driver != null || cell.hasUnfinishedWork();
+  }
+
+  public long getUnsplittablePointCount() {
+    return starter.getUnsplittablePointCount();
+  }
+
+  @Override
+  public void handle(Request request) {
+    switch (request.getMessage()) {
+      case CellWrite write -> proposeWrite(new Write(write.watermarks(), write.changes()), request);
+      case HandoffStage stage -> proposeStaging(new Stage(stage.attempt()), request);
+      case HandoffChunk chunk -> proposeStaging(new StageChunk(chunk.attempt(), chunk.chunkIndex(), chunk.changes()), request);
+      case HandoffActivate activate -> proposeActivation(activate, request);
+      case HandoffInquiry inquiry -> replica.read(request, () -> answerInquiry(inquiry, request));
+      case PartitionRequest partition -> proposePartition(partition, request);
+      case OperationOrder order -> {
+        if (!isBusy()) {
+          starter.start(order.operation());
+        }
+      }
+      default -> request.replyError(ErrorCode.INVALID_ARGUMENT, "a cell does not handle " + request.getMessage().getClass().getSimpleName());
+    }
+  }
+
+  @Override
+  public void tick() {
+    Cell.IncomingHandoff incoming = cell.getIncoming();
+    if (incoming != null && !isInquiring && context.nanoTime() - lastStagingNanos > INQUIRY_DELAY_NANOS) {
+      inquire(incoming.attempt());
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    if (driver != null) {
+      driver.stop();
+    }
+  }
+
+  private void proposeWrite(Write write, Request request) {
+    if (replica.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES
+        || cell.getPoints().getBufferedRowCount() > MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount()) {
+      request.replyError(ErrorCode.OVERLOADED, "cell %d has too many writes in progress".formatted(cell.getLabel()));
+    } else {
+      replica.propose(write.encode(), request::reply);
+    }
+  }
+
+  private void proposeStaging(CellCommand command, Request request) {
+    lastStagingNanos = context.nanoTime();
+    replica.propose(command.encode(), request::reply);
+  }
+
+  private void proposeActivation(HandoffActivate activate, Request request) {
+    boolean hadLeaves = cell.getRegions().leafIds().length > 0;
+    replica.propose(
+        new Activate(activate.attempt(), activate.chunkCount(), activate.transfer()).encode(),
+        reply -> {
+          request.reply(reply);
+          if (!isClosed && hadLeaves) {
+            collapseSubtrees();
+          }
+          onOperationEnded.run();
+        });
+  }
+
+  /** Rebuilds each subtree that a merge has made wholly owned, which keeps the tree bounded. */
+  private void collapseSubtrees() {
+    CellRegions regions = cell.getRegions();
+    List<TreeNode> nodes = RebuildPlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
+    if (!nodes.isEmpty()) {
+      context.counters().increment(Counter.SUBTREES_REBUILT);
+      replica.propose(new Reshape(regions.epoch(), nodes, List.of()).encode(), _ -> {});
+    }
+  }
+
+  private void proposePartition(PartitionRequest partition, Request request) {
+    CellRegions regions = cell.getRegions();
+    if (!regions.owns(TreeNode.ROOT_ID)) {
+      request.reply(new OkReply());
+      return;
+    }
+    BulkPlan plan = new BulkPlan(partition.nodes(), partition.leafGroups()).rebase(regions.pathNodes().getFirst(), cell.getLabel(), regions.nextNodeId());
+    replica.propose(
+        new Reshape(regions.epoch(), plan.nodes(), plan.leafGroups()).encode(),
+        reply -> {
+          request.reply(reply instanceof ErrorReply ? reply : new OkReply());
+          onOperationEnded.run();
+        });
+  }
+
+  private void answerInquiry(HandoffInquiry inquiry, Request request) {
+    OutgoingHandoff outgoing = ((Cell) replica.getMachine()).getOutgoing();
+    boolean isOpen = outgoing != null && outgoing.handoffId() == inquiry.handoffId();
+    request.reply(new HandoffReply(isOpen ? HandoffStatus.ACCEPTED : HandoffStatus.REFUSED));
+  }
+
+  /**
+   * Asks a silent donor whether the handoff is open. A donor finishes only after the activation, so a
+   * handoff that is closed there, and still staged here, was aborted.
+   */
+  private void inquire(HandoffAttempt attempt) {
+    isInquiring = true;
+    context.caller().callLeader(
+        attempt.donorLabel(),
+        () -> new HandoffInquiry(attempt.donorLabel(), attempt.handoffId()),
+        context.nanoTime() + INQUIRY_DELAY_NANOS,
+        outcome -> {
+          isInquiring = false;
+          lastStagingNanos = context.nanoTime();
+          boolean isClosedAtDonor = outcome.reply() instanceof RedirectReply || DonorDriver.hasStatus(outcome.reply(), HandoffStatus.REFUSED);
+          if (isClosedAtDonor && !isClosed) {
+            replica.propose(new Discard(attempt).encode(), _ -> onOperationEnded.run());
+          }
+        });
+  }
+
+  private void onStartEnded() {
+    OutgoingHandoff outgoing = cell.getOutgoing();
+    if (outgoing != null && driver == null && !isClosed) {
+      context.counters().increment(Counter.HANDOFFS_BEGUN);
+      driver = new DonorDriver(context, replica, outgoing, this::onHandoffEnded);
+      driver.start();
+    } else {
+      onOperationEnded.run();
+    }
+  }
+
+  private void onHandoffEnded() {
+    driver = null;
+    onOperationEnded.run();
+  }
+}

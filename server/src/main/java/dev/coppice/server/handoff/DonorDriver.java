@@ -1,0 +1,188 @@
+package dev.coppice.server.handoff;
+
+/**
+ * Drives one handoff on the donor's leader: stage, copy the points, copy the changes made meanwhile,
+ * seal, copy the last changes, activate, finish.
+ *
+ * <p>Before the seal any failure aborts the handoff. After it the driver retries for as long as it
+ * leads, and a later leader copies the sealed points again.
+ */
+final class DonorDriver {
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A copy that takes longer, or falls further behind, is abandoned. */
+  private static final long MAX_COPY_NANOS = MINUTES.toNanos(5);
+
+  private static final int MAX_TAIL_CHUNK_COUNT = 256;
+
+  private final NodeContext context;
+  private final Replica replica;
+  private final Cell cell;
+  private final OutgoingHandoff handoff;
+  private final HandoffAttempt attempt;
+  private final long recipientLabel;
+  private final Runnable onEnded;
+  private final int maxChunkCount;
+  private final long startNanos;
+
+  /** The changes to moving leaves since the snapshot, in chunks, oldest first. */
+  private final Deque<PointChanges> tail = new ArrayDeque<>();
+
+  private @Nullable PointStream stream;
+  private int chunkCount;
+  private boolean isSealed;
+  private boolean isStopped;
+
+  DonorDriver(NodeContext context, Replica replica, OutgoingHandoff handoff, Runnable onEnded) {
+    this.context = context;
+    this.replica = replica;
+    this.cell = (Cell) replica.getMachine();
+    this.handoff = handoff;
+    this.onEnded = onEnded;
+    attempt = new HandoffAttempt(cell.getLabel(), handoff.handoffId(), replica.getTerm());
+    recipientLabel = handoff.recipient().groupId();
+    maxChunkCount = PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
+    startNanos = context.nanoTime();
+  }
+
+  static boolean hasStatus(Message reply, HandoffStatus status) {
+    return reply instanceof HandoffReply handoffReply && handoffReply.status() == status;
+  }
+
+  /** Runs a handoff that this leader began. */
+  void start() {
+    if (handoff.recipient().version() == 1) {
+      for (long nodeId : handoff.recipient().voterNodeIds()) {
+        context.sendToNode(nodeId, new CreateGroup(handoff.recipient()));
+      }
+    }
+    stream = new PointStream(context, cell.getPoints(), requireNonNull(cell.getMovingPoints()).getPredicate());
+    cell.setChangeListener(this::recordChanges);
+    send(new HandoffStage(recipientLabel, attempt), this::copyNextChunk);
+  }
+
+  /** Ends a handoff that an earlier leader began. */
+  void recover() {
+    if (isStopped) {
+      return;
+    }
+    if (!handoff.isSealed()) {
+      end(new Abort(handoff.handoffId()));
+      return;
+    }
+    isSealed = true;
+    context.counters().increment(Counter.HANDOFFS_RESUMED);
+    // Until the seal is reportable, a lease holder may still serve the leaves.
+    replica.whenReportable(
+        () -> {
+          stream = new PointStream(context, cell.getHandoffPoints(), _ -> true);
+          send(new HandoffStage(recipientLabel, attempt), this::copyNextChunk);
+        });
+  }
+
+  void stop() {
+    isStopped = true;
+    cell.setChangeListener(_ -> {});
+    if (stream != null) {
+      stream.close();
+    }
+  }
+
+  private void recordChanges(PointChanges changes) {
+    for (PointChanges.Insertion insertion : changes.insertions()) {
+      if (handoff.moves(insertion.leafId())) {
+        getOpenTailChunk().insertions().add(insertion);
+      }
+    }
+    for (PointChanges.Removal removal : changes.removals()) {
+      if (handoff.moves(removal.leafId())) {
+        getOpenTailChunk().removals().add(new PointChanges.Removal(removal.id(), removal.version(), removal.leafId(), null));
+      }
+    }
+  }
+
+  private PointChanges getOpenTailChunk() {
+    if (tail.isEmpty() || tail.getLast().getCount() == maxChunkCount) {
+      tail.add(PointChanges.createMutable());
+    }
+    context.counters().increment(Counter.HANDOFF_TAIL_CHANGES);
+    return tail.getLast();
+  }
+
+  private void copyNextChunk() {
+    requireNonNull(stream)
+        .readChunk(
+            maxChunkCount,
+            chunk -> {
+              if (chunk.getCount() > 0) {
+                sendChunk(chunk, this::copyNextChunk);
+              } else {
+                copyTail();
+              }
+            });
+  }
+
+  private void copyTail() {
+    if (!isSealed && tail.size() <= 1) {
+      // An empty chunk shows that the recipient can commit now, which keeps the pause short.
+      sendChunk(tail.isEmpty() ? PointChanges.createMutable() : tail.remove(), this::seal);
+    } else if (!tail.isEmpty()) {
+      sendChunk(tail.remove(), this::copyTail);
+    } else {
+      LeafTransfer transfer = requireNonNull(requireNonNull(cell.getOutgoing()).transfer());
+      send(new HandoffActivate(recipientLabel, attempt, chunkCount, transfer), () -> checkState(false, "an activation was merely accepted", attempt));
+    }
+  }
+
+  private void seal() {
+    replica.propose(
+        new Seal(handoff.handoffId()).encode(),
+        reply -> {
+          if (!isStopped) {
+            checkState(hasStatus(reply, HandoffStatus.ACCEPTED), "the seal was refused", attempt);
+            isSealed = true;
+            copyTail();
+          }
+        });
+  }
+
+  private void sendChunk(PointChanges changes, Runnable onAccepted) {
+    context.counters().add(Counter.COPIED_BYTES, (long) changes.insertions().size() * Float.BYTES * context.getSettings().dimension());
+    send(new HandoffChunk(recipientLabel, attempt, chunkCount++, changes), onAccepted);
+  }
+
+  private void send(Message request, Runnable onAccepted) {
+    if (isStopped) {
+      return;
+    }
+    if (!isSealed && (context.nanoTime() - startNanos > MAX_COPY_NANOS || tail.size() > MAX_TAIL_CHUNK_COUNT)) {
+      end(new Abort(handoff.handoffId()));
+      return;
+    }
+    context.caller().callLeader(
+        recipientLabel, () -> request, context.nanoTime() + CALL_TIMEOUT_NANOS, outcome -> handleReply(request, outcome.reply(), onAccepted));
+  }
+
+  private void handleReply(Message request, Message reply, Runnable onAccepted) {
+    if (isStopped) {
+      return;
+    }
+    if (hasStatus(reply, HandoffStatus.ACCEPTED)) {
+      onAccepted.run();
+    } else if (!isSealed) {
+      end(new Abort(handoff.handoffId()));
+    } else if (hasStatus(reply, HandoffStatus.ACTIVATED) || reply instanceof RedirectReply) {
+      // A recipient cannot retire while it stages a sealed handoff, so a retired one has activated it.
+      end(new Finish(handoff.handoffId()));
+    } else {
+      // A refusal means that a later leader has taken over; this one soon learns that.
+      context.scheduler().schedule(RETRY_DELAY_NANOS, () -> send(request, onAccepted));
+    }
+  }
+
+  private void end(CellCommand command) {
+    stop();
+    replica.propose(command.encode(), _ -> onEnded.run());
+  }
+}

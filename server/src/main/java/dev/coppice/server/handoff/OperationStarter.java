@@ -1,0 +1,128 @@
+package dev.coppice.server.handoff;
+
+/** Turns an order of the planner into the {@code Begin} entry of a handoff, or declines it. */
+final class OperationStarter {
+  private final NodeContext context;
+  private final Replica replica;
+  private final Cell cell;
+  private final BooleanSupplier isClosed;
+  private final Runnable onEnded;
+  private boolean isBusy;
+  private long unsplittablePointCount;
+
+  /** {@code onEnded} runs when an order has been declined or its entry has been acknowledged. */
+  OperationStarter(NodeContext context, Replica replica, Cell cell, BooleanSupplier isClosed, Runnable onEnded) {
+    this.context = context;
+    this.replica = replica;
+    this.cell = cell;
+    this.isClosed = isClosed;
+    this.onEnded = onEnded;
+  }
+
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  long getUnsplittablePointCount() {
+    return unsplittablePointCount;
+  }
+
+  void start(Operation operation) {
+    isBusy = true;
+    CellRegions regions = cell.getRegions();
+    if (regions.leafIds().length == 0) {
+      if (operation instanceof Merge) {
+        propose(new Retire());
+      } else {
+        end();
+      }
+      return;
+    }
+    switch (operation) {
+      case Split split -> startSplit(split, regions);
+      case Merge merge -> beginToExistingCell(regions, new SplitPlan(List.of(), regions.leafIds()), merge.recipientLabel());
+      case RepairFanOut _ -> startFanOutRepair(regions);
+      case Reconfigure _ -> end();
+    }
+  }
+
+  private void startSplit(Split split, CellRegions regions) {
+    List<long[]> groups = regions.plannedGroups();
+    if (context.map().getPlacement(split.newLabel()) != null || (split.cause() == SplitCause.PLANNED && groups.size() < 2)) {
+      end();
+    } else if (groups.size() >= 2) {
+      long[] movedLeafIds = groups.subList((groups.size() + 1) / 2, groups.size()).stream().flatMapToLong(Arrays::stream).toArray();
+      beginToNewCell(regions, new SplitPlan(List.of(), movedLeafIds), split);
+    } else {
+      int maxCellSize = context.getSettings().maxCellSize();
+      long pointCount = cell.getPoints().getRowCount();
+      boolean isByLoad = split.cause() == SplitCause.QUERY_LOAD;
+      planInBackground(
+          regions,
+          cell.getLoad().getQuerySample(),
+          (sample, random) ->
+              isByLoad
+                  ? SplitPlanner.planLoadSplit(sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random)
+                  : SplitPlanner.planSizeSplit(sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
+          plan -> {
+            if (!isByLoad) {
+              unsplittablePointCount = plan.isPresent() ? 0 : pointCount;
+            }
+            plan.ifPresentOrElse(found -> beginToNewCell(regions, found, split), this::end);
+          });
+    }
+  }
+
+  private void startFanOutRepair(CellRegions regions) {
+    List<QueryBall> queries = cell.getLoad().getQuerySample();
+    long[] homeLabels = queries.stream().mapToLong(query -> context.map().getTree().findLeaf(query.center()).owner()).toArray();
+    int maxCellSize = context.getSettings().maxCellSize();
+    planInBackground(
+        regions,
+        queries,
+        (sample, random) -> SplitPlanner.planFanOutRepair(sample, homeLabels, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
+        repair -> repair.ifPresentOrElse(found -> beginToExistingCell(regions, found.plan(), found.recipientLabel()), this::end));
+  }
+
+  private <T> void planInBackground(
+      CellRegions regions, List<QueryBall> queries, BiFunction<CellSample, RandomGenerator, Optional<T>> plan, Consumer<Optional<T>> onPlanned) {
+    Snapshot snapshot = cell.getPoints().acquireSnapshot();
+    var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
+    int dimension = context.getSettings().dimension();
+    context.workers().submit(
+        Workers.Lane.BACKGROUND,
+        () -> {
+          float[] points = snapshot.sampleVectors(CellSample.MAX_POINT_COUNT, random);
+          return plan.apply(new CellSample(dimension, regions.pathNodes(), regions.leafIds(), snapshot.getRowCount(), points, queries), random);
+        },
+        result -> {
+          snapshot.release();
+          if (!isClosed.getAsBoolean()) {
+            onPlanned.accept(result);
+          }
+        });
+  }
+
+  private void beginToNewCell(CellRegions regions, SplitPlan plan, Split split) {
+    var recipient = new Placement(split.newLabel(), 1, split.voterNodeIds(), new long[0]);
+    propose(new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
+  }
+
+  private void beginToExistingCell(CellRegions regions, SplitPlan plan, long recipientLabel) {
+    Placement recipient = context.map().getPlacement(recipientLabel);
+    if (recipient == null || recipient.isRetired() || recipientLabel == cell.getLabel()) {
+      end();
+    } else {
+      propose(new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
+    }
+  }
+
+  private void propose(CellCommand command) {
+    replica.propose(command.encode(), _ -> end());
+  }
+
+  private void end() {
+    isBusy = false;
+    onEnded.run();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.coppice.server.idshard;
+
+/** The state machine of an ID shard: {@code id -> (version, vector)}, the open intents and the sessions. */
+public final class IdShard implements StateMachine {
+  /** The stored form of everything but the rows. */
+  record Metadata(long lastVersion, List<Intent> openIntents, SessionTable.Image sessions) {}
+
+  private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
+  private static final OkReply OK = new OkReply();
+
+  private final int shardIndex;
+  private final int dimension;
+  private final PointStore rows;
+  private final SessionTable sessions = new SessionTable();
+
+  /** In increasing order of version. */
+  private final Long2ObjectLinkedOpenHashMap<Intent> openByVersion = new Long2ObjectLinkedOpenHashMap<>();
+
+  private final Long2ObjectMap<Intent> openById = new Long2ObjectOpenHashMap<>();
+  private Consumer<Intent> intentListener = _ -> {};
+  private long lastVersion;
+
+  public IdShard(NodeContext context, int shardIndex, byte[] encodedMetadata, List<PointStore> stores) {
+    this.shardIndex = shardIndex;
+    dimension = context.getSettings().dimension();
+    rows = stores.isEmpty() ? context.createStore(false) : stores.getFirst();
+    if (encodedMetadata.length > 0) {
+      Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
+      lastVersion = metadata.lastVersion();
+      metadata.openIntents().forEach(this::open);
+      sessions.load(metadata.sessions());
+    }
+  }
+
+  /** Returns the rows, which already reflect the open intents. */
+  public PointStore getRows() {
+    return rows;
+  }
+
+  /** Returns how many writes have changed a point. */
+  public long getLastVersion() {
+    return lastVersion;
+  }
+
+  int getShardIndex() {
+    return shardIndex;
+  }
+
+  SessionTable getSessions() {
+    return sessions;
+  }
+
+  Collection<Intent> getOpenIntents() {
+    return openByVersion.values();
+  }
+
+  void setIntentListener(Consumer<Intent> intentListener) {
+    this.intentListener = intentListener;
+  }
+
+  /** Returns which versions up to {@code version} have completed. */
+  Watermark createWatermark(long version) {
+    return new Watermark(shardIndex, version, openByVersion.keySet().longStream().takeWhile(open -> open <= version).toArray());
+  }
+
+  @Override
+  public Message apply(long index, byte[] command) {
+    ShardBatch batch = ShardBatch.CODEC.decode(command);
+    sessions.advanceClock(batch.elapsedMillis());
+    for (long version : batch.completedVersions()) {
+      openById.remove(requireNonNull(openByVersion.remove(version)).id());
+    }
+    for (ShardBatch.Admission admission : batch.admissions()) {
+      sessions.recordAdmission(admission);
+      boolean isDelete = admission.vectors().length == 0;
+      for (int row = 0; row < admission.ids().length; row++) {
+        write(admission.ids()[row], isDelete ? null : Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension));
+      }
+    }
+    return OK;
+  }
+
+  @Override
+  public byte[] saveMetadata() {
+    return METADATA_CODEC.encode(new Metadata(lastVersion, List.copyOf(openByVersion.values()), sessions.save()));
+  }
+
+  @Override
+  public List<PointStore> getStores() {
+    return List.of(rows);
+  }
+
+  @Override
+  public boolean hasUnfinishedWork() {
+    return !openById.isEmpty();
+  }
+
+  private void write(long id, float @Nullable [] vector) {
+    if (openById.containsKey(id)) {
+      checkState(false, "an id has two open intents (shardIndex, id)", shardIndex, id);
+    }
+    Row old = rows.find(id);
+    float[] oldVector = old == null ? null : old.vector();
+    if (Arrays.equals(vector, oldVector)) {
+      return;
+    }
+    var intent = new Intent(id, ++lastVersion, vector, old == null ? 0 : old.version(), oldVector);
+    if (old != null) {
+      rows.remove(id, old.version());
+    }
+    if (vector != null) {
+      rows.insert(id, intent.version(), vector, 0);
+    }
+    open(intent);
+    intentListener.accept(intent);
+  }
+
+  private void open(Intent intent) {
+    openByVersion.put(intent.version(), intent);
+    openById.put(intent.id(), intent);
+  }
+}

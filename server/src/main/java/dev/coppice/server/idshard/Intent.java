@@ -1,0 +1,9 @@
+package dev.coppice.server.idshard;
+
+/**
+ * A committed write that the cells may not have applied yet.
+ *
+ * @param newVector null for a delete
+ * @param oldVector null if the id was absent
+ */
+record Intent(long id, long version, float @Nullable [] newVector, long oldVersion, float @Nullable [] oldVector) {}

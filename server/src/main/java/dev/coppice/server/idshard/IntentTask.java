@@ -1,0 +1,50 @@
+package dev.coppice.server.idshard;
+
+/** The execution of one intent by a shard's leader: first the insertion, then the removal. */
+final class IntentTask {
+  final ShardLeader leader;
+  final Intent intent;
+  final long startNanos;
+
+  /** The requests to answer when the task is done. */
+  final List<PendingWrite> waiters = new ArrayList<>(1);
+
+  /** The leaf of the vector that the current step concerns; null if it must be routed again. */
+  @Nullable TreeNode leaf;
+
+  /** The leaf that took the new vector, once the insertion is done. */
+  long newLeafId;
+
+  boolean isInsertionDue;
+
+  IntentTask(ShardLeader leader, Intent intent, long startNanos) {
+    this.leader = leader;
+    this.intent = intent;
+    this.startNanos = startNanos;
+    isInsertionDue = intent.newVector() != null;
+  }
+
+  float[] getCurrentVector() {
+    return requireNonNull(isInsertionDue ? intent.newVector() : intent.oldVector());
+  }
+
+  void addCurrentStep(PointChanges changes) {
+    long leafId = requireNonNull(leaf).id();
+    if (isInsertionDue) {
+      changes.insertions().add(new PointChanges.Insertion(intent.id(), intent.version(), leafId, getCurrentVector()));
+      return;
+    }
+    float[] newVector = intent.newVector();
+    Departure departure = newVector == null ? null : new Departure(intent.id(), intent.version(), getCurrentVector(), newVector, newLeafId);
+    changes.removals().add(new PointChanges.Removal(intent.id(), intent.oldVersion(), leafId, departure));
+  }
+
+  /** Records that the current step is done. Returns whether another one follows. */
+  boolean advance() {
+    boolean hasNext = isInsertionDue && intent.oldVector() != null;
+    newLeafId = requireNonNull(leaf).id();
+    isInsertionDue = false;
+    leaf = null;
+    return hasNext;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.coppice.server.idshard;
+
+/**
+ * The one kind of entry in an ID shard's log. The leader has one in flight at a time and builds it
+ * from the applied state, so every decision in it holds when it is applied.
+ *
+ * @param elapsedMillis monotonic time since the leader's previous batch, which ages the sessions
+ * @param completedVersions intents that the cells have applied; they close before any new one opens
+ */
+record ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> admissions) {
+  static final RecordCodec<ShardBatch> CODEC = RecordCodec.of(ShardBatch.class);
+
+  /**
+   * The part of a request that is admitted. {@code vectors} is empty for a delete.
+   *
+   * @param refusedIds the rest, which a retry of the request may still apply
+   */
+  record Admission(String clientId, long sequence, long minOpenSequence, long[] ids, float[] vectors, long[] refusedIds) {}
+}

@@ -1,0 +1,189 @@
+package dev.coppice.server.idshard;
+
+/**
+ * The leader role of an ID shard. It commits a batch of intents, has the cells apply them, and then
+ * acknowledges. A new leader first resumes the intents that are open.
+ */
+public final class ShardLeader implements LeaderRole {
+  /** Completions wait this long for a batch that would be proposed anyway. */
+  private static final long COMPLETION_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final int MAX_WAITING_COUNT = 4096;
+
+  /** The limit on waiting and open rows, in vector components. */
+  private static final long MAX_COMPONENTS_IN_PROGRESS = 2 << 20;
+
+  private final NodeContext context;
+  private final Replica replica;
+  private final IdShard shard;
+  private final CellWriter cellWriter;
+  private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>();
+
+  /** The requests that left the queue and may not have been answered. */
+  private final List<PendingWrite> admittedWrites = new ArrayList<>();
+
+  private final Long2ObjectMap<IntentTask> openTasks = new Long2ObjectOpenHashMap<>();
+  private final LongArrayList completedVersions = new LongArrayList();
+  private @Nullable AdmissionRound roundInFlight;
+  private long waitingRowCount;
+  private long lastBatchNanos;
+  private boolean isAdmissionScheduled;
+  private boolean isCompletionDue;
+  private boolean isClosed;
+
+  public ShardLeader(NodeContext context, Replica replica, CellWriter cellWriter) {
+    this.context = context;
+    this.replica = replica;
+    this.shard = (IdShard) replica.getMachine();
+    this.cellWriter = cellWriter;
+    lastBatchNanos = context.nanoTime();
+    context.counters().add(Counter.INTENTS_RESUMED, shard.getOpenIntents().size());
+    shard.getOpenIntents().forEach(this::startTask);
+    shard.setIntentListener(this::startTask);
+  }
+
+  @Override
+  public void handle(Request request) {
+    if (!(request.getMessage() instanceof WriteRequest message)) {
+      request.replyError(ErrorCode.INVALID_ARGUMENT, "an ID shard does not handle " + request.getMessage().getClass().getSimpleName());
+      return;
+    }
+    int dimension = context.getSettings().dimension();
+    // Only the queue counts: intents that wait for a dead cell must not stop writes to healthy ones.
+    if (waitingWrites.size() >= MAX_WAITING_COUNT
+        || waitingRowCount * dimension > MAX_COMPONENTS_IN_PROGRESS
+        || (long) openTasks.size() * dimension > 8 * MAX_COMPONENTS_IN_PROGRESS) {
+      request.replyError(ErrorCode.OVERLOADED, "ID shard %d has too many writes in progress".formatted(shard.getShardIndex()));
+      return;
+    }
+    var write = new PendingWrite(context.scheduler(), message, request);
+    write.isProposed = isPossiblyAdmitted(message);
+    waitingWrites.add(write);
+    waitingRowCount += message.ids().length;
+    scheduleAdmission();
+  }
+
+  @Override
+  public void tick() {
+    admittedWrites.removeIf(PendingWrite::isAnswered);
+    if (!waitingWrites.isEmpty()) {
+      scheduleAdmission();
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    shard.setIntentListener(_ -> {});
+    var unknown = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the ID shard's leader changed");
+    admittedWrites.forEach(write -> write.reply(unknown));
+    waitingWrites.forEach(write -> write.reply(new RedirectReply(0, null)));
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  IdShard getShard() {
+    return shard;
+  }
+
+  /** Returns the id's task unless the cells have applied it, even if that is not logged yet. */
+  @Nullable IntentTask getOpenTask(long id) {
+    return openTasks.get(id);
+  }
+
+  void scheduleAdmission() {
+    if (!isAdmissionScheduled) {
+      isAdmissionScheduled = true;
+      context.scheduler().defer(this::admitWrites);
+    }
+  }
+
+  /** Answers a committed request once none of its ids has an open intent. */
+  void awaitOpenIntents(PendingWrite write) {
+    for (long id : write.message.ids()) {
+      IntentTask task = openTasks.get(id);
+      if (task != null && !write.refusedIds.contains(id)) {
+        write.waitFor(task);
+      }
+    }
+    write.onAdmitted();
+  }
+
+  void onTaskDone(IntentTask task) {
+    if (isClosed) {
+      return;
+    }
+    openTasks.remove(task.intent.id());
+    context.counters().increment(Counter.POINTS_WRITTEN);
+    task.waiters.forEach(write -> write.onTaskDone(task));
+    if (completedVersions.isEmpty()) {
+      context.scheduler().schedule(
+          COMPLETION_DELAY_NANOS,
+          () -> {
+            isCompletionDue = !completedVersions.isEmpty();
+            scheduleAdmission();
+          });
+    }
+    completedVersions.add(task.intent.version());
+    if (!waitingWrites.isEmpty()) {
+      scheduleAdmission();
+    }
+  }
+
+  private boolean isPossiblyAdmitted(WriteRequest message) {
+    return shard.getSessions().getRefusedIds(message.clientId(), message.sequence()) != null
+        || (roundInFlight != null
+            && roundInFlight.admissions.stream()
+                .anyMatch(admission -> admission.sequence() == message.sequence() && admission.clientId().equals(message.clientId())));
+  }
+
+  private void startTask(Intent intent) {
+    var task = new IntentTask(this, intent, context.nanoTime());
+    if (roundInFlight != null && task.isInsertionDue) {
+      task.leaf = roundInFlight.newLeaves.get(intent.id());
+    }
+    openTasks.put(intent.id(), task);
+    cellWriter.submit(task);
+  }
+
+  private void admitWrites() {
+    isAdmissionScheduled = false;
+    if (isClosed || roundInFlight != null) {
+      return;
+    }
+    var round = new AdmissionRound(context, this, cellWriter);
+    for (int count = waitingWrites.size(); count > 0; count--) {
+      PendingWrite write = waitingWrites.remove();
+      if (write.isAnswered() || (!round.isFull() && round.offer(write))) {
+        waitingRowCount -= write.message.ids().length;
+        admittedWrites.add(write);
+      } else {
+        waitingWrites.add(write);
+      }
+    }
+    if (!round.admissions.isEmpty() || isCompletionDue) {
+      proposeBatch(round);
+    }
+  }
+
+  private void proposeBatch(AdmissionRound round) {
+    long elapsedMillis = NANOSECONDS.toMillis(context.nanoTime() - lastBatchNanos);
+    lastBatchNanos += MILLISECONDS.toNanos(elapsedMillis);
+    byte[] command = ShardBatch.CODEC.encode(new ShardBatch(elapsedMillis, completedVersions.toLongArray(), round.admissions));
+    completedVersions.clear();
+    isCompletionDue = false;
+    roundInFlight = round;
+    replica.propose(
+        command,
+        _ -> {
+          roundInFlight = null;
+          if (!isClosed) {
+            round.admittedWrites.forEach(this::awaitOpenIntents);
+            admittedWrites.removeIf(PendingWrite::isAnswered);
+            scheduleAdmission();
+          }
+        });
+  }
+}

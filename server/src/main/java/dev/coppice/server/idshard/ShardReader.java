@@ -1,0 +1,94 @@
+package dev.coppice.server.idshard;
+
+/** Serves gets and exports from the local replicas of ID shards. */
+public final class ShardReader {
+  private static final long CURSOR_TIMEOUT_NANOS = SECONDS.toNanos(60);
+  private static final int MAX_CURSOR_COUNT = 64;
+
+  private record Export(Snapshot snapshot, RowCursor cursor, long lastUseNanos) {}
+
+  private final NodeContext context;
+  private final ReplicaSet replicas;
+
+  /** Each page gets a new cursor id, so a request whose reply was lost cannot skip a page. */
+  private final Long2ObjectMap<Export> exports = new Long2ObjectLinkedOpenHashMap<>();
+
+  public ShardReader(NodeContext context, ReplicaSet replicas) {
+    this.context = context;
+    this.replicas = replicas;
+  }
+
+  public void getPoint(GetRequest message, Request request) {
+    readShard(
+        Ids.findShardIndex(message.id(), context.getSettings().shardCount()),
+        request,
+        rows -> {
+          Row row = rows.find(message.id());
+          request.reply(new GetReply(row == null ? null : row.vector()));
+        });
+  }
+
+  public void exportPage(ExportRequest message, Request request) {
+    if (message.cursorId() != 0) {
+      Export export = exports.remove(message.cursorId());
+      if (export == null) {
+        request.replyError(ErrorCode.NOT_FOUND, "the export cursor has expired");
+      } else {
+        readPage(export.snapshot(), export.cursor(), request);
+      }
+    } else if (exports.size() >= MAX_CURSOR_COUNT) {
+      request.replyError(ErrorCode.OVERLOADED, "the node already serves %d exports".formatted(exports.size()));
+    } else {
+      readShard(
+          message.shardIndex(),
+          request,
+          rows -> {
+            Snapshot snapshot = rows.acquireSnapshot();
+            readPage(snapshot, snapshot.openCursor(), request);
+          });
+    }
+  }
+
+  public void expireCursors() {
+    for (long cursorId : exports.keySet().toLongArray()) {
+      if (context.nanoTime() - exports.get(cursorId).lastUseNanos() > CURSOR_TIMEOUT_NANOS) {
+        exports.remove(cursorId).snapshot().release();
+      }
+    }
+  }
+
+  private void readShard(int shardIndex, Request request, Consumer<PointStore> onReady) {
+    long groupId = Ids.getShardGroupId(shardIndex);
+    Replica replica = replicas.getServing(groupId);
+    if (replica == null) {
+      request.reply(replicas.createRedirect(groupId));
+    } else {
+      replica.read(request, () -> onReady.accept(((IdShard) replica.getMachine()).getRows()));
+    }
+  }
+
+  private void readPage(Snapshot snapshot, RowCursor cursor, Request request) {
+    int dimension = context.getSettings().dimension();
+    int maxCount = PointChanges.getMaxCount(4 * context.tuning().chunkBytes(), dimension);
+    long nextCursorId = context.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
+    context.workers().submit(
+        Workers.Lane.COPY,
+        () -> {
+          var ids = new LongArrayList();
+          float[] vectors = new float[maxCount * dimension];
+          while (ids.size() < maxCount && cursor.next()) {
+            cursor.copyVector(vectors, ids.size() * dimension);
+            ids.add(cursor.getId());
+          }
+          return new ExportReply(ids.size() < maxCount ? 0 : nextCursorId, ids.toLongArray(), Arrays.copyOf(vectors, ids.size() * dimension));
+        },
+        page -> {
+          if (page.cursorId() == 0) {
+            snapshot.release();
+          } else {
+            exports.put(page.cursorId(), new Export(snapshot, cursor, context.nanoTime()));
+          }
+          request.reply(page);
+        });
+  }
+}

@@ -1,0 +1,80 @@
+package dev.coppice.server.membership;
+
+/**
+ * Gets the map from a seed. The first seed founds a cluster only once every other seed has answered
+ * that it has none, so a first seed that lost its disk joins like any other node.
+ */
+public final class ClusterJoiner {
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+  private static final int CELL_VOTER_COUNT = 3;
+  private static final int METADATA_VOTER_COUNT = 5;
+
+  private final Rpc rpc;
+  private final NodeRecord self;
+  private final List<String> seeds;
+  private final @Nullable ClusterSettings foundingSettings;
+  private final Consumer<ClusterMap> onJoined;
+  private final Map<String, NodeRecord> waitingSeeds = new LinkedHashMap<>();
+  private boolean isDone;
+
+  /** {@code foundingSettings} is null if this node must not found a cluster. */
+  public ClusterJoiner(Rpc rpc, NodeRecord self, List<String> seeds, @Nullable ClusterSettings foundingSettings, Consumer<ClusterMap> onJoined) {
+    this.rpc = rpc;
+    this.self = self;
+    this.seeds = seeds;
+    this.foundingSettings = foundingSettings;
+    this.onJoined = onJoined;
+  }
+
+  public void start() {
+    seeds.forEach(this::askSeed);
+  }
+
+  private void askSeed(String seed) {
+    if (!isDone) {
+      rpc.call(seed, new JoinRequest(), SECONDS.toNanos(5), 4, reply -> handleReply(seed, reply));
+    }
+  }
+
+  private void handleReply(String seed, Message reply) {
+    if (isDone) {
+      return;
+    }
+    if (reply instanceof JoinReply join) {
+      if (join.map() != null) {
+        finish(ClusterMap.create(join.map()));
+        return;
+      }
+      waitingSeeds.put(seed, join.node());
+      if (foundingSettings != null && waitingSeeds.keySet().containsAll(seeds) && self.equals(waitingSeeds.get(seeds.getFirst()))) {
+        finish(createGenesis(foundingSettings));
+        return;
+      }
+    }
+    rpc.getScheduler().schedule(RETRY_DELAY_NANOS, () -> askSeed(seed));
+  }
+
+  private void finish(ClusterMap map) {
+    isDone = true;
+    onJoined.accept(map);
+  }
+
+  private ClusterMap createGenesis(ClusterSettings settings) {
+    List<NodeRecord> nodes = seeds.stream().map(seed -> requireNonNull(waitingSeeds.get(seed))).distinct().toList();
+    var facts = new ArrayList<Fact>(nodes);
+    facts.add(new Region(TreeNode.createLeaf(TreeNode.ROOT_ID, Ids.FIRST_LABEL)));
+    facts.add(createPlacement(Ids.DIRECTORY, nodes, 0, METADATA_VOTER_COUNT));
+    facts.add(createPlacement(Ids.FIRST_LABEL, nodes, 1, CELL_VOTER_COUNT));
+    for (int shardIndex = 0; shardIndex < settings.shardCount(); shardIndex++) {
+      facts.add(createPlacement(Ids.getShardGroupId(shardIndex), nodes, shardIndex, METADATA_VOTER_COUNT));
+    }
+    var map = new ClusterMap(rpc.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE), settings);
+    map.learn(facts);
+    return map;
+  }
+
+  private static Placement createPlacement(long groupId, List<NodeRecord> nodes, int firstIndex, int voterCount) {
+    long[] voters = IntStream.range(0, Math.min(voterCount, nodes.size())).mapToLong(index -> nodes.get((firstIndex + index) % nodes.size()).nodeId()).toArray();
+    return new Placement(groupId, 1, voters, new long[0]);
+  }
+}

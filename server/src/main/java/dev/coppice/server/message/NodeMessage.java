@@ -1,0 +1,130 @@
+package dev.coppice.server.message;
+
+/** The messages that only nodes may send. */
+public sealed interface NodeMessage extends Message {
+  /** A request that the leader of a group handles. */
+  sealed interface LeaderRequest extends NodeMessage {
+    long groupId();
+  }
+
+  /** Asks a seed for its cluster. */
+  record JoinRequest() implements NodeMessage {}
+
+  /** The seed's identity, and its map unless it has no cluster yet. */
+  record JoinReply(NodeRecord node, @Nullable MapDelta map) implements NodeMessage {}
+
+  /** How far a node's WAL was durable during the run that {@code bootId} names. */
+  record DiskPosition(long nodeId, long bootId, long durableSequence) {}
+
+  /** Asks for the highest {@link DiskPosition} that the receiver has seen from a node. */
+  record WitnessRequest(long nodeId) implements NodeMessage {}
+
+  /** The reply to a {@link WitnessRequest}; also sent unasked to a node that claims less. */
+  record WitnessReport(DiskPosition position) implements NodeMessage {}
+
+  /** One Raft message between two members. */
+  record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}
+
+  /** The Raft messages of one turn, for all groups. */
+  record RaftBatch(DiskPosition sender, List<RaftPacket> packets) implements NodeMessage {}
+
+  /** Creates the first replica of a new cell. */
+  record CreateGroup(Placement placement) implements NodeMessage {}
+
+  /** Asks a replica to pin a snapshot whose index is at least {@code minIndex}. */
+  record SnapshotRequest(long groupId, long minIndex) implements NodeMessage {}
+
+  /** A pinned snapshot. {@code fileSizes} follows the order of {@code image.getFileIds()}. */
+  record SnapshotOffer(long sessionId, SnapshotMetadata metadata, MachineImage image, long[] fileSizes) implements NodeMessage {}
+
+  /** Reads a pinned file from {@code offset}. */
+  record ChunkRequest(long sessionId, long fileId, long offset) implements NodeMessage {}
+
+  /** The next bytes of a file. */
+  record ChunkReply(byte[] bytes) implements NodeMessage {}
+
+  /** Ends a snapshot session. {@code isCorrupt} asks the source to verify its files. */
+  record SnapshotRelease(long sessionId, boolean isCorrupt) implements NodeMessage {}
+
+  /**
+   * Asks a replica for its nearest points within a closed ball.
+   *
+   * @param lookbackNanos how far before its arrival the request needs departure records
+   */
+  record ScanRequest(long label, float[] query, int k, double squaredRadius, long lookbackNanos) implements NodeMessage {}
+
+  /**
+   * The result of a linearizable read of a whole cell.
+   *
+   * @param leafIds the leaves that the cell owned in the state that was read, sorted
+   * @param departures the recent departures whose two vectors both lie in the ball
+   * @param coveredNanos {@code departures} is complete for this long before the reply
+   */
+  record ScanReply(long[] leafIds, long[] ids, double[] squaredDistances, List<Departure> departures, long coveredNanos, long vectorsScanned)
+      implements NodeMessage {}
+
+  /** Succeeds if the group has a leader with a majority. */
+  record QuorumProbe(long groupId) implements LeaderRequest {}
+
+  /** Applies the changes whose leaves the cell owns. It is safe to repeat. */
+  record CellWrite(long groupId, List<Watermark> watermarks, PointChanges changes) implements LeaderRequest {}
+
+  /** The changes of all leaves except {@code unownedLeafIds} are durable and visible. */
+  record CellWriteReply(long[] unownedLeafIds) implements NodeMessage {}
+
+  /** Starts one attempt to copy a handoff's points, and discards those of earlier attempts. */
+  record HandoffStage(long groupId, HandoffAttempt attempt) implements LeaderRequest {}
+
+  /** Adds chunk number {@code chunkIndex} to the staged points. */
+  record HandoffChunk(long groupId, HandoffAttempt attempt, int chunkIndex, PointChanges changes) implements LeaderRequest {}
+
+  /** Makes the recipient the owner, provided that it has staged {@code chunkCount} chunks. */
+  record HandoffActivate(long groupId, HandoffAttempt attempt, int chunkCount, LeafTransfer transfer) implements LeaderRequest {}
+
+  /** Asks the donor whether a handoff is still open; the answer is accepted or refused. */
+  record HandoffInquiry(long groupId, long handoffId) implements LeaderRequest {}
+
+  /** The reply to each handoff request. */
+  record HandoffReply(HandoffStatus status) implements NodeMessage {}
+
+  /** The state of a handoff after a request. */
+  enum HandoffStatus {
+    ACCEPTED,
+    REFUSED,
+    ACTIVATED
+  }
+
+  /** Delivers a decision of the planner. It has no reply. */
+  record OperationOrder(Operation operation) implements LeaderRequest {
+    @Override
+    public long groupId() {
+      return operation.groupId();
+    }
+  }
+
+  /**
+   * A node's periodic report to the directory, whose reply is a map delta.
+   *
+   * @param isComplete whether {@code replicas} lists every replica, or only those that changed
+   * @param facts what the node knows and the directory has not published
+   */
+  record NodeReport(
+      NodeRecord node, DiskPosition position, NodeLoad load, List<ReplicaReport> replicas, boolean isComplete, long mapVersion, List<Fact> facts)
+      implements LeaderRequest {
+    @Override
+    public long groupId() {
+      return Ids.DIRECTORY;
+    }
+  }
+
+  /** The map delta that the reporting node lacks. */
+  record ReportReply(MapDelta delta, boolean needsCompleteReport) implements NodeMessage {}
+
+  /** Forwards an operator's request to the directory. */
+  record DirectoryRequest(ClientMessage request) implements LeaderRequest {
+    @Override
+    public long groupId() {
+      return Ids.DIRECTORY;
+    }
+  }
+}

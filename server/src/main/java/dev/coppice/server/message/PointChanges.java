@@ -1,0 +1,36 @@
+package dev.coppice.server.message;
+
+/**
+ * Changes to the rows of a cell. A key (id, version) is inserted once and removed once, so applying
+ * all insertions before all removals is always right.
+ */
+public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
+  /** A new row. A leaf id denotes one region for ever, so the cell need not route the vector. */
+  public record Insertion(long id, long version, long leafId, float[] vector) {}
+
+  /** The removal of a row; {@code departure} is null for a delete. */
+  public record Removal(long id, long version, long leafId, @Nullable Departure departure) {}
+
+  /** Returns an empty instance whose lists the caller fills before it shares them. */
+  public static PointChanges createMutable() {
+    return new PointChanges(new ArrayList<>(), new ArrayList<>());
+  }
+
+  /** Returns how many changes fit one message, which is about {@code maxBytes} of vectors. */
+  public static int getMaxCount(int maxBytes, int dimension) {
+    return Math.max(1, maxBytes / (Float.BYTES * dimension + 32));
+  }
+
+  public int getCount() {
+    return insertions.size() + removals.size();
+  }
+
+  public void applyTo(PointStore store) {
+    for (Insertion insertion : insertions) {
+      store.insert(insertion.id(), insertion.version(), insertion.vector(), 0);
+    }
+    for (Removal removal : removals) {
+      store.remove(removal.id(), removal.version());
+    }
+  }
+}

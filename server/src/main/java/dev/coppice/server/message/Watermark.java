@@ -1,0 +1,22 @@
+package dev.coppice.server.message;
+
+/**
+ * A committed fact about one ID shard: every intent up to {@code version} has completed, except
+ * {@code openVersions} (sorted).
+ *
+ * <p>A cell ignores the insertion of a completed version. Each removal comes with a watermark that
+ * covers the removed version, so a delayed insertion cannot revive it and no tombstone is needed.
+ */
+public record Watermark(int shardIndex, long version, long[] openVersions) {
+  public boolean isCompleted(long intentVersion) {
+    return intentVersion <= version && Arrays.binarySearch(openVersions, intentVersion) < 0;
+  }
+
+  /** Returns the watermark of the versions that either one knows to be completed. */
+  public Watermark merge(Watermark other) {
+    Watermark higher = version >= other.version ? this : other;
+    Watermark lower = version >= other.version ? other : this;
+    long[] stillOpen = Arrays.stream(higher.openVersions).filter(open -> !lower.isCompleted(open)).toArray();
+    return new Watermark(shardIndex, higher.version, stillOpen);
+  }
+}

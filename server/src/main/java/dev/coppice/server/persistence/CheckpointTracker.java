@@ -1,0 +1,98 @@
+package dev.coppice.server.persistence;
+
+/**
+ * Decides which WAL files and segment files may go. A checkpoint needs its own record, all later
+ * records and the files that it names, until the checkpoint that supersedes it is durable.
+ */
+final class CheckpointTracker {
+  private record Checkpoint(long sequence, int byteCount, long[] fileIds) {}
+
+  private final WriteAheadLog wal;
+  private final DiskSegmentStorage segments;
+
+  /** The newest checkpoint of each subject, oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<Checkpoint> newest = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The sequences of the checkpoints that a recovery may still need. */
+  private final LongRBTreeSet neededSequences = new LongRBTreeSet();
+
+  private final Long2IntOpenHashMap fileReferenceCounts = new Long2IntOpenHashMap();
+
+  /** Files that no store uses any more and that a checkpoint still names. */
+  private final LongSet releasedFileIds = new LongOpenHashSet();
+
+  private long checkpointBytes;
+
+  CheckpointTracker(WriteAheadLog wal, DiskSegmentStorage segments) {
+    this.wal = wal;
+    this.segments = segments;
+    segments.setDeletionListener(this::releaseFile);
+  }
+
+  /** Records a checkpoint. Calls must come in the order of {@code sequence}. */
+  void add(long subjectId, long sequence, int byteCount, long[] fileIds) {
+    for (long fileId : fileIds) {
+      fileReferenceCounts.addTo(fileId, 1);
+    }
+    remove(subjectId, sequence);
+    newest.put(subjectId, new Checkpoint(sequence, byteCount, fileIds));
+    neededSequences.add(sequence);
+    checkpointBytes += byteCount;
+  }
+
+  /** Drops the subject's checkpoint once the record at {@code sequence} is durable. */
+  void remove(long subjectId, long sequence) {
+    Checkpoint previous = newest.remove(subjectId);
+    if (previous == null) {
+      return;
+    }
+    checkpointBytes -= previous.byteCount();
+    wal.whenDurable(
+        sequence,
+        () -> {
+          neededSequences.remove(previous.sequence());
+          for (long fileId : previous.fileIds()) {
+            if (fileReferenceCounts.addTo(fileId, -1) == 1) {
+              fileReferenceCounts.remove(fileId);
+              if (releasedFileIds.remove(fileId)) {
+                segments.unlink(fileId);
+              }
+            }
+          }
+        });
+  }
+
+  /** Deletes a file that no store uses, as soon as no checkpoint names it. */
+  void releaseFile(long fileId) {
+    if (fileReferenceCounts.containsKey(fileId)) {
+      releasedFileIds.add(fileId);
+    } else {
+      segments.unlink(fileId);
+    }
+  }
+
+  /** Deletes the files that no checkpoint names, which a crash can leave. */
+  void deleteOrphanFiles() {
+    Arrays.stream(segments.listFileIds()).filter(fileId -> !fileReferenceCounts.containsKey(fileId)).forEach(segments::unlink);
+  }
+
+  long[] getFileIds(long subjectId) {
+    Checkpoint checkpoint = newest.get(subjectId);
+    return checkpoint == null ? new long[0] : checkpoint.fileIds();
+  }
+
+  /**
+   * Deletes the WAL files that nothing needs, and returns the subjects whose checkpoints keep the WAL
+   * too long. The allowed length grows with the checkpoints, which bounds the cost of rewriting them.
+   */
+  long[] truncateLog(long minWalBytes) {
+    if (!neededSequences.isEmpty()) {
+      wal.deleteBefore(neededSequences.firstLong());
+    }
+    long boundary = wal.getRetentionBoundary(Math.max(minWalBytes, 4 * checkpointBytes));
+    return newest.long2ObjectEntrySet().stream()
+        .takeWhile(entry -> entry.getValue().sequence() < boundary)
+        .mapToLong(Long2ObjectMap.Entry::getLongKey)
+        .toArray();
+  }
+}

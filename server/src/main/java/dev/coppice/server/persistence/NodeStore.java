@@ -1,0 +1,168 @@
+package dev.coppice.server.persistence;
+
+/** The durable state of a node: its identity, its map and the logs and checkpoints of its replicas. */
+public final class NodeStore {
+  /** The subject id of the node's own checkpoint, which no group has. */
+  private static final long NODE_SUBJECT = 0;
+
+  private static final RecordCodec<WalRecord> CODEC = RecordCodec.of(WalRecord.class);
+
+  private final WriteAheadLog wal;
+  private final DiskSegmentStorage segments;
+  private final CheckpointTracker checkpoints;
+  private final RecoveredState state = new RecoveredState();
+  private final long bootSequence;
+  private final long bootId;
+  private final Long2ObjectMap<DiskPosition> unsavedPositions = new Long2ObjectLinkedOpenHashMap<>();
+  private List<ReplicaCheckpoint> recoveredReplicas;
+
+  /**
+   * Replays the WAL. An empty disk gets a new node id.
+   *
+   * @throws CorruptLogException if synced data is damaged
+   */
+  public NodeStore(Disk disk, Scheduler scheduler, Workers workers, NodeTuning tuning) {
+    wal =
+        WriteAheadLog.open(
+            disk, scheduler, workers, tuning.walFileBytes(), walRecord -> state.replay(walRecord.sequence(), CODEC.decode(walRecord.payload())));
+    bootSequence = wal.getLastSequence();
+    bootId = scheduler.getRandom().nextLong();
+    segments = new DiskSegmentStorage(disk);
+    checkpoints = new CheckpointTracker(wal, segments);
+    List<RecoveredState.RecoveredReplica> replicas = state.takeReplicas();
+    replicas.sort(Comparator.comparingLong(RecoveredState.RecoveredReplica::sequence));
+    // The old node checkpoint is somewhere in the log, so all of it stays until the new one is durable.
+    checkpoints.add(NODE_SUBJECT, 0, 0, new long[0]);
+    for (var replica : replicas) {
+      checkpoints.add(replica.checkpoint().groupId(), replica.sequence(), 0, replica.checkpoint().image().getFileIds());
+    }
+    checkpoints.deleteOrphanFiles();
+    recoveredReplicas = replicas.stream().map(RecoveredState.RecoveredReplica::checkpoint).toList();
+    if (state.nodeId == 0) {
+      state.nodeId = Ids.generateNodeId(scheduler.getRandom());
+    }
+    if (state.map != null) {
+      setMap(state.map);
+    } else {
+      checkpointNode();
+    }
+  }
+
+  public long getNodeId() {
+    return state.nodeId;
+  }
+
+  public @Nullable ClusterMap getMap() {
+    return state.map;
+  }
+
+  public WriteAheadLog getWal() {
+    return wal;
+  }
+
+  public DiskSegmentStorage getSegments() {
+    return segments;
+  }
+
+  /** Returns the position of the disk when this run started. */
+  public DiskPosition getBootPosition() {
+    return new DiskPosition(state.nodeId, bootId, bootSequence);
+  }
+
+  public DiskPosition getPosition() {
+    return new DiskPosition(state.nodeId, bootId, wal.getDurableSequence());
+  }
+
+  /** Returns the replicas that the WAL held, once. */
+  public List<ReplicaCheckpoint> takeRecoveredReplicas() {
+    List<ReplicaCheckpoint> replicas = recoveredReplicas;
+    recoveredReplicas = List.of();
+    return replicas;
+  }
+
+  public void setMap(ClusterMap map) {
+    state.map = map;
+    checkpointNode();
+  }
+
+  public void saveMapChange(List<Fact> facts) {
+    wal.appendLazily(CODEC.encode(new MapChange(facts)));
+  }
+
+  public void whenAllDurable(Runnable task) {
+    wal.whenDurable(wal.getLastSequence(), task);
+  }
+
+  public long append(ReplicaAppend append) {
+    return wal.append(CODEC.encode(append));
+  }
+
+  public long checkpointReplica(ReplicaCheckpoint checkpoint) {
+    return appendCheckpoint(checkpoint.groupId(), checkpoint, checkpoint.image().getFileIds());
+  }
+
+  public void removeReplica(long groupId, long memberId) {
+    state.removedMemberIds.put(groupId, memberId);
+    checkpoints.remove(groupId, wal.append(CODEC.encode(new ReplicaRemoval(groupId, memberId))));
+  }
+
+  /** Returns whether the node has forgotten {@code memberId} or a later member of the group. */
+  public boolean isRemoved(long groupId, long memberId) {
+    return memberId <= state.removedMemberIds.get(groupId);
+  }
+
+  /** Returns the files of the group's last checkpoint. */
+  public long[] getCheckpointFileIds(long groupId) {
+    return checkpoints.getFileIds(groupId);
+  }
+
+  /** Deletes a file that no store has opened, once no checkpoint names it. */
+  public void releaseFile(long fileId) {
+    checkpoints.releaseFile(fileId);
+  }
+
+  public DiskPosition getWitnessedPosition(long nodeId) {
+    return state.witnessedPositions.getOrDefault(nodeId, new DiskPosition(nodeId, 0, 0));
+  }
+
+  /** Remembers a position that is at least as high as the last one of that node. */
+  public void witness(DiskPosition position) {
+    if (!position.equals(state.witnessedPositions.put(position.nodeId(), position))) {
+      unsavedPositions.put(position.nodeId(), position);
+    }
+  }
+
+  /** Saves the witnessed positions that changed. */
+  public void saveWitnessedPositions() {
+    if (!unsavedPositions.isEmpty()) {
+      wal.appendLazily(CODEC.encode(new WitnessChange(List.copyOf(unsavedPositions.values()))));
+      unsavedPositions.clear();
+    }
+  }
+
+  /** Shortens the WAL, and passes each group that needs a newer checkpoint to {@code checkpointGroup}. */
+  public void truncateLog(long minWalBytes, LongConsumer checkpointGroup) {
+    for (long subjectId : checkpoints.truncateLog(minWalBytes)) {
+      if (subjectId == NODE_SUBJECT) {
+        checkpointNode();
+      } else {
+        checkpointGroup.accept(subjectId);
+      }
+    }
+  }
+
+  private void checkpointNode() {
+    ClusterMap map = state.map;
+    List<ReplicaRemoval> removals =
+        state.removedMemberIds.long2LongEntrySet().stream().map(entry -> new ReplicaRemoval(entry.getLongKey(), entry.getLongValue())).toList();
+    var checkpoint = new NodeCheckpoint(state.nodeId, map == null ? null : map.createDelta(0), removals, List.copyOf(state.witnessedPositions.values()));
+    appendCheckpoint(NODE_SUBJECT, checkpoint, new long[0]);
+  }
+
+  private long appendCheckpoint(long subjectId, WalRecord checkpoint, long[] fileIds) {
+    byte[] payload = CODEC.encode(checkpoint);
+    long sequence = wal.append(payload);
+    checkpoints.add(subjectId, sequence, payload.length, fileIds);
+    return sequence;
+  }
+}

@@ -1,0 +1,61 @@
+package dev.coppice.server.persistence;
+
+/** The result of replaying the WAL. */
+public final class RecoveredState {
+  private record ReplayedReplica(long sequence, ReplicaCheckpoint checkpoint, PersistentState.Replayer replayer) {}
+
+  /** A replica's last checkpoint, brought up to date, and that checkpoint's WAL sequence. */
+  public record RecoveredReplica(long sequence, ReplicaCheckpoint checkpoint) {}
+
+  private final Long2ObjectMap<ReplayedReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
+  final Long2LongMap removedMemberIds = new Long2LongLinkedOpenHashMap();
+  final Long2ObjectMap<DiskPosition> witnessedPositions = new Long2ObjectLinkedOpenHashMap<>();
+  long nodeId;
+  @Nullable ClusterMap map;
+
+  /** Applies one record. One whose checkpoint was deleted is skipped: a later checkpoint covers it. */
+  void replay(long sequence, WalRecord walRecord) {
+    switch (walRecord) {
+      case NodeCheckpoint checkpoint -> {
+        nodeId = checkpoint.nodeId();
+        map = checkpoint.map() == null ? null : ClusterMap.create(checkpoint.map());
+        checkpoint.removals().forEach(removal -> removedMemberIds.put(removal.groupId(), removal.memberId()));
+        recordPositions(checkpoint.witnessedPositions());
+      }
+      case MapChange change -> {
+        if (map != null) {
+          map.learn(change.facts());
+        }
+      }
+      case WitnessChange change -> recordPositions(change.positions());
+      case ReplicaCheckpoint checkpoint ->
+          replicas.put(checkpoint.groupId(), new ReplayedReplica(sequence, checkpoint, new PersistentState.Replayer(checkpoint.raft())));
+      case ReplicaAppend append -> {
+        ReplayedReplica replica = replicas.get(append.groupId());
+        if (replica != null) {
+          replica.replayer().replayRecord(append.hardState(), append.entries());
+        }
+      }
+      case ReplicaRemoval removal -> {
+        replicas.remove(removal.groupId());
+        removedMemberIds.put(removal.groupId(), removal.memberId());
+      }
+    }
+  }
+
+  /** Returns the replicas and forgets them, so that their logs can be collected later. */
+  List<RecoveredReplica> takeReplicas() {
+    var recovered = new ArrayList<RecoveredReplica>();
+    for (ReplayedReplica replica : replicas.values()) {
+      ReplicaCheckpoint old = replica.checkpoint();
+      recovered.add(
+          new RecoveredReplica(replica.sequence(), new ReplicaCheckpoint(old.groupId(), old.memberId(), replica.replayer().getState(), old.image())));
+    }
+    replicas.clear();
+    return recovered;
+  }
+
+  private void recordPositions(List<DiskPosition> positions) {
+    positions.forEach(position -> witnessedPositions.put(position.nodeId(), position));
+  }
+}

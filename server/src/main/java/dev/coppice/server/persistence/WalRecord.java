@@ -1,0 +1,27 @@
+package dev.coppice.server.persistence;
+
+/** The payload of one WAL record. A checkpoint supersedes all earlier records of its subject. */
+public sealed interface WalRecord {
+  /**
+   * The state of the node apart from its replicas.
+   *
+   * @param map null until the node has joined a cluster
+   */
+  record NodeCheckpoint(long nodeId, @Nullable MapDelta map, List<ReplicaRemoval> removals, List<DiskPosition> witnessedPositions)
+      implements WalRecord {}
+
+  /** Facts that changed the map. They are also the forwarding stubs of cells that left the node. */
+  record MapChange(List<Fact> facts) implements WalRecord {}
+
+  /** Positions that peers have announced. */
+  record WitnessChange(List<DiskPosition> positions) implements WalRecord {}
+
+  /** The whole state of one replica. */
+  record ReplicaCheckpoint(long groupId, long memberId, PersistentState raft, MachineImage image) implements WalRecord {}
+
+  /** A change to a replica's hard state and log. */
+  record ReplicaAppend(long groupId, HardState hardState, List<Entry> entries) implements WalRecord {}
+
+  /** The node has forgotten {@code memberId} and must never act as it, or an earlier member, again. */
+  record ReplicaRemoval(long groupId, long memberId) implements WalRecord {}
+}

@@ -1,0 +1,41 @@
+package dev.coppice.server.query;
+
+/** Admits queries and measures their latency. */
+public final class QueryCoordinator {
+  private final NodeContext context;
+  private final ScanService scanService;
+  private final LoadMeter loadMeter;
+  private final Histogram latencyMicros = new Histogram(2);
+
+  public QueryCoordinator(NodeContext context, ScanService scanService, LoadMeter loadMeter) {
+    this.context = context;
+    this.scanService = scanService;
+    this.loadMeter = loadMeter;
+  }
+
+  /** Runs a query that has been validated. */
+  public void search(SearchRequest message, Request request) {
+    context.counters().increment(Counter.QUERIES);
+    if (loadMeter.shouldShedQuery()) {
+      context.counters().increment(Counter.QUERIES_SHED);
+      scanService.recordShedQuery(context.map().getTree().findLeaf(message.vector()).owner());
+      request.replyError(ErrorCode.OVERLOADED, "the node has more queries than it can serve; retry later");
+      return;
+    }
+    long startNanos = context.nanoTime();
+    QueryExecution.start(
+        context,
+        message,
+        reply -> {
+          latencyMicros.recordValue(NANOSECONDS.toMicros(context.nanoTime() - startNanos));
+          request.reply(reply);
+        });
+  }
+
+  /** Returns the 50th and 99th percentile of the latency in milliseconds since the previous call. */
+  public double[] takeLatencyPercentiles() {
+    double[] percentiles = {latencyMicros.getValueAtPercentile(50) / 1e3, latencyMicros.getValueAtPercentile(99) / 1e3};
+    latencyMicros.reset();
+    return percentiles;
+  }
+}

@@ -1,0 +1,290 @@
+package dev.coppice.server.query;
+
+/**
+ * One attempt to answer one query.
+ *
+ * <p>It scans the home cell, then the owners of the other leaves that the ball meets, nearest first
+ * and in growing waves. The result is complete only when each such leaf was in the state that some
+ * cell's reply was read from. The routing tree only suggests whom to ask.
+ */
+final class QueryExecution {
+  /** The reply goes out at this share of the client's timeout, so that a partial result arrives in time. */
+  private static final double REPLY_TIME_SHARE = 0.9;
+
+  /** A cell that gives no answer for this long counts as unavailable. */
+  private static final long CELL_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /** The first allowance for the transit of a scan and its reply; see {@code DepartureLog}. */
+  private static final long INITIAL_SLACK_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long MAX_STALE_DELAY_NANOS = MILLISECONDS.toNanos(50);
+  private static final double MAX_CLOCK_RATE_RATIO = 1.05;
+  private static final int FIRST_WAVE_SIZE = 8;
+
+  private record Candidate(TreeNode leaf, double lowerBound) {}
+
+  /** What the query knows of one cell. */
+  private static final class CellRead {
+    long[] leafIds = new long[0];
+    int scanNumber;
+    boolean isInFlight;
+    boolean isSynced;
+    @Nullable String address;
+    @Nullable ErrorReply failure;
+  }
+
+  /** A departure, and the number of scans that had been sent when it became known. */
+  private record SeenDeparture(Departure departure, int scanCount) {}
+
+  private final NodeContext context;
+  private final SearchRequest message;
+  private final Consumer<Message> onReply;
+  private final long startNanos;
+  private final long deadlineNanos;
+  private final long slackNanos;
+  private final NeighborCollector neighbors;
+  private final Long2ObjectMap<CellRead> reads = new Long2ObjectLinkedOpenHashMap<>(4);
+  private final List<SeenDeparture> departures = new ArrayList<>(0);
+
+  /** The leaves that the ball met and that were not yet covered, by increasing lower bound. */
+  private final List<Candidate> candidates = new ArrayList<>();
+
+  private long candidatesTreeChangeCount = -1;
+  private int waveSize = FIRST_WAVE_SIZE;
+  private int scanCount;
+  private int inFlightCount;
+  private int staleRoundCount;
+  private long vectorsScanned;
+  private boolean hasDepartureGap;
+  private boolean isWaiting;
+  private boolean isDone;
+
+  private QueryExecution(NodeContext context, SearchRequest message, long deadlineNanos, long slackNanos, Consumer<Message> onReply) {
+    this.context = context;
+    this.message = message;
+    this.deadlineNanos = deadlineNanos;
+    this.slackNanos = slackNanos;
+    this.onReply = onReply;
+    startNanos = context.nanoTime();
+    neighbors = new NeighborCollector(message.k());
+  }
+
+  static void start(NodeContext context, SearchRequest message, Consumer<Message> onReply) {
+    long deadlineNanos = context.nanoTime() + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
+    new QueryExecution(context, message, deadlineNanos, INITIAL_SLACK_NANOS, onReply).scanHomeCell();
+  }
+
+  private void scanHomeCell() {
+    scan(context.map().getTree().findLeaf(message.vector()).owner(), ReplicaPreference.LOCAL);
+  }
+
+  private void scan(long label, ReplicaPreference preference) {
+    CellRead read = reads.computeIfAbsent(label, (long _) -> new CellRead());
+    int scanNumber = ++scanCount;
+    read.isInFlight = true;
+    inFlightCount++;
+    context.caller().callReplica(
+        label,
+        preference,
+        () -> new ScanRequest(label, message.vector(), message.k(), neighbors.getSquaredRadius(), context.nanoTime() - startNanos + slackNanos),
+        Math.min(deadlineNanos, context.nanoTime() + CELL_TIMEOUT_NANOS),
+        outcome -> {
+          read.isInFlight = false;
+          inFlightCount--;
+          if (!isDone) {
+            recordOutcome(read, scanNumber, outcome);
+          }
+        });
+  }
+
+  private void recordOutcome(CellRead read, int scanNumber, GroupCaller.Outcome outcome) {
+    read.address = outcome.address();
+    read.isSynced = false;
+    if (outcome.reply() instanceof ScanReply reply) {
+      read.leafIds = reply.leafIds();
+      read.scanNumber = scanNumber;
+      for (int index = 0; index < reply.ids().length; index++) {
+        neighbors.offer(reply.ids()[index], reply.squaredDistances()[index]);
+      }
+      vectorsScanned += reply.vectorsScanned();
+      hasDepartureGap |= (context.nanoTime() - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
+      reply.departures().forEach(this::recordDeparture);
+    } else if (outcome.reply() instanceof ErrorReply error) {
+      read.failure = error;
+    }
+    // Finishing early matters only when a last slow cell may no longer be needed.
+    if (inFlightCount <= 2) {
+      advance();
+    }
+  }
+
+  private void recordDeparture(Departure departure) {
+    if (departures.stream().noneMatch(seen -> seen.departure().id() == departure.id() && seen.departure().newVersion() == departure.newVersion())) {
+      departures.add(new SeenDeparture(departure, scanCount));
+    }
+  }
+
+  private void advance() {
+    if (isDone || isWaiting) {
+      return;
+    }
+    Long2DoubleMap neededCells = findNeededCells();
+    var labelsToScan = new LongArrayList();
+    for (long label : neededCells.keySet()) {
+      CellRead read = reads.get(label);
+      if (read != null && read.isInFlight) {
+        return;
+      }
+      if (read == null || read.failure == null) {
+        labelsToScan.add(label);
+      }
+    }
+    if (labelsToScan.isEmpty() || context.nanoTime() >= deadlineNanos) {
+      finish(neededCells);
+    } else if (!repairRoutes(labelsToScan)) {
+      scanWave(labelsToScan);
+    }
+  }
+
+  /** Returns the owners of the leaves that still need a read, with their lower bounds, nearest first. */
+  private Long2DoubleMap findNeededCells() {
+    double squaredRadius = neighbors.getSquaredRadius();
+    RoutingTree tree = context.map().getTree();
+    if (candidatesTreeChangeCount != context.map().getTreeChangeCount()) {
+      candidatesTreeChangeCount = context.map().getTreeChangeCount();
+      candidates.clear();
+      tree.findLeaves(
+          message.vector(),
+          squaredRadius,
+          (leaf, lowerBound) -> {
+            if (!isCovered(leaf, 0)) {
+              candidates.add(new Candidate(leaf, lowerBound));
+            }
+          });
+      candidates.sort(Comparator.comparingDouble(Candidate::lowerBound));
+    } else {
+      double radius = Math.nextUp(Math.sqrt(squaredRadius));
+      candidates.removeIf(candidate -> candidate.lowerBound() > radius || isCovered(candidate.leaf(), 0));
+    }
+    if (candidates.isEmpty() && departures.isEmpty()) {
+      return Long2DoubleMaps.EMPTY_MAP;
+    }
+    var neededCells = new Long2DoubleLinkedOpenHashMap();
+    candidates.forEach(candidate -> neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound()));
+    for (SeenDeparture seen : departures) {
+      Departure departure = seen.departure();
+      if (!neighbors.contains(departure.id()) && departure.isInBall(message.vector(), squaredRadius)) {
+        // The insertion preceded the departure, so any scan sent after this record was seen finds it.
+        TreeNode leaf = tree.findLeaf(departure.newVector());
+        if (!isCovered(leaf, seen.scanCount())) {
+          context.counters().increment(Counter.DEPARTURES_FOLLOWED);
+          neededCells.put(leaf.owner(), 0);
+        }
+      }
+    }
+    return neededCells;
+  }
+
+  private boolean isCovered(TreeNode leaf, int afterScanNumber) {
+    CellRead read = reads.get(leaf.owner());
+    return read != null && read.scanNumber > afterScanNumber && Arrays.binarySearch(read.leafIds, leaf.id()) >= 0;
+  }
+
+  /**
+   * A cell that has answered and is needed again does not own what the tree says, or does not own it
+   * yet. Syncs with the node that answered, and returns true if the query waits for that.
+   */
+  private boolean repairRoutes(LongList labels) {
+    for (long label : labels) {
+      CellRead read = reads.get(label);
+      if (read != null && !read.isSynced) {
+        read.isSynced = true;
+        isWaiting = true;
+        context.counters().increment(Counter.QUERY_STALE_ROUTES);
+        long delayNanos = Math.min(MAX_STALE_DELAY_NANOS, MILLISECONDS.toNanos(staleRoundCount++));
+        MapSynchronizer synchronizer = context.synchronizer();
+        synchronizer.sync(read.address == null ? synchronizer.chooseAnyAddress() : read.address, () -> context.scheduler().schedule(delayNanos, this::resume));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void resume() {
+    isWaiting = false;
+    advance();
+  }
+
+  private void scanWave(LongList labels) {
+    // Without a radius yet, the next cell or two will give one that excludes most of the others.
+    boolean hasRadius = Double.isFinite(neighbors.getSquaredRadius());
+    int count = Math.min(labels.size(), hasRadius ? waveSize : Math.max(1, waveSize / 4));
+    waveSize = Math.min(2 * waveSize, 256);
+    for (int index = 0; index < count; index++) {
+      scan(labels.getLong(index), ReplicaPreference.LEAST_LOADED);
+    }
+  }
+
+  private void finish(Long2DoubleMap missingCells) {
+    isDone = true;
+    // One scan is an atomic read; several need the departures since the query started.
+    if (hasDepartureGap && scanCount > 1 && (missingCells.isEmpty() || message.allowPartial())) {
+      restart();
+      return;
+    }
+    if (missingCells.isEmpty()) {
+      replyWithNeighbors(missingCells);
+      return;
+    }
+    CellRead read = reads.get(missingCells.keySet().iterator().nextLong());
+    ErrorReply failure = read == null || read.failure == null ? createDeadlineError() : read.failure;
+    if (message.allowPartial() && failure.code() != ErrorCode.OVERLOADED) {
+      context.counters().increment(Counter.QUERIES_PARTIAL);
+      replyWithNeighbors(missingCells);
+    } else {
+      fail(failure);
+    }
+  }
+
+  private void restart() {
+    if (context.nanoTime() >= deadlineNanos) {
+      fail(createDeadlineError());
+      return;
+    }
+    context.counters().increment(Counter.QUERY_RESTARTS);
+    long newSlackNanos = Math.min(4 * slackNanos, CELL_TIMEOUT_NANOS);
+    context.scheduler().schedule(MILLISECONDS.toNanos(1), () -> new QueryExecution(context, message, deadlineNanos, newSlackNanos, onReply).scanHomeCell());
+  }
+
+  private void replyWithNeighbors(Long2DoubleMap missingCells) {
+    var addresses = new ArrayList<@Nullable String>(reads.size());
+    for (CellRead read : reads.values()) {
+      if (!addresses.contains(read.address)) {
+        addresses.add(read.address);
+      }
+    }
+    double exactWithinDistance = Double.POSITIVE_INFINITY;
+    for (double lowerBound : missingCells.values()) {
+      exactWithinDistance = Math.min(exactWithinDistance, lowerBound);
+    }
+    onReply.accept(
+        new SearchReply(
+            neighbors.getIds(),
+            neighbors.getSquaredDistances(),
+            missingCells.keySet().toLongArray(),
+            exactWithinDistance,
+            reads.size(),
+            addresses.size(),
+            vectorsScanned,
+            context.map().getVersion()));
+  }
+
+  private void fail(ErrorReply error) {
+    context.counters().increment(Counter.QUERIES_FAILED);
+    onReply.accept(error);
+  }
+
+  private ErrorReply createDeadlineError() {
+    return new ErrorReply(ErrorCode.DEADLINE_EXCEEDED, "the query did not finish within timeout_ms=" + message.timeoutMillis());
+  }
+}

@@ -1,0 +1,61 @@
+package dev.coppice.server.query;
+
+/** One pass over a cell for the queries that were queued together. Only {@link #run} leaves the owner thread. */
+final class ScanPass {
+  /** A scan that has passed the read barrier. */
+  record QueuedScan(ScanRequest message, Request request, long arrivalNanos, double estimatedNanos) {}
+
+  final Cell cell;
+  final List<QueuedScan> scans;
+  private final long[] leafIds;
+  private final Snapshot snapshot;
+  private final NeighborCollector[] collectors;
+  private long vectorsScanned;
+  long elapsedNanos;
+
+  ScanPass(Cell cell, List<QueuedScan> scans) {
+    this.cell = cell;
+    this.scans = scans;
+    leafIds = cell.getRegions().leafIds();
+    snapshot = cell.getPoints().acquireSnapshot();
+    collectors = new NeighborCollector[scans.size()];
+  }
+
+  void run(Searcher searcher, Workers workers) {
+    long startNanos = workers.readWorkClockNanos(0);
+    float[][] queries = new float[collectors.length][];
+    for (int index = 0; index < queries.length; index++) {
+      ScanRequest message = scans.get(index).message();
+      queries[index] = message.query();
+      collectors[index] = new NeighborCollector(message.k());
+      collectors[index].limitRadius(message.squaredRadius());
+    }
+    vectorsScanned = searcher.search(snapshot, queries, collectors, queries.length);
+    elapsedNanos = workers.readWorkClockNanos(vectorsScanned) - startNanos;
+  }
+
+  void sendReplies(Counters counters, long nowNanos) {
+    snapshot.release();
+    counters.increment(Counter.SCAN_PASSES);
+    counters.add(Counter.SCANS, collectors.length);
+    counters.add(Counter.SCAN_NANOS, elapsedNanos);
+    counters.add(Counter.VECTORS_SCANNED, vectorsScanned);
+    DepartureLog departures = cell.getDepartures();
+    for (int index = 0; index < collectors.length; index++) {
+      QueuedScan scan = scans.get(index);
+      NeighborCollector collector = collectors[index];
+      float[] query = scan.message().query();
+      long sinceNanos = Math.max(scan.arrivalNanos() - scan.message().lookbackNanos(), departures.getHorizonNanos());
+      cell.getLoad().recordCompletedScan((double) elapsedNanos / collectors.length, query, collector.getSquaredRadius(), collector.size() > 0);
+      scan.request()
+          .reply(
+              new ScanReply(
+                  leafIds,
+                  collector.getIds(),
+                  collector.getSquaredDistances(),
+                  departures.findInBall(sinceNanos, query, collector.getSquaredRadius()),
+                  nowNanos - sinceNanos,
+                  vectorsScanned / collectors.length));
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package dev.coppice.server.replica;
+
+/** What a replica does while it leads. One instance lasts for one term. */
+public interface LeaderRole {
+  void handle(Request request);
+
+  /** Runs about twice a second. */
+  default void tick() {}
+
+  /** Ends the role. Proposals that are still open then fail. */
+  void close();
+}

@@ -1,0 +1,21 @@
+package dev.coppice.server.replica;
+
+/** An image of a state machine whose segment files exist until it is closed. */
+final class PinnedImage implements AutoCloseable {
+  private final List<Snapshot> snapshots;
+  private final MachineImage image;
+
+  PinnedImage(StateMachine machine) {
+    snapshots = machine.getStores().stream().map(PointStore::acquireSnapshot).toList();
+    image = new MachineImage(machine.saveMetadata(), snapshots.stream().map(Snapshot::createManifest).toList());
+  }
+
+  MachineImage getImage() {
+    return image;
+  }
+
+  @Override
+  public void close() {
+    snapshots.forEach(Snapshot::release);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.coppice.server.replica;
+
+/** A leader's proposals, from their submission until they may be acknowledged. */
+final class ProposalQueue {
+  private record Waiting(byte[] command, Consumer<Message> onReply) {}
+
+  private record Submitted(long term, long index, Consumer<Message> onReply) {}
+
+  private record Applied(long index, Runnable onReportable, Runnable onFailure) {}
+
+  private static final ErrorReply TERM_ENDED = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the entry was acknowledged");
+
+  private final RaftNode raft;
+
+  /** Proposals wait here until the end of the turn, and during a leadership transfer. */
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+
+  private final Deque<Submitted> submitted = new ArrayDeque<>();
+  private final Deque<Applied> applied = new ArrayDeque<>();
+
+  ProposalQueue(RaftNode raft) {
+    this.raft = raft;
+  }
+
+  void add(byte[] command, Consumer<Message> onReply) {
+    waiting.add(new Waiting(command, onReply));
+  }
+
+  void whenReportable(Runnable task) {
+    applied.add(new Applied(raft.getAppliedIndex(), task, () -> {}));
+  }
+
+  boolean canSubmit() {
+    return !waiting.isEmpty() && raft.isReadyLeader();
+  }
+
+  void submitWaiting() {
+    while (canSubmit()) {
+      Waiting proposal = waiting.remove();
+      submitted.add(new Submitted(raft.getTerm(), raft.propose(proposal.command()), proposal.onReply()));
+    }
+  }
+
+  void recordReply(Entry entry, Message reply) {
+    Submitted first = submitted.peek();
+    if (first != null && first.index() == entry.index() && first.term() == entry.term()) {
+      submitted.remove();
+      applied.add(new Applied(entry.index(), () -> first.onReply().accept(reply), () -> first.onReply().accept(TERM_ENDED)));
+    }
+  }
+
+  void completeUpTo(long reportableIndex) {
+    while (!applied.isEmpty() && applied.element().index() <= reportableIndex) {
+      applied.remove().onReportable().run();
+    }
+  }
+
+  void failAll() {
+    while (!applied.isEmpty()) {
+      applied.remove().onFailure().run();
+    }
+    while (!submitted.isEmpty()) {
+      submitted.remove().onReply().accept(TERM_ENDED);
+    }
+    while (!waiting.isEmpty()) {
+      waiting.remove().onReply().accept(TERM_ENDED);
+    }
+  }
+}

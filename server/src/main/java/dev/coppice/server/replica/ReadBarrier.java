@@ -1,0 +1,88 @@
+package dev.coppice.server.replica;
+
+/** Holds reads until a lease or a ReadIndex round shows that the local state is current. */
+final class ReadBarrier {
+  /** Long enough for an election, so that a failover fails no read. */
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** The timeout after a read has timed out, until one succeeds. */
+  private static final long KNOWN_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private record Waiter(long readId, long startNanos, Consumer<Boolean> onDone) {}
+
+  private final NodeContext context;
+  private final RaftNode raft;
+  private final boolean isLeaseEnabled;
+  private final Runnable scheduleFlush;
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private boolean isCheckScheduled;
+  private boolean isOutageKnown;
+  private boolean isClosed;
+
+  ReadBarrier(NodeContext context, RaftNode raft, boolean isLeaseEnabled, Runnable scheduleFlush) {
+    this.context = context;
+    this.raft = raft;
+    this.isLeaseEnabled = isLeaseEnabled;
+    this.scheduleFlush = scheduleFlush;
+  }
+
+  void await(Consumer<Boolean> onDone) {
+    if (isLeaseEnabled && !isClosed) {
+      raft.requestLease();
+      scheduleFlush.run();
+      // The read takes effect now, so the lease need not outlast the scan that follows.
+      if (raft.hasReadLease()) {
+        context.counters().increment(Counter.LEASE_READS);
+        onDone.accept(true);
+        return;
+      }
+    }
+    awaitReadIndex(onDone);
+  }
+
+  void awaitReadIndex(Consumer<Boolean> onDone) {
+    if (isClosed) {
+      onDone.accept(false);
+      return;
+    }
+    context.counters().increment(Counter.INDEX_READS);
+    waiters.add(new Waiter(raft.requestRead(), context.nanoTime(), onDone));
+    scheduleFlush.run();
+    scheduleCheck();
+  }
+
+  void completeUpTo(long readId) {
+    isOutageKnown = false;
+    while (!waiters.isEmpty() && waiters.element().readId() <= readId) {
+      waiters.remove().onDone().accept(true);
+    }
+  }
+
+  void failAll() {
+    isClosed = true;
+    while (!waiters.isEmpty()) {
+      waiters.remove().onDone().accept(false);
+    }
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled && !waiters.isEmpty()) {
+      isCheckScheduled = true;
+      context.scheduler().schedule(CHECK_INTERVAL_NANOS, this::expireWaiters);
+    }
+  }
+
+  /** The Raft node keeps retrying an expired read, so its success ends a known outage. */
+  private void expireWaiters() {
+    isCheckScheduled = false;
+    long nowNanos = context.nanoTime();
+    while (!waiters.isEmpty() && nowNanos - waiters.element().startNanos() > (isOutageKnown ? KNOWN_OUTAGE_TIMEOUT_NANOS : TIMEOUT_NANOS)) {
+      isOutageKnown = true;
+      context.counters().increment(Counter.READS_UNAVAILABLE);
+      waiters.remove().onDone().accept(false);
+    }
+    scheduleCheck();
+  }
+}

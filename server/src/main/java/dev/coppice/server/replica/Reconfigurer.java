@@ -1,0 +1,136 @@
+package dev.coppice.server.replica;
+
+/** Moves a group's membership to a target, one safe change at a time, on the leader. */
+final class Reconfigurer {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+  private final Scheduler scheduler;
+  private final Replica replica;
+  private final Reconfigure target;
+  private final Runnable onDone;
+  private final long deadlineNanos;
+  private boolean isCancelled;
+
+  Reconfigurer(Scheduler scheduler, Replica replica, Reconfigure target, Runnable onDone) {
+    this.scheduler = scheduler;
+    this.replica = replica;
+    this.target = target;
+    this.onDone = onDone;
+    deadlineNanos = scheduler.nanoTime() + TIMEOUT_NANOS;
+  }
+
+  void start() {
+    scheduler.defer(this::poll);
+  }
+
+  void cancel() {
+    isCancelled = true;
+  }
+
+  private void poll() {
+    if (isCancelled) {
+      return;
+    }
+    if (target.voterNodeIds().length == 0 || scheduler.nanoTime() > deadlineNanos || takeStep(replica.getRaft())) {
+      onDone.run();
+    } else {
+      scheduler.schedule(POLL_INTERVAL_NANOS, this::poll);
+    }
+  }
+
+  /** Starts the next change, if one is possible now. Returns true when the target is reached. */
+  private boolean takeStep(RaftNode raft) {
+    Configuration current = raft.getConfiguration();
+    if (!raft.isReadyLeader() || current.version() != raft.getAppliedConfiguration().version()) {
+      return false;
+    }
+    long[] learners = getTargetLearners(current);
+    if (!Arrays.equals(learners, current.learners())) {
+      propose(current.voters(), learners);
+      return false;
+    }
+    long[] newVoters = Arrays.stream(learners).filter(this::isTargetVoter).toArray();
+    for (long learner : newVoters) {
+      if (raft.isCaughtUp(learner) && raft.isResponsive(learner)) {
+        propose(append(current.voters(), learner), remove(learners, learner));
+        return false;
+      }
+    }
+    if (newVoters.length > 0) {
+      return false;
+    }
+    // Silent voters go first and the leader last, so that each step keeps a working majority.
+    Optional<Long> surplusVoter =
+        Arrays.stream(current.voters())
+            .filter(voter -> !isTargetVoter(voter))
+            .boxed()
+            .min(Comparator.comparing((Long voter) -> voter == raft.getMemberId()).thenComparing(voter -> isResponsive(raft, voter)));
+    if (surplusVoter.isPresent() && surplusVoter.get() != raft.getMemberId()) {
+      removeVoter(raft, current, surplusVoter.get());
+      return false;
+    }
+    long preferredLeader = target.leaderNodeId();
+    if (surplusVoter.isEmpty() && (preferredLeader == 0 || preferredLeader == Ids.getNodeId(raft.getMemberId()))) {
+      return true;
+    }
+    boolean isTransferring = transferLeadership(replica, voter -> Ids.getNodeId(voter) == preferredLeader);
+    if (!isTransferring && surplusVoter.isPresent()) {
+      transferLeadership(replica, this::isTargetVoter);
+    }
+    return false;
+  }
+
+  /** Starts a transfer to the most advanced eligible voter. Returns false if none is responsive. */
+  static boolean transferLeadership(Replica replica, LongPredicate isEligible) {
+    RaftNode raft = replica.getRaft();
+    Optional<Long> successor =
+        Arrays.stream(raft.getConfiguration().voters())
+            .filter(voter -> voter != raft.getMemberId() && isEligible.test(voter) && raft.isResponsive(voter))
+            .boxed()
+            .max(Comparator.comparingLong(raft::getMatchIndex));
+    successor.ifPresent(voter -> replica.updateRaft(node -> node.transferLeadership(voter)));
+    return successor.isPresent();
+  }
+
+  private void removeVoter(RaftNode raft, Configuration current, long voter) {
+    long[] voters = remove(current.voters(), voter);
+    if (Arrays.stream(voters).filter(member -> isResponsive(raft, member)).count() > voters.length / 2) {
+      propose(voters, isTargetMember(voter) ? append(current.learners(), voter) : current.learners());
+    }
+  }
+
+  /** Returns the learners that stay, then a new member for each target node that has none. */
+  private long[] getTargetLearners(Configuration current) {
+    var memberNodeIds = new LongOpenHashSet(Ids.getNodeIds(current.getMembers()));
+    LongStream newMembers =
+        LongStream.concat(Arrays.stream(target.voterNodeIds()), Arrays.stream(target.learnerNodeIds()))
+            .filter(memberNodeIds::add)
+            .map(nodeId -> Ids.createMemberId(nodeId, current.version() + 1));
+    return LongStream.concat(Arrays.stream(current.learners()).filter(this::isTargetMember), newMembers).toArray();
+  }
+
+  private void propose(long[] voters, long[] learners) {
+    replica.updateRaft(raft -> raft.proposeConfiguration(voters, learners));
+  }
+
+  private static boolean isResponsive(RaftNode raft, long memberId) {
+    return memberId == raft.getMemberId() || raft.isResponsive(memberId);
+  }
+
+  private boolean isTargetVoter(long memberId) {
+    return LongArrayList.wrap(target.voterNodeIds()).contains(Ids.getNodeId(memberId));
+  }
+
+  private boolean isTargetMember(long memberId) {
+    return isTargetVoter(memberId) || LongArrayList.wrap(target.learnerNodeIds()).contains(Ids.getNodeId(memberId));
+  }
+
+  private static long[] append(long[] memberIds, long memberId) {
+    return LongStream.concat(Arrays.stream(memberIds), LongStream.of(memberId)).toArray();
+  }
+
+  private static long[] remove(long[] memberIds, long memberId) {
+    return Arrays.stream(memberIds).filter(member -> member != memberId).toArray();
+  }
+}

@@ -1,0 +1,347 @@
+package dev.coppice.server.replica;
+
+/** One member of one group: joins a Raft node to the WAL, the network, the clock and a state machine. */
+public final class Replica {
+  private final ReplicaSet owner;
+  private final NodeContext context;
+  private final long groupId;
+  private final RaftNode raft;
+  private final ReadBarrier readBarrier;
+  private final ProposalQueue proposals;
+  private StateMachine machine;
+  private @Nullable LeaderRole leaderRole;
+  private long leaderRoleTerm;
+  private @Nullable Reconfigurer reconfigurer;
+  private @Nullable SnapshotFetch snapshotFetch;
+  private Scheduler.@Nullable Timer timer;
+  private long timerDeadlineNanos = Long.MAX_VALUE;
+  private boolean isFlushScheduled;
+  private boolean isClosed;
+
+  Replica(ReplicaSet owner, long groupId, long memberId, PersistentState state, StateMachine machine) {
+    this.owner = owner;
+    this.context = owner.context;
+    this.groupId = groupId;
+    this.machine = machine;
+    boolean isLeaseEnabled = Ids.isCell(groupId) && context.getSettings().isLeaseEnabled();
+    RaftOptions options = context.tuning().raft();
+    raft = new RaftNode(memberId, state, options.withLeases(isLeaseEnabled, options.leaseDurationNanos()), new Host(), context.scheduler().getRandom());
+    readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
+    proposals = new ProposalQueue(raft);
+    publishPlacement(state.snapshot().configuration());
+  }
+
+  public long getGroupId() {
+    return groupId;
+  }
+
+  public StateMachine getMachine() {
+    return machine;
+  }
+
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  public @Nullable LeaderRole getLeaderRole() {
+    return leaderRole;
+  }
+
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns whether the replica has the group's state, so that a read would not wait for a copy. */
+  public boolean isServing() {
+    return !isClosed && snapshotFetch == null && raft.getAppliedConfiguration().contains(raft.getMemberId());
+  }
+
+  public boolean isReconfiguring() {
+    return reconfigurer != null;
+  }
+
+  public long getUncommittedBytes() {
+    return raft.getUncommittedBytes();
+  }
+
+  /**
+   * Proposes a command as the leader. {@code onReply} gets the state machine's reply once the entry
+   * may be acknowledged, or {@code OUTCOME_UNKNOWN} if the term ends first.
+   */
+  public void propose(byte[] command, Consumer<Message> onReply) {
+    checkState(leaderRole != null, "proposal without a leader role (groupId)", groupId);
+    proposals.add(command, onReply);
+    scheduleFlush();
+  }
+
+  /** Runs {@code task} once all that this leader has applied may be acknowledged, unless its term ends. */
+  public void whenReportable(Runnable task) {
+    proposals.whenReportable(task);
+    scheduleFlush();
+  }
+
+  /**
+   * Passes true to {@code onDone} once the state machine reflects every write that was acknowledged
+   * before this call, possibly at once; or false if the group seems to lack a majority.
+   */
+  public void read(Consumer<Boolean> onDone) {
+    readBarrier.await(onDone);
+  }
+
+  /** As {@link #read}, but answers {@code request} itself if the read fails. */
+  public void read(Request request, Runnable onReady) {
+    read(
+        isReady -> {
+          if (isReady) {
+            onReady.run();
+          } else if (isClosed) {
+            request.reply(owner.createRedirect(groupId));
+          } else {
+            request.replyError(ErrorCode.UNAVAILABLE, Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered");
+          }
+        });
+  }
+
+  /** Passes a request to the leader role, or redirects it and makes sure that a leader exists. */
+  void handleLeaderRequest(Request request) {
+    LeaderRole role = leaderRole;
+    if (role == null || !raft.isReadyLeader()) {
+      probeLeader();
+      request.reply(owner.createRedirect(groupId));
+    } else if (request.getMessage() instanceof QuorumProbe) {
+      readBarrier.awaitReadIndex(isReady -> request.reply(isReady ? new OkReply() : owner.createRedirect(groupId)));
+    } else if (request.getMessage() instanceof OperationOrder(Reconfigure target)) {
+      reconfigure(target);
+    } else {
+      role.handle(request);
+    }
+  }
+
+  RaftNode getRaft() {
+    return raft;
+  }
+
+  long getLeaderNodeId() {
+    return Ids.getNodeId(raft.getLeaderId());
+  }
+
+  /** Calls the Raft node, unless the replica is closed, and flushes it at the end of the turn. */
+  void updateRaft(Consumer<RaftNode> action) {
+    if (!isClosed) {
+      action.accept(raft);
+      scheduleFlush();
+    }
+  }
+
+  void probeLeader() {
+    if (!raft.isLeader()) {
+      updateRaft(RaftNode::probeLeader);
+    }
+  }
+
+  void tick() {
+    if (leaderRole != null) {
+      leaderRole.tick();
+    } else if (raft.getLeaderId() == 0 || machine.hasUnfinishedWork() || owner.isNodeDown(getLeaderNodeId())) {
+      probeLeader();
+    }
+  }
+
+  /** Writes the whole state to the WAL, and returns the record's sequence. */
+  long checkpoint() {
+    try (var pinned = new PinnedImage(machine)) {
+      context.counters().increment(Counter.CHECKPOINTS);
+      return owner.store.checkpointReplica(new ReplicaCheckpoint(groupId, raft.getMemberId(), raft.getPersistentState(), pinned.getImage()));
+    }
+  }
+
+  /** Replaces the state by a fetched snapshot, whose files are durable, unless it is obsolete. */
+  void installSnapshot(SnapshotMetadata metadata, byte[] machineMetadata, List<PointStore> stores) {
+    snapshotFetch = null;
+    if (isClosed || !raft.installSnapshot(metadata)) {
+      stores.forEach(PointStore::close);
+      return;
+    }
+    StateMachine previous = machine;
+    machine = owner.factory.createMachine(groupId, machineMetadata, stores);
+    long sequence = checkpoint();
+    raft.onSnapshotPersisted(sequence);
+    notifyWhenDurable(sequence);
+    previous.close();
+    publishPlacement(metadata.configuration());
+    context.counters().increment(Counter.SNAPSHOTS_INSTALLED);
+    owner.onStoresChanged(this);
+    owner.onStructureChanged();
+    scheduleFlush();
+  }
+
+  void abandonSnapshotFetch() {
+    snapshotFetch = null;
+  }
+
+  void close() {
+    isClosed = true;
+    if (timer != null) {
+      timer.cancel();
+    }
+    closeLeaderRole();
+    readBarrier.failAll();
+    machine.close();
+  }
+
+  private void reconfigure(Reconfigure target) {
+    if (reconfigurer != null) {
+      reconfigurer.cancel();
+    }
+    reconfigurer =
+        new Reconfigurer(
+            context.scheduler(),
+            this,
+            target,
+            () -> {
+              reconfigurer = null;
+              owner.onStructureChanged();
+            });
+    reconfigurer.start();
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      context.scheduler().defer(this::flush);
+    }
+  }
+
+  private void flush() {
+    isFlushScheduled = false;
+    if (isClosed) {
+      return;
+    }
+    closeOutdatedLeaderRole();
+    proposals.submitWaiting();
+    raft.flush();
+    closeOutdatedLeaderRole();
+    if (leaderRole == null && raft.isReadyLeader()) {
+      leaderRoleTerm = raft.getTerm();
+      leaderRole = owner.factory.createLeaderRole(this);
+      leaderRole.tick();
+      context.counters().increment(Counter.ELECTIONS_WON);
+      owner.onStructureChanged();
+    }
+    if (leaderRole != null) {
+      proposals.completeUpTo(raft.getReportableIndex());
+      if (proposals.canSubmit()) {
+        scheduleFlush();
+      }
+    }
+    armTimer();
+  }
+
+  private void closeOutdatedLeaderRole() {
+    if (leaderRole != null && (!raft.isLeader() || raft.getTerm() != leaderRoleTerm)) {
+      closeLeaderRole();
+    }
+  }
+
+  private void closeLeaderRole() {
+    LeaderRole role = leaderRole;
+    leaderRole = null;
+    if (reconfigurer != null) {
+      reconfigurer.cancel();
+      reconfigurer = null;
+    }
+    if (role != null) {
+      role.close();
+      proposals.failAll();
+    }
+  }
+
+  private void armTimer() {
+    long deadlineNanos = raft.getNextDeadlineNanos();
+    if (deadlineNanos >= timerDeadlineNanos) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+    timerDeadlineNanos = deadlineNanos;
+    timer =
+        context
+            .scheduler()
+            .schedule(
+                Math.max(0, deadlineNanos - context.nanoTime()),
+                () -> {
+                  timerDeadlineNanos = Long.MAX_VALUE;
+                  updateRaft(RaftNode::tick);
+                });
+  }
+
+  private void notifyWhenDurable(long sequence) {
+    owner.store.getWal().whenDurable(sequence, () -> context.scheduler().defer(() -> updateRaft(node -> node.onDurable(sequence))));
+  }
+
+  private void publishPlacement(Configuration configuration) {
+    if (configuration.version() > 0) {
+      context.map().learn(
+          List.of(new Placement(groupId, configuration.version(), Ids.getNodeIds(configuration.voters()), Ids.getNodeIds(configuration.learners()))));
+    }
+  }
+
+  private final class Host implements RaftHost {
+    @Override
+    public long nanoTime() {
+      return context.nanoTime();
+    }
+
+    @Override
+    public void send(long toMemberId, RaftMessage message) {
+      owner.outbox.add(new RaftPacket(groupId, raft.getMemberId(), toMemberId, message));
+    }
+
+    @Override
+    public long persist(HardState hardState, List<Entry> entries) {
+      long sequence = owner.store.append(new ReplicaAppend(groupId, hardState, entries));
+      notifyWhenDurable(sequence);
+      return sequence;
+    }
+
+    @Override
+    public void apply(Entry entry) {
+      if (entry.configuration() != null) {
+        publishPlacement(entry.configuration());
+        owner.onStructureChanged();
+      } else if (entry.command().length > 0) {
+        proposals.recordReply(entry, machine.apply(entry.index(), entry.command()));
+        owner.onStoresChanged(Replica.this);
+      }
+    }
+
+    @Override
+    public void onReadReady(long readId) {
+      readBarrier.completeUpTo(readId);
+    }
+
+    @Override
+    public void onSnapshotRequired(long leaderId, long minIndex) {
+      if (snapshotFetch == null) {
+        snapshotFetch = new SnapshotFetch(owner, Replica.this, Ids.getNodeId(leaderId), minIndex);
+        snapshotFetch.start();
+      }
+    }
+
+    @Override
+    public void onLeaderChange(long term, long leaderId) {
+      closeOutdatedLeaderRole();
+    }
+
+    @Override
+    public void onReportable(long index) {
+      // The flush that calls this method completes the proposals afterwards.
+    }
+
+    @Override
+    public void onRemoved() {
+      owner.removeLater(Replica.this);
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package dev.coppice.server.replica;
+
+/** The replicas of a node: creates, finds and removes them, and delivers their Raft messages. */
+public final class ReplicaSet {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
+
+  final NodeContext context;
+  final NodeStore store;
+  final GroupFactory factory;
+  final RaftOutbox outbox;
+  private final StoreMaintainer maintainer;
+  private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
+  private Runnable structureListener = () -> {};
+  private boolean isStopping;
+
+  public ReplicaSet(NodeContext context, NodeStore store, GroupFactory factory) {
+    this.context = context;
+    this.store = store;
+    this.factory = factory;
+    outbox = new RaftOutbox(context, store);
+    maintainer = new StoreMaintainer(context);
+  }
+
+  /** Sets the listener for changes that the planner should hear of at once. */
+  public void setStructureListener(Runnable structureListener) {
+    this.structureListener = structureListener;
+  }
+
+  /** Verifies the files of the replicas that the WAL held, starts them all, then runs {@code onDone}. */
+  public void recover(List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
+    recoverNext(checkpoints.iterator(), new ArrayList<>(), onDone);
+  }
+
+  private void recoverNext(Iterator<ReplicaCheckpoint> checkpoints, List<Runnable> starters, Runnable onDone) {
+    if (!checkpoints.hasNext()) {
+      starters.forEach(Runnable::run);
+      onDone.run();
+      return;
+    }
+    ReplicaCheckpoint checkpoint = checkpoints.next();
+    long groupId = checkpoint.groupId();
+    openStores(
+        groupId,
+        checkpoint.image(),
+        stores -> {
+          starters.add(() -> startReplica(groupId, checkpoint.memberId(), checkpoint.raft(), checkpoint.image().metadata(), stores).probeLeader());
+          recoverNext(checkpoints, starters, onDone);
+        },
+        () -> {
+          checkRepairable(groupId, checkpoint.raft().snapshot().configuration());
+          Arrays.stream(checkpoint.image().getFileIds()).forEach(store::releaseFile);
+          store.removeReplica(groupId, checkpoint.memberId());
+          recoverNext(checkpoints, starters, onDone);
+        });
+  }
+
+  public List<Replica> getAll() {
+    return List.copyOf(replicas.values());
+  }
+
+  /** Returns the local replica if it can serve reads. */
+  public @Nullable Replica getServing(long groupId) {
+    Replica replica = replicas.get(groupId);
+    return replica != null && replica.isServing() && !isStopping ? replica : null;
+  }
+
+  public RedirectReply createRedirect(long groupId) {
+    Replica replica = replicas.get(groupId);
+    return new RedirectReply(replica == null ? 0 : replica.getLeaderNodeId(), context.map().getPlacement(groupId));
+  }
+
+  public void handleLeaderRequest(long groupId, Request request) {
+    Replica replica = replicas.get(groupId);
+    if (replica == null) {
+      request.reply(createRedirect(groupId));
+    } else {
+      replica.handleLeaderRequest(request);
+    }
+  }
+
+  /** Starts this node's replica of a group that has its first placement, unless it has had one. */
+  public void bootstrap(Placement placement) {
+    long memberId = Ids.createMemberId(context.nodeId(), 0);
+    long[] voters = Arrays.stream(placement.voterNodeIds()).map(nodeId -> Ids.createMemberId(nodeId, 0)).toArray();
+    if (placement.version() != 1 || replicas.containsKey(placement.groupId())) {
+      return;
+    }
+    var configuration = new Configuration(1, voters, new long[0]);
+    if (configuration.isVoter(memberId)) {
+      Replica replica = createReplica(placement.groupId(), memberId, PersistentState.createBootstrap(configuration));
+      if (replica != null && voters[0] == memberId) {
+        replica.updateRaft(RaftNode::campaign);
+      }
+    }
+  }
+
+  public void deliver(RaftPacket packet) {
+    if (Ids.getNodeId(packet.toMemberId()) != context.nodeId()) {
+      return;
+    }
+    Replica replica = replicas.get(packet.groupId());
+    if (replica != null && replica.getRaft().getMemberId() < packet.toMemberId()) {
+      // A leader adds a new member on a node only after the removal of the old one has committed.
+      remove(replica);
+      replica = null;
+    }
+    if (replica == null) {
+      replica = createReplica(packet.groupId(), packet.toMemberId(), PersistentState.createEmpty());
+    }
+    if (replica != null && replica.getRaft().getMemberId() == packet.toMemberId()) {
+      replica.updateRaft(raft -> raft.step(packet.fromMemberId(), packet.message()));
+    }
+  }
+
+  /** Removes the local replica if {@code placement} shows that its group has dropped it. */
+  public void onPlacementChanged(Placement placement) {
+    Replica replica = replicas.get(placement.groupId());
+    if (replica != null && isExcluded(placement, replica.getRaft().getMemberId())) {
+      removeLater(replica);
+    }
+  }
+
+  /** Hastens an election in each group that the node at {@code address} led. */
+  public void onPeerDisconnected(String address) {
+    for (Replica replica : replicas.values()) {
+      if (address.equals(context.map().getAddress(replica.getLeaderNodeId()))) {
+        replica.updateRaft(RaftNode::suspectLeader);
+      }
+    }
+  }
+
+  /** Runs the periodic work of all replicas, and keeps the WAL short. */
+  public void tick() {
+    for (Replica replica : getAll()) {
+      replica.tick();
+      Placement placement = context.map().getPlacement(replica.getGroupId());
+      if (placement != null) {
+        onPlacementChanged(placement);
+      }
+    }
+    if (!store.getWal().isStalled()) {
+      store.truncateLog(context.tuning().minWalBytes(), groupId -> replicas.get(groupId).checkpoint());
+    }
+  }
+
+  /** Stops serving reads and gives leadership away. Returns true once no other voter could take more. */
+  public boolean handOverLeadership() {
+    isStopping = true;
+    boolean isDone = true;
+    for (Replica replica : replicas.values()) {
+      RaftNode raft = replica.getRaft();
+      if (raft.isLeader() && (!raft.isReadyLeader() || Reconfigurer.transferLeadership(replica, _ -> true))) {
+        isDone = false;
+      }
+    }
+    return isDone;
+  }
+
+  boolean isNodeDown(long nodeId) {
+    NodeRecord node = context.map().getNode(nodeId);
+    return node != null && (node.state() == NodeState.DOWN || node.state() == NodeState.REPLACED);
+  }
+
+  void onStoresChanged(Replica replica) {
+    maintainer.recordWrite(replica);
+  }
+
+  void onStructureChanged() {
+    structureListener.run();
+  }
+
+  void removeLater(Replica replica) {
+    context.scheduler().defer(() -> remove(replica));
+  }
+
+  void remove(Replica replica) {
+    if (!replica.isClosed()) {
+      replicas.remove(replica.getGroupId());
+      store.removeReplica(replica.getGroupId(), replica.getRaft().getMemberId());
+      replica.close();
+      context.counters().increment(Counter.REPLICAS_REMOVED);
+      onStructureChanged();
+    }
+  }
+
+  /** Stops the node, with its files untouched, if a corrupt replica is the group's only copy. */
+  void checkRepairable(long groupId, Configuration configuration) {
+    context.counters().increment(Counter.CORRUPT_SEGMENTS);
+    checkState(configuration.voters().length != 1, "a segment file is corrupt and no other replica exists; restore an export (groupId)", groupId);
+    LOGGER.error("A segment file of {} is corrupt. The replica is dropped, and a peer replaces it.", Ids.formatGroup(groupId));
+  }
+
+  /** Verifies and opens the stores of {@code image} off the owner thread. */
+  void openStores(long groupId, MachineImage image, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
+    int dimension = context.getSettings().dimension();
+    var stores = new ArrayList<PointStore>();
+    context.workers().submit(
+        Workers.Lane.COPY,
+        () -> {
+          try {
+            for (StoreManifest manifest : image.stores()) {
+              stores.add(PointStore.open(dimension, Ids.isCell(groupId), context.catalog(), context.tuning().store(), manifest));
+            }
+            return true;
+          } catch (CorruptSegmentException e) {
+            LOGGER.error("Cannot open a store of {}: {}", Ids.formatGroup(groupId), e.getMessage());
+            return false;
+          }
+        },
+        isOpened -> {
+          if (isOpened) {
+            onOpened.accept(stores);
+          } else {
+            stores.forEach(PointStore::close);
+            onCorrupt.run();
+          }
+        });
+  }
+
+  private @Nullable Replica createReplica(long groupId, long memberId, PersistentState state) {
+    Placement placement = context.map().getPlacement(groupId);
+    if (store.isRemoved(groupId, memberId) || (placement != null && isExcluded(placement, memberId))) {
+      return null;
+    }
+    Replica replica = startReplica(groupId, memberId, state, new byte[0], List.of());
+    replica.checkpoint();
+    return replica;
+  }
+
+  private Replica startReplica(long groupId, long memberId, PersistentState state, byte[] metadata, List<PointStore> stores) {
+    var replica = new Replica(this, groupId, memberId, state, factory.createMachine(groupId, metadata, stores));
+    replicas.put(groupId, replica);
+    replica.updateRaft(_ -> {});
+    onStoresChanged(replica);
+    return replica;
+  }
+
+  /** A member's incarnation is the configuration version that added it, so older placements say nothing. */
+  private boolean isExcluded(Placement placement, long memberId) {
+    return placement.version() >= Ids.getIncarnation(memberId) && !placement.hasNode(context.nodeId());
+  }
+}

@@ -1,0 +1,104 @@
+package dev.coppice.server.replica;
+
+/** Serves snapshots to new and lagging replicas, within this node's copy budget. */
+public final class SnapshotServer {
+  private static final int MAX_SESSION_COUNT = 3;
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(8);
+
+  /** Sending costs about 1 ns of CPU per byte, so this keeps copies below a tenth of each core. */
+  private static final double BYTES_PER_SECOND_PER_CORE = 80e6;
+
+  private static final class Session {
+    final PinnedImage pinned;
+    final long[] fileIds;
+    long lastUseNanos;
+
+    Session(PinnedImage pinned, long nowNanos) {
+      this.pinned = pinned;
+      fileIds = pinned.getImage().getFileIds();
+      lastUseNanos = nowNanos;
+    }
+  }
+
+  private final ReplicaSet replicas;
+  private final NodeContext context;
+  private final Scrubber scrubber;
+  private final Long2ObjectMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
+  private long nextSendNanos;
+
+  public SnapshotServer(ReplicaSet replicas, Scrubber scrubber) {
+    this.replicas = replicas;
+    this.context = replicas.context;
+    this.scrubber = scrubber;
+  }
+
+  public void openSession(SnapshotRequest message, Request request) {
+    Replica replica = replicas.getServing(message.groupId());
+    if (replica == null || replica.getRaft().getAppliedIndex() < message.minIndex()) {
+      request.reply(replicas.createRedirect(message.groupId()));
+      return;
+    }
+    var session = new Session(new PinnedImage(replica.getMachine()), context.nanoTime());
+    if (session.fileIds.length > 0 && sessions.size() >= MAX_SESSION_COUNT) {
+      session.pinned.close();
+      request.replyError(ErrorCode.OVERLOADED, "the node already serves %d snapshots".formatted(sessions.size()));
+      return;
+    }
+    long sessionId = context.scheduler().getRandom().nextLong();
+    long[] fileSizes = Arrays.stream(session.fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray();
+    request.reply(new SnapshotOffer(sessionId, replica.getRaft().getPersistentState().snapshot(), session.pinned.getImage(), fileSizes));
+    for (StoreManifest store : session.pinned.getImage().stores()) {
+      context.counters().add(Counter.COPIED_BYTES, (long) Float.BYTES * store.bufferedVectors().length);
+    }
+    if (session.fileIds.length == 0) {
+      session.pinned.close();
+    } else {
+      sessions.put(sessionId, session);
+    }
+  }
+
+  public void readChunk(ChunkRequest message, Request request) {
+    long nowNanos = context.nanoTime();
+    long delayNanos = Math.max(0, nextSendNanos - nowNanos);
+    double bytesPerNano = BYTES_PER_SECOND_PER_CORE * context.workers().getCoreCount() / 1e9;
+    nextSendNanos = nowNanos + delayNanos + (long) (context.tuning().chunkBytes() / bytesPerNano);
+    context.scheduler().schedule(delayNanos, () -> sendChunk(message, request));
+  }
+
+  public void closeSession(SnapshotRelease message) {
+    Session session = sessions.remove(message.sessionId());
+    if (session != null) {
+      if (message.isCorrupt()) {
+        scrubber.verifyFiles(session.fileIds);
+      }
+      session.pinned.close();
+    }
+  }
+
+  /** Ends the sessions whose receivers have gone, so that they pin no files. */
+  public void expireSessions() {
+    for (long sessionId : sessions.keySet().toLongArray()) {
+      if (context.nanoTime() - sessions.get(sessionId).lastUseNanos > IDLE_TIMEOUT_NANOS) {
+        closeSession(new SnapshotRelease(sessionId, false));
+      }
+    }
+  }
+
+  private void sendChunk(ChunkRequest message, Request request) {
+    Session session = sessions.get(message.sessionId());
+    if (session == null || !LongArrayList.wrap(session.fileIds).contains(message.fileId())) {
+      request.replyError(ErrorCode.NOT_FOUND, "the snapshot session has ended");
+      return;
+    }
+    session.lastUseNanos = context.nanoTime();
+    MemorySegment file = mapFile(message.fileId());
+    long byteCount = Math.min(context.tuning().chunkBytes(), file.byteSize() - message.offset());
+    request.reply(new ChunkReply(file.asSlice(message.offset(), byteCount).toArray(ValueLayout.JAVA_BYTE)));
+    context.counters().add(Counter.COPIED_BYTES, byteCount);
+    context.counters().add(Counter.COPY_NANOS, context.nanoTime() - session.lastUseNanos);
+  }
+
+  private MemorySegment mapFile(long fileId) {
+    return replicas.store.getSegments().map(fileId);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.coppice.server.replica;
+
+/** The replicated state of a group. What {@link #apply} decides depends on the log alone. */
+public interface StateMachine {
+  /** Applies a committed command, and returns the reply for its proposer. */
+  Message apply(long index, byte[] command);
+
+  /** Returns the encoded state apart from {@link #getStores}. */
+  byte[] saveMetadata();
+
+  /** Returns the stores, in the order in which {@link GroupFactory#createMachine} expects them. */
+  List<PointStore> getStores();
+
+  /** Returns whether the state needs a leader to finish something, even if no request arrives. */
+  boolean hasUnfinishedWork();
+
+  /** Releases the stores. */
+  default void close() {
+    getStores().forEach(PointStore::close);
+  }
+}

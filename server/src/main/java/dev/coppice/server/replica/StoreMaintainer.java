@@ -1,0 +1,107 @@
+package dev.coppice.server.replica;
+
+/** Runs the flushes and merges of the replicas' stores, and checkpoints the replicas afterwards. */
+final class StoreMaintainer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreMaintainer.class);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(1500);
+  private static final long CHECKPOINT_DELAY_NANOS = SECONDS.toNanos(2);
+  private static final long FAILURE_BACKOFF_NANOS = SECONDS.toNanos(1);
+
+  private final NodeContext context;
+
+  /** The replicas that may need work, in the order of their turns, with the time of their last write. */
+  private final Map<Replica, Long> lastWriteNanos = new LinkedHashMap<>();
+
+  private final Set<Replica> checkpointsDue = new HashSet<>();
+  private int runningCount;
+  private long pausedUntilNanos;
+  private boolean isPollScheduled;
+
+  StoreMaintainer(NodeContext context) {
+    this.context = context;
+  }
+
+  void recordWrite(Replica replica) {
+    lastWriteNanos.put(replica, context.nanoTime());
+    schedulePoll();
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled && !lastWriteNanos.isEmpty()) {
+      isPollScheduled = true;
+      context.scheduler().schedule(
+          POLL_INTERVAL_NANOS,
+          () -> {
+            isPollScheduled = false;
+            startTasks();
+          });
+    }
+  }
+
+  private void startTasks() {
+    long nowNanos = context.nanoTime();
+    int parallelism = context.workers().getParallelism(Workers.Lane.BACKGROUND);
+    for (Replica replica : List.copyOf(lastWriteNanos.keySet())) {
+      if (runningCount >= parallelism || nowNanos < pausedUntilNanos) {
+        break;
+      }
+      long writeNanos = requireNonNull(lastWriteNanos.remove(replica));
+      boolean isIdle = nowNanos - writeNanos > IDLE_NANOS;
+      if (replica.isClosed()) {
+        continue;
+      }
+      for (PointStore store : replica.getMachine().getStores()) {
+        MaintenanceTask task = store.startMaintenance(isIdle);
+        if (task != null) {
+          runTask(replica, store, task, writeNanos);
+        }
+      }
+      if (!isIdle) {
+        lastWriteNanos.put(replica, writeNanos);
+      }
+    }
+    schedulePoll();
+  }
+
+  private void runTask(Replica replica, PointStore store, MaintenanceTask task, long writeNanos) {
+    runningCount++;
+    context.workers().submit(
+        Workers.Lane.BACKGROUND,
+        () -> {
+          try {
+            task.run();
+            return true;
+          } catch (UncheckedIOException e) {
+            LOGGER.warn("Cannot write a segment of {}: {}", Ids.formatGroup(replica.getGroupId()), e.getMessage());
+            return false;
+          }
+        },
+        isWritten -> {
+          runningCount--;
+          store.finishMaintenance(task);
+          context.counters().increment(isWritten ? Counter.MAINTENANCE_TASKS : Counter.MAINTENANCE_FAILURES);
+          if (isWritten) {
+            scheduleCheckpoint(replica);
+          } else {
+            pausedUntilNanos = context.nanoTime() + FAILURE_BACKOFF_NANOS;
+          }
+          lastWriteNanos.putIfAbsent(replica, writeNanos);
+          startTasks();
+        });
+  }
+
+  /** A checkpoint frees the files that a merge replaced, and spares a restart the replay. */
+  private void scheduleCheckpoint(Replica replica) {
+    if (checkpointsDue.add(replica)) {
+      context.scheduler().schedule(
+          CHECKPOINT_DELAY_NANOS,
+          () -> {
+            checkpointsDue.remove(replica);
+            if (!replica.isClosed()) {
+              replica.checkpoint();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.coppice.server.runtime;
+
+/** A node's monotonic counters, on the owner thread. Simulations read them to show their coverage. */
+public final class Counters {
+  /** What is counted. */
+  public enum Counter {
+    QUERIES,
+    QUERIES_FAILED,
+    QUERIES_PARTIAL,
+    QUERIES_SHED,
+    QUERY_RESTARTS,
+    QUERY_STALE_ROUTES,
+    DEPARTURES_FOLLOWED,
+    SCANS,
+    SCAN_PASSES,
+    SCAN_NANOS,
+    SCANS_SHED,
+    VECTORS_SCANNED,
+    LEASE_READS,
+    INDEX_READS,
+    READS_UNAVAILABLE,
+    POINTS_WRITTEN,
+    POINTS_REFUSED,
+    WRITES_DEDUPLICATED,
+    WRITES_ABANDONED,
+    WRITE_STALE_ROUTES,
+    INTENTS_RESUMED,
+    INSERTIONS_FENCED,
+    HANDOFFS_BEGUN,
+    HANDOFFS_SEALED,
+    HANDOFFS_ACTIVATED,
+    HANDOFFS_FINISHED,
+    HANDOFFS_ABORTED,
+    HANDOFFS_RESUMED,
+    HANDOFF_TAIL_CHANGES,
+    STAGINGS_DISCARDED,
+    SUBTREES_REBUILT,
+    CELLS_RETIRED,
+    COPIED_BYTES,
+    COPY_NANOS,
+    SNAPSHOTS_INSTALLED,
+    CHECKPOINTS,
+    ELECTIONS_WON,
+    REPLICAS_REMOVED,
+    CORRUPT_SEGMENTS,
+    MAINTENANCE_TASKS,
+    MAINTENANCE_FAILURES
+  }
+
+  private final long[] values = new long[Counter.values().length];
+
+  public void increment(Counter counter) {
+    add(counter, 1);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal indexes an array and is never stored.
+  public void add(Counter counter, long amount) {
+    values[counter.ordinal()] += amount;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // As in add.
+  public long get(Counter counter) {
+    return values[counter.ordinal()];
+  }
+}

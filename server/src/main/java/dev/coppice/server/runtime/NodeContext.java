@@ -1,0 +1,48 @@
+package dev.coppice.server.runtime;
+
+/** The services of a node that has joined a cluster. All of them belong to the owner thread. */
+public record NodeContext(
+    long nodeId,
+    Scheduler scheduler,
+    Workers workers,
+    Rpc rpc,
+    ClusterMap map,
+    MapSynchronizer synchronizer,
+    GroupCaller caller,
+    SegmentCatalog catalog,
+    NodeTuning tuning,
+    Counters counters) {
+
+  public ClusterSettings getSettings() {
+    return map.getSettings();
+  }
+
+  public long nanoTime() {
+    return scheduler.nanoTime();
+  }
+
+  public PointStore createStore(boolean isSearchable) {
+    return new PointStore(getSettings().dimension(), isSearchable, catalog, tuning.store());
+  }
+
+  /** Sends a one-way message, or drops it and refreshes the map if the node's address is unknown. */
+  public void sendToNode(long toNodeId, Message message) {
+    String address = map.getAddress(toNodeId);
+    if (address != null) {
+      rpc.send(address, message);
+    } else if (map.getNode(toNodeId) == null) {
+      synchronizer.refresh(null);
+    }
+  }
+
+  /** Runs {@code work}, which has no result, in the background, then {@code onDone}. */
+  public void runInBackground(Runnable work, Runnable onDone) {
+    workers.submit(
+        Workers.Lane.BACKGROUND,
+        () -> {
+          work.run();
+          return true;
+        },
+        _ -> onDone.run());
+  }
+}
