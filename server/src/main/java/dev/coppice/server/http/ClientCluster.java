@@ -1,0 +1,48 @@
+package dev.coppice.server.http;
+
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.SearchResult;
+import dev.coppice.protocol.status.ClusterStatus;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster that is reached through the routing client. */
+record ClientCluster(CoppiceClient client) implements Cluster {
+  @Override
+  public int getDimension() {
+    return client.getSettings().dimension();
+  }
+
+  @Override
+  public CompletableFuture<SearchResult> search(Search search) {
+    float[] vector = search.vector();
+    return vector == null
+        ? client.searchByIdAsync(search.id(), search::createQuery)
+        : client.searchAsync(search.createQuery(vector));
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> write(Write write) {
+    return switch (write) {
+      case Write.Upsert upsert ->
+          client.upsertAsync(upsert.ids(), upsert.vectors(), upsert.identity());
+      case Write.Delete delete -> client.deleteAsync(delete.ids(), delete.identity());
+    };
+  }
+
+  @Override
+  public CompletableFuture<Optional<float[]>> getVector(long id) {
+    return client.getAsync(id);
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return client.getStatusAsync();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.coppice.server.http;
+
+import dev.coppice.client.SearchResult;
+import dev.coppice.protocol.status.ClusterStatus;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that the gateway forwards, with the contracts of the routing client. */
+interface Cluster extends AutoCloseable {
+  int getDimension();
+
+  CompletableFuture<SearchResult> search(Search search);
+
+  CompletableFuture<@Nullable Void> write(Write write);
+
+  CompletableFuture<Optional<float[]>> getVector(long id);
+
+  CompletableFuture<ClusterStatus> getStatus();
+
+  @Override
+  void close();
+}

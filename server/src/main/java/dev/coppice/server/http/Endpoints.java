@@ -1,0 +1,211 @@
+package dev.coppice.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.coppice.client.WriteException;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** What each route does. Nothing here blocks, and nothing heavy runs on the I/O thread. */
+final class Endpoints {
+  /** The memory for one neighbor of a batch: its object, and its JSON text in two buffers. */
+  private static final int BYTES_PER_NEIGHBOR = 128;
+
+  private static final int STATS_TIMEOUT_SECONDS = 5;
+
+  private final NodeAccess node;
+  private final ClusterConnector connector;
+  private final Metrics metrics;
+  private final Executor workers;
+
+  Endpoints(NodeAccess node, ClusterConnector connector, Metrics metrics, Executor workers) {
+    this.node = node;
+    this.connector = connector;
+    this.metrics = metrics;
+    this.workers = workers;
+  }
+
+  /** Returns the response, in a future that never fails. Call it on {@code ioThread}. */
+  CompletableFuture<Response> handleRequest(Request request, Executor ioThread) {
+    CompletableFuture<Request> start = completedFuture(request);
+    CompletableFuture<Response> response =
+        request.getBody().readableBytes() > HttpLimits.SMALL_REQUEST_BYTES
+            ? start.thenComposeAsync(_ -> dispatchRequest(request, workers), workers)
+            : start.thenCompose(_ -> dispatchRequest(request, ioThread));
+    return response.exceptionally(failure -> Response.createError(ApiError.fromFailure(failure)));
+  }
+
+  /** {@code executor} encodes a response that is small or in proportion to the request. */
+  private CompletableFuture<Response> dispatchRequest(Request request, Executor executor) {
+    return switch (request.getRoute()) {
+      case SEARCH -> search(decodeJson(request, JsonRequests::decodeSearch), executor);
+      case SEARCH_BATCH ->
+          searchBatch(
+              request,
+              decodeBody(
+                  request, JsonRequests::decodeSearchBatch, BinaryFormat::decodeSearchBatch));
+      case UPSERT ->
+          write(
+              decodeBody(request, JsonRequests::decodeUpsert, BinaryFormat::decodeUpsert),
+              executor);
+      case DELETE -> write(decodeJson(request, JsonRequests::decodeDelete), executor);
+      case GET_POINT -> getPoint(JsonReader.parseId("id", request.getParameter()), executor);
+      case CLUSTER ->
+          connector
+              .getCluster()
+              .thenCompose(Cluster::getStatus)
+              .thenApplyAsync(
+                  status -> Response.createJson(ClusterStatusJson.encode(status)), workers);
+      case METRICS ->
+          node.getStats()
+              .copy()
+              .orTimeout(STATS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .thenApplyAsync(stats -> metrics.createResponse(stats, node.isReady()), workers);
+      case HEALTH -> completedFuture(createOkResponse());
+      case READINESS ->
+          node.isReady()
+              ? completedFuture(createOkResponse())
+              : CompletableFuture.failedFuture(ClusterConnector.createNotReadyException());
+      case OPENAPI -> loadAsset("openapi.json");
+      case DASHBOARD -> loadAsset("dashboard/index.html");
+      case DASHBOARD_ASSET -> loadAsset("dashboard/" + request.getParameter());
+    };
+  }
+
+  private CompletableFuture<Response> search(Search search, Executor executor) {
+    return connector
+        .getCluster()
+        .thenCompose(
+            cluster -> {
+              search.checkArguments(cluster.getDimension());
+              return cluster.search(search);
+            })
+        .thenApplyAsync(
+            result -> Response.createJson(JsonResponses.encodeResult(result)), executor);
+  }
+
+  private CompletableFuture<Response> searchBatch(Request request, List<Search> searches) {
+    reserveResultMemory(request, searches);
+    return connector
+        .getCluster()
+        .thenCompose(
+            cluster -> {
+              checkSearches(searches, cluster.getDimension());
+              return SearchBatch.runSearches(cluster, searches, request::isCancelled);
+            })
+        .thenApplyAsync(
+            outcomes ->
+                request.isBinary()
+                    ? Response.create(BinaryFormat.MEDIA_TYPE, BinaryFormat.encodeBatch(outcomes))
+                    : Response.createJson(JsonResponses.encodeBatch(outcomes)),
+            workers);
+  }
+
+  private static void reserveResultMemory(Request request, List<Search> searches) {
+    long neighborCount = searches.stream().mapToLong(Search::k).sum();
+    if (neighborCount > HttpLimits.MAX_NEIGHBORS_PER_BATCH) {
+      throw new CoppiceException(
+          ErrorCode.TOO_LARGE,
+          "the values of k add up to %d; the limit for a batch is %d"
+              .formatted(neighborCount, HttpLimits.MAX_NEIGHBORS_PER_BATCH));
+    }
+    if (!request.getReservation().tryGrow(neighborCount * BYTES_PER_NEIGHBOR)) {
+      throw new CoppiceException(
+          ErrorCode.OVERLOADED,
+          "%d neighbors exceed the node's free request memory; retry, or ask for fewer"
+              .formatted(neighborCount));
+    }
+  }
+
+  private static void checkSearches(List<Search> searches, int dimension) {
+    for (int index = 0; index < searches.size(); index++) {
+      try {
+        searches.get(index).checkArguments(dimension);
+      } catch (CoppiceException e) {
+        throw JsonReader.addContext("searches[" + index + "]", e);
+      }
+    }
+  }
+
+  private CompletableFuture<Response> write(Write write, Executor executor) {
+    return connector
+        .getCluster()
+        .thenCompose(
+            cluster -> {
+              if (write instanceof Write.Upsert upsert) {
+                upsert.checkPoints(cluster.getDimension());
+              }
+              return cluster.write(write);
+            })
+        .handleAsync(
+            (_, failure) -> failure == null ? createOkResponse() : createWriteError(write, failure),
+            executor);
+  }
+
+  /** Lists every id that is not acknowledged, because a caller takes all others as acknowledged. */
+  private static Response createWriteError(Write write, Throwable failure) {
+    ApiError error = ApiError.fromFailure(failure);
+    long[] refusedIds = {};
+    long[] unknownIds = {};
+    if (ApiError.unwrapFailure(failure) instanceof WriteException exception) {
+      refusedIds = exception.getRefusedIds();
+      unknownIds = exception.getUnknownIds();
+    } else if (error.status() == 429 || error.status() == 503) {
+      refusedIds = Arrays.stream(write.ids()).distinct().toArray();
+    } else if (error.status() >= 500) {
+      unknownIds = Arrays.stream(write.ids()).distinct().toArray();
+    } else {
+      return Response.createError(error);
+    }
+    return Response.createError(
+        error, JsonResponses.encodeWriteError(error, refusedIds, unknownIds));
+  }
+
+  private CompletableFuture<Response> getPoint(long id, Executor executor) {
+    return connector
+        .getCluster()
+        .thenCompose(cluster -> cluster.getVector(id))
+        .thenApplyAsync(
+            vector ->
+                vector.isPresent()
+                    ? Response.createJson(JsonResponses.encodePoint(id, vector.get()))
+                    : Response.createError(
+                        ApiError.create(
+                            ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id))),
+            executor);
+  }
+
+  private CompletableFuture<Response> loadAsset(String name) {
+    return CompletableFuture.supplyAsync(() -> StaticAssets.loadAsset(name), workers);
+  }
+
+  private static Response createOkResponse() {
+    return Response.createJson(JsonResponses.encodeStatus("ok"));
+  }
+
+  private static <T> T decodeJson(Request request, Function<ByteBuf, T> jsonDecoder) {
+    return decodeBody(
+        request,
+        jsonDecoder,
+        _ -> {
+          throw new CoppiceException(
+              ErrorCode.INVALID_ARGUMENT,
+              "%s takes JSON, not Content-Type=%s"
+                  .formatted(request.getRoute().getPathTemplate(), BinaryFormat.MEDIA_TYPE));
+        });
+  }
+
+  private static <T> T decodeBody(
+      Request request, Function<ByteBuf, T> jsonDecoder, Function<ByteBuf, T> binaryDecoder) {
+    T value = (request.isBinary() ? binaryDecoder : jsonDecoder).apply(request.getBody());
+    request.releaseBody();
+    return value;
+  }
+}

@@ -1,0 +1,194 @@
+package dev.coppice.server.http;
+
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.protocol.net.HostAndPort;
+import dev.coppice.protocol.net.TransportSecurity;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * A node's HTTP server. One I/O thread serves all connections; worker threads, which exist only
+ * while there is work, decode and encode large bodies.
+ */
+public final class HttpServer implements AutoCloseable {
+  /** Longer than the routing client's default timeout, so that a write in flight is answered. */
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final int MAX_WORKER_COUNT = 4;
+  private static final int WORKER_IDLE_SECONDS = 30;
+
+  private final EventLoopGroup ioThread =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("http-io"), NioIoHandler.newFactory());
+  private final ChannelGroup connections = new DefaultChannelGroup(ioThread.next());
+  private final ThreadPoolExecutor workers = createWorkers();
+  private final TransportSecurity security;
+  private final HttpLimits limits;
+  private final RequestFilter filter;
+  private final MemoryBudget budget;
+  private final Metrics metrics;
+  private final ClusterConnector connector;
+  private final Endpoints endpoints;
+  private final Channel listener;
+
+  private HttpServer(
+      InetSocketAddress address,
+      TransportSecurity security,
+      NodeAccess node,
+      Supplier<Cluster> connectBlocking,
+      HttpLimits limits) {
+    this.security = security;
+    this.limits = limits;
+    filter = new RequestFilter(address.getHostString(), security, limits.maxBodyBytes());
+    budget = new MemoryBudget(limits.memoryBudgetBytes());
+    metrics = new Metrics(budget);
+    connector = new ClusterConnector(node, connectBlocking);
+    endpoints = new Endpoints(node, connector, metrics, workers);
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(ioThread)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(new ConnectionInitializer())
+            .bind(address)
+            .awaitUninterruptibly();
+    listener = binding.channel();
+    if (!binding.isSuccess()) {
+      stopThreads();
+      throw new UncheckedIOException(
+          "cannot listen for HTTP on %s: %s"
+              .formatted(
+                  new HostAndPort(address.getHostString(), address.getPort()),
+                  binding.cause().getMessage()),
+          new IOException(binding.cause()));
+    }
+  }
+
+  /**
+   * Listens on {@code listenAddress} ({@code host:port}), with HTTPS and tokens if {@code security}
+   * has credentials. The node need not be ready: until it is, data requests fail with status 503.
+   *
+   * @throws IllegalArgumentException if the address is invalid, or is not a loopback address and
+   *     {@code security} has no credentials
+   * @throws UncheckedIOException if the address cannot be bound
+   */
+  public static HttpServer start(
+      String listenAddress, TransportSecurity security, NodeAccess node) {
+    return start(
+        listenAddress,
+        security,
+        node,
+        () -> new ClientCluster(CoppiceClient.connect(node.getClientOptions())),
+        HttpLimits.createDefault());
+  }
+
+  static HttpServer start(
+      String listenAddress,
+      TransportSecurity security,
+      NodeAccess node,
+      Supplier<Cluster> connectBlocking,
+      HttpLimits limits) {
+    InetSocketAddress address;
+    try {
+      address = HostAndPort.parse(listenAddress).resolve();
+    } catch (UnknownHostException e) {
+      throw new IllegalArgumentException("cannot resolve listenAddress=" + listenAddress, e);
+    }
+    security.checkListenAddress(address);
+    return new HttpServer(address, security, node, connectBlocking, limits);
+  }
+
+  /** Returns the bound port, which differs from the requested one only if that was 0. */
+  public int getPort() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /**
+   * Stops accepting connections, waits up to 15 s for the requests in flight, and stops the
+   * threads. Call it while the node still serves, and not on the node's event loop.
+   */
+  @Override
+  public synchronized void close() {
+    if (ioThread.isShuttingDown()) {
+      return;
+    }
+    listener.close().awaitUninterruptibly();
+    // A task, so that it follows the registration of every accepted connection.
+    ioThread
+        .submit(
+            () ->
+                connections.forEach(
+                    connection ->
+                        connection
+                            .pipeline()
+                            .fireUserEventTriggered(ConnectionHandler.SHUTDOWN_EVENT)))
+        .awaitUninterruptibly();
+    connections.newCloseFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT.toMillis());
+    connections.close().awaitUninterruptibly();
+    connector.close();
+    stopThreads();
+  }
+
+  private void stopThreads() {
+    workers.shutdown();
+    ioThread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** The queue is bounded by the connections, because each has one request in flight. */
+  private static ThreadPoolExecutor createWorkers() {
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_WORKER_COUNT);
+    var executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            WORKER_IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("http-worker", true),
+            // After shutdown no connection is left to answer.
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+
+  private final class ConnectionInitializer extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel channel) {
+      if (connections.size() >= limits.maxConnectionCount()) {
+        var _ = channel.close();
+        return;
+      }
+      connections.add(channel);
+      security
+          .getHttpServerContext()
+          .ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
+      var handler = new ConnectionHandler(filter, endpoints, budget, metrics, limits);
+      channel
+          .pipeline()
+          .addLast(
+              handler.createInputObserver(),
+              new HttpRequestDecoder(),
+              new HttpResponseEncoder(),
+              handler);
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package dev.coppice.server.http;
+
+import dev.coppice.client.ClientOptions;
+import dev.coppice.protocol.status.NodeStats;
+import java.util.concurrent.CompletableFuture;
+
+/** What the HTTP server needs from its node. Every method is thread-safe and does not block. */
+public interface NodeAccess {
+  /** Returns whether the node has joined a cluster and serves client requests. */
+  boolean isReady();
+
+  CompletableFuture<NodeStats> getStats();
+
+  /** Returns the options of a client that may read and write through this node. */
+  ClientOptions getClientOptions();
+}

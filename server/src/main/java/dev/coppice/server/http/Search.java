@@ -1,0 +1,24 @@
+package dev.coppice.server.http;
+
+import dev.coppice.client.Query;
+import dev.coppice.protocol.message.Limits;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** One decoded search: around {@code vector}, or around the point {@code id} if that is null. */
+record Search(
+    float @Nullable [] vector, long id, int k, boolean allowPartial, @Nullable Duration timeout) {
+  static final int DEFAULT_K = 20;
+
+  Query createQuery(float[] queryVector) {
+    return new Query(queryVector, k, allowPartial, timeout);
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} unless the search is valid for {@code dimension}. */
+  void checkArguments(int dimension) {
+    Limits.checkSearch(vector == null ? new float[dimension] : vector, k, dimension);
+    if (timeout != null) {
+      Limits.checkTimeout(timeout.toMillis());
+    }
+  }
+}

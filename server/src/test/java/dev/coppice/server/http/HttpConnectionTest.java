@@ -1,0 +1,222 @@
+package dev.coppice.server.http;
+
+import static dev.coppice.server.http.TestConnection.formatHead;
+import static dev.coppice.server.http.TestConnection.formatRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.net.TransportSecurity;
+import dev.coppice.server.http.TestConnection.Reply;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Framing, ordering, resource limits and shutdown. */
+@Timeout(60)
+class HttpConnectionTest {
+  private static final int MAX_BODY_BYTES = 7 << 17;
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+  private static final String DELETE = "POST /v1/points/delete";
+  private static final String IDS = "{\"ids\":[1]}";
+  private static final String LARGEST_BODY = IDS + " ".repeat(MAX_BODY_BYTES - IDS.length());
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final CompletableFuture<Void> writeStart = new CompletableFuture<>();
+  private final CompletableFuture<Void> writeCompletion = new CompletableFuture<>();
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws IOException {
+    delayWrites();
+    try (var server = startServer(LONG_TIMEOUT);
+        var connection = new TestConnection(server)) {
+      String pair = formatRequest("GET /absent", "") + formatRequest("GET /healthz", "");
+      connection.send(formatRequest(DELETE, IDS) + pair.repeat(300));
+      writeStart.join();
+      writeCompletion.complete(null);
+      assertThat(connection.readReply().status()).isEqualTo(200);
+      for (int index = 0; index < 300; index++) {
+        assertThat(connection.readReply().status()).isEqualTo(404);
+        assertThat(connection.readReply().status()).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
+  void supportsHeadContinueChunksAndClose() throws IOException {
+    try (var server = startServer(LONG_TIMEOUT);
+        var connection = new TestConnection(server)) {
+      connection.send(formatRequest("HEAD /healthz?probe=1", ""));
+      assertThat(connection.readHead().status()).isEqualTo(200);
+
+      connection.send(formatHead(DELETE, IDS.length(), "Expect: 100-continue"));
+      assertThat(connection.readHead().status()).isEqualTo(100);
+      connection.send(IDS);
+      assertThat(connection.readReply().status()).isEqualTo(200);
+
+      connection.send(
+          DELETE
+              + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n"
+              + "7\r\n{\"ids\":\r\n4\r\n[2]}\r\n0\r\n\r\n");
+      assertThat(connection.readReply().status()).isEqualTo(200);
+      assertThat(cluster.lastWrite.ids()).containsExactly(2);
+      assertThat(connection.isClosedByServer()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "not http\r\n\r\n",
+        "POST /v1/search HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
+        "POST /v1/search HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nxyz\r\n",
+        "POST /v1/search HTTP/1.1\r\nContent-Encoding: gzip\r\nContent-Length: 9\r\n\r\n"
+      })
+  void refusesInvalidHttp(String request) throws IOException {
+    try (var server = startServer(LONG_TIMEOUT);
+        var connection = new TestConnection(server)) {
+      connection.send(request);
+      assertThat(connection.readReply().getErrorCode()).isEqualTo("INVALID_ARGUMENT");
+    }
+  }
+
+  @Test
+  void refusesOversizedBodyBeforeItArrives() throws IOException {
+    try (var server = startServer(LONG_TIMEOUT);
+        var announced = new TestConnection(server);
+        var chunked = new TestConnection(server)) {
+      announced.send(formatHead(DELETE, 1L << 40));
+      assertThat(announced.readReply().getErrorCode()).isEqualTo("TOO_LARGE");
+
+      chunked.send(DELETE + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n7ffffff\r\n");
+      chunked.send(LARGEST_BODY.repeat(20));
+      assertThat(chunked.readReply().getErrorCode()).isEqualTo("TOO_LARGE");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET /heal", "POST /v1/search HTTP/1.1\r\nContent-Length: 9\r\n\r\n{"})
+  void refusesSlowRequest(String prefix) throws IOException {
+    try (var server = startServer(Duration.ofMillis(100));
+        var connection = new TestConnection(server)) {
+      connection.send(prefix);
+      assertThat(connection.readReply().status()).isEqualTo(408);
+      assertThat(connection.isClosedByServer()).isTrue();
+    }
+  }
+
+  @Test
+  void servesSmallRequestsWhileLargeOnesExhaustTheBudget() throws IOException {
+    delayWrites();
+    try (var server = startServer(LONG_TIMEOUT);
+        var first = new TestConnection(server);
+        var second = new TestConnection(server);
+        var small = new TestConnection(server)) {
+      first.send(formatRequest(DELETE, LARGEST_BODY));
+      writeStart.join();
+      Reply refusal = second.call(DELETE, LARGEST_BODY);
+      assertThat(refusal.status()).isEqualTo(413);
+      assertThat(refusal.headers()).containsKey("retry-after");
+      assertThat(small.call("POST /v1/search", "{\"vector\":[1,2,3]}").status()).isEqualTo(200);
+
+      writeCompletion.complete(null);
+      assertThat(first.readReply().status()).isEqualTo(200);
+      assertThat(first.call(DELETE, LARGEST_BODY).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void releasesMemoryOfDisconnectedClient() throws IOException {
+    try (var server = startServer(LONG_TIMEOUT);
+        var observer = new TestConnection(server)) {
+      try (var connection = new TestConnection(server)) {
+        connection.send(formatHead(DELETE, MAX_BODY_BYTES) + " ".repeat(100_000));
+        waitUntilMemoryInUse(observer, true);
+      }
+      waitUntilMemoryInUse(observer, false);
+      assertThat(observer.call(DELETE, LARGEST_BODY).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void finishesRequestInFlightOnClose() throws IOException {
+    delayWrites();
+    HttpServer server = startServer(LONG_TIMEOUT);
+    try (var busy = new TestConnection(server);
+        var idle = new TestConnection(server)) {
+      idle.call("GET /healthz", "");
+      busy.send(formatRequest(DELETE, IDS));
+      writeStart.join();
+      var closing = CompletableFuture.runAsync(server::close, Thread::startVirtualThread);
+      assertThat(idle.isClosedByServer()).isTrue();
+      assertThat(closing).isNotDone();
+
+      writeCompletion.complete(null);
+      assertThat(busy.readReply().status()).isEqualTo(200);
+      closing.join();
+    }
+  }
+
+  @Test
+  void connectsAgainAfterFailedAttempt() throws IOException {
+    var attemptCount = new AtomicInteger();
+    Supplier<Cluster> connect =
+        () -> {
+          if (attemptCount.incrementAndGet() == 1) {
+            throw new CoppiceException(ErrorCode.DEADLINE_EXCEEDED, "no seed answered");
+          }
+          return cluster;
+        };
+    try (var server = startServer("127.0.0.1:0", LONG_TIMEOUT, connect);
+        var connection = new TestConnection(server)) {
+      assertThat(connection.call(DELETE, IDS).status()).isEqualTo(503);
+      assertThat(connection.call(DELETE, IDS).status()).isEqualTo(200);
+      assertThat(connection.call(DELETE, IDS).status()).isEqualTo(200);
+      assertThat(attemptCount).hasValue(2);
+    }
+  }
+
+  @Test
+  void namesAddressThatIsInUse() {
+    try (var server = startServer(LONG_TIMEOUT)) {
+      String address = "127.0.0.1:" + server.getPort();
+      assertThatThrownBy(() -> startServer(address, LONG_TIMEOUT, () -> cluster))
+          .isInstanceOf(UncheckedIOException.class)
+          .hasMessageContaining(address);
+    }
+  }
+
+  private HttpServer startServer(Duration progressTimeout) {
+    return startServer("127.0.0.1:0", progressTimeout, () -> cluster);
+  }
+
+  private HttpServer startServer(
+      String address, Duration progressTimeout, Supplier<Cluster> connect) {
+    var limits = new HttpLimits(1 << 20, MAX_BODY_BYTES, 16, progressTimeout, LONG_TIMEOUT);
+    return HttpServer.start(address, TransportSecurity.createPlaintext(), cluster, connect, limits);
+  }
+
+  private void delayWrites() {
+    cluster.writeHandler =
+        _ -> {
+          writeStart.complete(null);
+          return writeCompletion;
+        };
+  }
+
+  private static void waitUntilMemoryInUse(TestConnection connection, boolean isExpectedInUse)
+      throws IOException {
+    String unused = "coppice_http_request_memory_bytes 0.0";
+    while (connection.call("GET /metrics", "").getText().contains(unused) == isExpectedInUse) {
+      assertThat(Thread.interrupted()).as("the test timed out").isFalse();
+    }
+  }
+}
