@@ -1,0 +1,94 @@
+// A line chart of the samples that this page has collected.
+
+import {
+  attachTooltip,
+  computeMaximum,
+  createElement,
+  formatCompact,
+  formatNumber,
+  formatTime,
+  getElement,
+  getThemeColor,
+  prepareCanvas,
+} from "./view.js";
+
+const MARGIN = { left: 36, right: 4, top: 8, bottom: 18 };
+const MIN_SPAN_MILLIS = 30_000;
+// Samples further apart than this are not joined: the node was unreachable, or the tab hidden.
+const MAX_GAP_MILLIS = 15_000;
+
+/** Returns the least round number that is at least `value`. */
+function roundAxisMaximum(value) {
+  const magnitude = 10 ** Math.floor(Math.log10(value));
+  return magnitude * [1, 2, 3, 4, 6, 8, 10].find((factor) => factor * magnitude >= value);
+}
+
+export class Chart {
+  #canvas;
+  #series;
+  #minAxisMaximum;
+  #points = [];
+
+  /** Each of `series` has the `key` of a sample's property, a `name` and a theme `color`. */
+  constructor(canvasId, minAxisMaximum, series) {
+    this.#canvas = getElement(canvasId);
+    this.#series = series;
+    this.#minAxisMaximum = minAxisMaximum;
+    this.#canvas.parentElement
+      .querySelector(".legend")
+      .append(...series.map(({ name, color }) => createElement("span", color, `● ${name}`)));
+    attachTooltip(this.#canvas, (event) => {
+      const sample = this.#points.findLast(({ x }) => x <= event.offsetX)?.sample;
+      return (
+        sample && [formatTime(sample.time), ...series.map(({ key, name }) => `${name}: ${formatNumber(sample[key])}`)]
+      );
+    });
+  }
+
+  render(samples) {
+    const { context, width, height } = prepareCanvas(this.#canvas);
+    if (samples.length === 0) {
+      return;
+    }
+    const endTime = samples.at(-1).time;
+    const span = Math.max(MIN_SPAN_MILLIS, endTime - samples[0].time);
+    const largestValue = computeMaximum(this.#series, ({ key }) => computeMaximum(samples, (sample) => sample[key]));
+    const axisMaximum = roundAxisMaximum(Math.max(this.#minAxisMaximum, largestValue));
+    const right = width - MARGIN.right;
+    const bottom = height - MARGIN.bottom;
+    const computeY = (value) => bottom - (value / axisMaximum) * (bottom - MARGIN.top);
+    this.#points = samples.map((sample) => ({
+      sample,
+      x: right - ((endTime - sample.time) / span) * (right - MARGIN.left),
+    }));
+
+    context.textAlign = "right";
+    for (const value of [0, axisMaximum / 2, axisMaximum]) {
+      context.fillStyle = getThemeColor("border");
+      context.fillRect(MARGIN.left, Math.round(computeY(value)), right - MARGIN.left, 1);
+      context.fillStyle = getThemeColor("muted");
+      context.fillText(formatCompact(value), MARGIN.left - 6, computeY(value) + 4);
+    }
+    context.fillText(formatTime(endTime), right, height - 2);
+    context.textAlign = "left";
+    context.fillText(formatTime(endTime - span), MARGIN.left, height - 2);
+
+    context.lineWidth = 1.75;
+    context.lineJoin = context.lineCap = "round";
+    for (const { key, color } of this.#series.toReversed()) {
+      context.strokeStyle = getThemeColor(color);
+      context.beginPath();
+      this.#points.forEach(({ sample, x }, index) => {
+        if (index === 0 || sample.time - samples[index - 1].time > MAX_GAP_MILLIS) {
+          context.moveTo(x, computeY(sample[key]));
+        }
+        context.lineTo(x, computeY(sample[key]));
+      });
+      context.stroke();
+      context.fillStyle = context.strokeStyle;
+      context.beginPath();
+      context.arc(right, computeY(samples.at(-1)[key]), 2.5, 0, 2 * Math.PI);
+      context.fill();
+    }
+  }
+}
