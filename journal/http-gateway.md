@@ -1,0 +1,37 @@
+# The HTTP gateway and the Python client
+
+## Problem
+HTTP callers need the same promises as the Java client, at no less than half its batch rate, and must not be able to exhaust
+a node that may have one core.
+
+## Design
+The gateway forwards through an ordinary routing client on threads of its own. The alternative, calling the coordinator on the
+node's event loop, saves a loopback hop, but repeats the retry and outcome logic and puts JSON parsing on the thread that runs
+Raft. It was not built.
+
+## What the gateway costs
+The gateway ran alone on one core of a busy AMD EPYC machine, in front of a backend that returns 20 fixed neighbors at once. So
+these figures bound the gateway; they exclude the routing client and the scan. Queries have 64 components of up to 17 digits.
+The load came from a second core. Each figure is one run.
+
+| Path | Queries/s, in successive rounds | Load |
+|---|---|---|
+| Single, JSON | 1,700; 7,100; 8,400; 9,400; 15,800; 22,200; 23,400 (4 s each) | `wrk`, 32 connections |
+| Batch of 256, JSON | 35,000; 51,000; 52,000; 68,000 (3 s each) | `tools/http_throughput.py` |
+| Batch of 256, binary | 155,000; 358,000; 721,000; 816,000 (3 s each) | the same |
+| Python client, 100,000 queries | 97,000; 113,000; 101,000 | binary batches |
+
+In the last rounds a query cost about 43 us alone, 15 us in a JSON batch and 1.2 us in a binary batch. The early rounds are slow
+probably because the JIT compiler shares the one core; that was not profiled. The Python client sent one million points in
+1.2, 0.7 and 0.6 s. A JSON upsert of 10,000 points with 1,024 dimensions (212 MB) took 4.7 s on a cold JVM.
+
+## Decisions
+- **A write that exceeds the request memory gets 413 with `Retry-After`, not 429.** A write that fails with 429 lists its
+  unacknowledged ids, and a caller takes all others as acknowledged. An unread body has no known ids, so a 429 would claim that
+  all of it was stored. For the same reason a node that is not ready parses a write before it refuses it.
+- **Memory is charged as bytes arrive.** Charging `Content-Length` up front lets two idle connections take the whole budget.
+- **A failed search fails only its batch entry.** Failing the batch would let one unavailable cell fail queries to healthy ones,
+  and would make a retry repeat every search.
+- **The Python client hashes each point id to one client id.** Giving each batch to any free client id is simpler, but sequences
+  only order the writes of one client id: a timed-out write could then overwrite a later write of its point. A forked process
+  gets new client ids, because the cluster would discard its writes as duplicates of its parent's.

@@ -1,0 +1,15 @@
+"""The Python client of Coppice, an exact nearest-neighbor service. Start with `Client`."""
+
+from coppice._client import Client
+from coppice._errors import CoppiceError, InvalidArgumentError, NotFoundError, WriteError
+from coppice._results import PartialInfo, SearchResult
+
+__all__ = [
+    "Client",
+    "CoppiceError",
+    "InvalidArgumentError",
+    "NotFoundError",
+    "PartialInfo",
+    "SearchResult",
+    "WriteError",
+]

@@ -1,0 +1,54 @@
+"""Checks and conversions of the caller's arguments. Each raises `InvalidArgumentError`."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from coppice._errors import InvalidArgumentError
+
+MAX_ID = 2**64 - 1
+_COMPONENTS_PER_CHECK = 1 << 20
+
+
+def convert_integer(name: str, value: object, minimum: int, maximum: int) -> int:
+    if isinstance(value, bool) or not isinstance(value, int | np.integer) or not minimum <= int(value) <= maximum:
+        raise InvalidArgumentError(f"{name}={value!r} is not an integer in the range {minimum} to {maximum}")
+    return int(value)
+
+
+def convert_ids(ids: ArrayLike) -> NDArray[np.uint64]:
+    """Returns one id or a sequence of ids as an array with one axis."""
+    # NumPy would infer float64, and round, for a list with integers on both sides of 2**63.
+    array = np.atleast_1d(np.asarray(ids, dtype=None if hasattr(ids, "__array__") else object))
+    if array.ndim != 1:
+        raise InvalidArgumentError(f"ids has shape={array.shape}; expected one axis")
+    if array.dtype.kind == "u" or (array.dtype.kind == "i" and (array >= 0).all()):
+        return array.astype(np.uint64, copy=False)
+    values = [convert_integer(f"ids[{index}]", value, 0, MAX_ID) for index, value in enumerate(array.tolist())]
+    return np.array(values, dtype=np.uint64)
+
+
+def convert_vectors(name: str, vectors: ArrayLike, dimension: int) -> NDArray[Any]:
+    """Returns one vector or a matrix, in its own type, after checking that it fits float32.
+
+    The array is checked in pieces and not copied, so a memory-mapped one may exceed memory.
+    """
+    try:
+        array = np.asarray(vectors)
+    except ValueError as error:
+        raise InvalidArgumentError(f"{name} is not a rectangular array: {error}") from None
+    if array.dtype.kind not in "fiu":
+        raise InvalidArgumentError(f"{name} has dtype={array.dtype}; expected real numbers")
+    if array.ndim not in (1, 2) or array.shape[-1] != dimension:
+        raise InvalidArgumentError(f"{name} has shape={array.shape}, but the cluster has dimension={dimension}")
+    matrix = np.atleast_2d(array)
+    rows_per_check = _COMPONENTS_PER_CHECK // dimension
+    for start in range(0, len(matrix), rows_per_check):
+        with np.errstate(over="ignore"):
+            rows = matrix[start : start + rows_per_check].astype(np.float32, copy=False)
+        is_finite = np.isfinite(rows)
+        if not is_finite.all():
+            row, column = np.argwhere(~is_finite)[0] + (start, 0)
+            raise InvalidArgumentError(f"{name}[{row}, {column}]={matrix[row, column]} is not a finite float32")
+    return array

@@ -1,0 +1,62 @@
+"""The binary bodies of the HTTP API. docs/http-api.md gives their layout."""
+
+import json
+import struct
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coppice._errors import CoppiceError, create_error
+from coppice._results import QueryResult, parse_partial_info
+
+MEDIA_TYPE = "application/vnd.coppice.binary"
+
+_VERSION = 1
+_UPSERT_HEADER = struct.Struct("<4sIIIqI")
+_QUERIES_HEADER = struct.Struct("<4sIIIIII")
+_RESULTS_HEADER = struct.Struct("<4sIII")
+
+
+def encode_upsert(ids: NDArray[np.uint64], vectors: NDArray[Any], client_id: str, sequence: int) -> bytes:
+    name = client_id.encode()
+    header = _UPSERT_HEADER.pack(b"CPUP", _VERSION, *vectors.shape, sequence, len(name))
+    return b"".join((header, name, ids.astype("<u8").tobytes(), _encode_vectors(vectors)))
+
+
+def encode_queries(queries: NDArray[Any], k: int, allow_partial: bool, timeout_ms: int) -> bytes:
+    header = _QUERIES_HEADER.pack(b"CPQU", _VERSION, *queries.shape, k, allow_partial, timeout_ms)
+    return header + _encode_vectors(queries)
+
+
+def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:
+    magic, version, query_count, neighbor_count = _RESULTS_HEADER.unpack_from(body)
+    if (magic, version) != (b"CPRE", _VERSION):
+        raise CoppiceError(
+            f"the response has magic={magic!r} and version={version}; this client reads version={_VERSION}",
+            "INTERNAL",
+        )
+    offset = _RESULTS_HEADER.size
+    ids = np.frombuffer(body, "<u8", neighbor_count, offset)
+    offset += ids.nbytes
+    distances = np.frombuffer(body, "<f8", neighbor_count, offset)
+    offset += distances.nbytes
+    counts = np.frombuffer(body, "<u4", 3 * query_count, offset)
+    offset += counts.nbytes
+    incomplete = {fields["index"]: fields for fields in json.loads(body[offset:])}
+
+    outcomes: list[QueryResult | CoppiceError] = []
+    start = 0
+    for index, end in enumerate(np.cumsum(counts[::3]).tolist()):
+        fields = incomplete.get(index, {})
+        if "error" in fields:
+            outcomes.append(create_error(fields["error"]))
+        else:
+            partial = parse_partial_info(fields)
+            outcomes.append(QueryResult(ids[start:end], distances[start:end], partial))
+        start = end
+    return outcomes
+
+
+def _encode_vectors(vectors: NDArray[Any]) -> bytes:
+    return vectors.astype("<f4", copy=False).tobytes()

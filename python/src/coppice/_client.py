@@ -1,0 +1,219 @@
+"""The public client."""
+
+import json
+import os
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from coppice import _binary, _searcher
+from coppice._arguments import MAX_ID, convert_ids, convert_integer, convert_vectors
+from coppice._errors import InvalidArgumentError, NotFoundError
+from coppice._results import SearchResult, stack_results
+from coppice._transport import JSON_MEDIA_TYPE, Transport
+from coppice._writer import Write, Writer
+
+_MAX_K = 10_000
+_MAX_CONCURRENCY = 256
+_MAX_POINTS_PER_BATCH = 10_000
+_MAX_COMPONENTS_PER_BATCH = 1 << 20
+_MIN_DISCOVERY_INTERVAL_S = 30.0
+_DISCOVERY_TIMEOUT_S = 1.0
+
+
+class Client:
+    """A connection to a Coppice cluster. It may be shared by threads and inherited by `fork`.
+
+    Args:
+        urls: The HTTP address of one node, or of several. One reachable node is enough.
+        token: The token for a cluster with credentials. It is only ever sent over HTTPS.
+        ca_certificate: The cluster's `ca.pem`. The default is the system's certificates.
+        timeout_s: How long one request is retried. The last attempt may take 12 s more, and a
+            large call makes many requests.
+        concurrency: How many requests one call has in flight.
+        discover: Whether to also use the nodes that the cluster lists. Turn it off if they can
+            only be reached through a proxy.
+
+    Raises:
+        CoppiceError: No node answered within `timeout_s`, or the token was refused.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ca_certificate: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30.0,
+        concurrency: int = 4,
+        discover: bool = True,
+    ) -> None:
+        self._token = None if token is None else token.strip()
+        if self._token is not None and not (self._token.isascii() and self._token.isprintable()):
+            raise InvalidArgumentError("token has characters other than printable ASCII")
+        self._ca_certificate = None if ca_certificate is None else os.fspath(ca_certificate)
+        if self._ca_certificate is not None and not Path(self._ca_certificate).is_file():
+            raise InvalidArgumentError(f"ca_certificate={self._ca_certificate} is not a file")
+        if not timeout_s > 0:
+            raise InvalidArgumentError(f"timeout_s={timeout_s} is not positive")
+        self._requires_tls = token is not None or ca_certificate is not None
+        self._seed_urls = [self._parse_url(url) for url in _to_list(urls)]
+        self._timeout_s = timeout_s
+        self._concurrency = convert_integer("concurrency", concurrency, 1, _MAX_CONCURRENCY)
+        self._discover = discover
+        self._discovered_urls: list[str] = []
+        self._discovery_time = time.monotonic()
+        self._open_transport()
+        self._dimension: int = self.get_cluster()["settings"]["dimension"]
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    @property
+    def dimension(self) -> int:
+        """The number of components of every vector."""
+        return self._dimension
+
+    def close(self) -> None:
+        """Closes the idle connections."""
+        self._transport.close()
+
+    def upsert(self, ids: ArrayLike, vectors: ArrayLike) -> None:
+        """Inserts or replaces points, and returns when all are durable.
+
+        All arguments are checked before anything is sent. If an id repeats, its last row wins.
+
+        Args:
+            ids: One id or a sequence of ids, from 0 to 2**64 - 1.
+            vectors: One vector or a matrix with one row per id. It is converted to float32.
+
+        Raises:
+            WriteError: Some ids are not acknowledged. Repeating the call is safe.
+        """
+        id_array = convert_ids(ids)
+        matrix = np.atleast_2d(convert_vectors("vectors", vectors, self._dimension))
+        if len(id_array) != len(matrix):
+            raise InvalidArgumentError(f"ids has {len(id_array)} elements, but vectors has {len(matrix)} rows")
+
+        def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
+            return _binary.encode_upsert(id_array[rows], matrix[rows], client_id, sequence)
+
+        batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // self._dimension)
+        self._prepare_transport()
+        self._writer.write(Write("PUT", "/v1/points", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch))
+
+    def delete(self, ids: ArrayLike) -> None:
+        """Deletes one id or a sequence of ids. Deleting an absent id succeeds.
+
+        Raises:
+            WriteError: Some ids are not acknowledged. Repeating the call is safe.
+        """
+        id_array = convert_ids(ids)
+
+        def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
+            fields = {"ids": id_array[rows].tolist(), "client_id": client_id, "sequence": sequence}
+            return json.dumps(fields).encode()
+
+        path = "/v1/points/delete"
+        self._prepare_transport()
+        self._writer.write(Write("POST", path, JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch))
+
+    def get(self, point_id: int | np.integer[Any]) -> NDArray[np.float32] | None:
+        """Returns the vector of a point, or None if the id is absent."""
+        path = f"/v1/points/{convert_integer('point_id', point_id, 0, MAX_ID)}"
+        try:
+            fields = self._prepare_transport().read_json("GET", path, lambda _: b"")
+        except NotFoundError:
+            return None
+        return np.array(fields["vector"], dtype=np.float32)
+
+    def search(self, queries: ArrayLike, k: int = 20, *, allow_partial: bool = False) -> SearchResult:
+        """Returns the exact `k` nearest points of one vector, or of each row of a matrix.
+
+        Args:
+            allow_partial: Whether a query that needs an unavailable cell returns what the other
+                cells hold, and is listed in `SearchResult.partial`, instead of raising.
+        """
+        array = convert_vectors("queries", queries, self._dimension)
+        k = convert_integer("k", k, 1, _MAX_K)
+        results = _searcher.search_vectors(self._prepare_transport(), np.atleast_2d(array), k, bool(allow_partial))
+        return results[0].to_search_result() if array.ndim == 1 else stack_results(results)
+
+    def search_by_id(
+        self, point_id: int | np.integer[Any], k: int = 20, *, allow_partial: bool = False
+    ) -> SearchResult:
+        """Searches around a stored point, which is one of its own neighbors.
+
+        Raises:
+            NotFoundError: No point has the id.
+        """
+        return _searcher.search_point(
+            self._prepare_transport(),
+            convert_integer("point_id", point_id, 0, MAX_ID),
+            convert_integer("k", k, 1, _MAX_K),
+            bool(allow_partial),
+        ).to_search_result()
+
+    def get_cluster(self) -> dict[str, Any]:
+        """Returns the nodes, cells and recent events, as `GET /v1/cluster` describes them."""
+        transport = self._prepare_transport()
+        status: dict[str, Any] = transport.read_json("GET", "/v1/cluster", lambda _: b"")
+        self._record_nodes(status)
+        return status
+
+    def _parse_url(self, url: str) -> str:
+        if "://" not in url:
+            url = f"{'https' if self._requires_tls else 'http'}://{url}"
+        if not self._has_allowed_scheme(url):
+            expected = "https://, as credentials require" if self._requires_tls else "http(s)://"
+            raise InvalidArgumentError(f"url={url} does not start with {expected}")
+        return url.rstrip("/")
+
+    def _has_allowed_scheme(self, url: str) -> bool:
+        return url.startswith("https://" if self._requires_tls else ("http://", "https://"))
+
+    def _open_transport(self) -> None:
+        self._transport = Transport(
+            self._seed_urls, self._token, self._ca_certificate, self._timeout_s, self._concurrency
+        )
+        self._transport.set_discovered_urls(self._discovered_urls)
+        self._writer = Writer(self._transport)
+        self._process_id = os.getpid()
+
+    def _prepare_transport(self) -> Transport:
+        if self._process_id != os.getpid():
+            # With its parent's client ids, a child's writes would be discarded as duplicates.
+            self._open_transport()
+        if (
+            self._discover
+            and time.monotonic() - self._discovery_time > _MIN_DISCOVERY_INTERVAL_S
+            and self._transport.has_failure_since(self._discovery_time)
+        ):
+            self._discovery_time = time.monotonic()
+            reply = self._transport.send("GET", "/v1/cluster", b"", JSON_MEDIA_TYPE, _DISCOVERY_TIMEOUT_S)
+            if isinstance(reply, bytes):
+                self._record_nodes(json.loads(reply))
+        return self._transport
+
+    def _record_nodes(self, status: dict[str, Any]) -> None:
+        if self._discover:
+            self._discovered_urls = [
+                node["http_url"]
+                for node in status["nodes"]
+                if node["state"] == "UP" and self._has_allowed_scheme(node["http_url"])
+            ]
+            self._transport.set_discovered_urls(self._discovered_urls)
+
+
+def _to_list(urls: str | Sequence[str]) -> list[str]:
+    url_list = [urls] if isinstance(urls, str) else list(urls)
+    if not url_list:
+        raise InvalidArgumentError("urls is empty; give the HTTP address of at least one node")
+    return url_list

@@ -1,0 +1,70 @@
+"""The results of searches."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+@dataclass(frozen=True)
+class PartialInfo:
+    """What a partial result lacks.
+
+    Attributes:
+        missing_cells: The labels of the cells that could not be read.
+        exact_within_distance: No point nearer than this is missing.
+    """
+
+    missing_cells: tuple[int, ...]
+    exact_within_distance: float
+
+
+@dataclass(frozen=True, eq=False)
+class SearchResult:
+    """Neighbors, sorted by distance and then by id.
+
+    For one query the arrays have one axis. For a matrix of queries they have one row per query.
+    They have fewer than `k` columns if the cluster has fewer points. A row with fewer neighbors
+    than the others ends in entries with distance infinity, whose ids have no meaning.
+
+    Attributes:
+        ids: The ids of the neighbors.
+        distances: Their Euclidean distances.
+        partial: The queries whose result is partial, by row index. It is empty if all are exact.
+    """
+
+    ids: NDArray[np.uint64]
+    distances: NDArray[np.float64]
+    partial: Mapping[int, PartialInfo]
+
+
+@dataclass(frozen=True, eq=False)
+class QueryResult:
+    """The neighbors of one query."""
+
+    ids: NDArray[np.uint64]
+    distances: NDArray[np.float64]
+    partial: PartialInfo | None
+
+    def to_search_result(self) -> SearchResult:
+        partial = {0: self.partial} if self.partial else {}
+        return SearchResult(self.ids.copy(), self.distances.copy(), partial)
+
+
+def parse_partial_info(fields: Mapping[str, Any]) -> PartialInfo | None:
+    if "missing_cells" not in fields:
+        return None
+    return PartialInfo(tuple(map(int, fields["missing_cells"])), fields["exact_within_distance"])
+
+
+def stack_results(results: Sequence[QueryResult]) -> SearchResult:
+    shape = (len(results), max((len(result.ids) for result in results), default=0))
+    ids = np.full(shape, np.iinfo(np.uint64).max, dtype=np.uint64)
+    distances = np.full(shape, np.inf)
+    for row, result in enumerate(results):
+        ids[row, : len(result.ids)] = result.ids
+        distances[row, : len(result.ids)] = result.distances
+    partial = {row: result.partial for row, result in enumerate(results) if result.partial}
+    return SearchResult(ids, distances, partial)

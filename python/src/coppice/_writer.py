@@ -1,0 +1,136 @@
+"""Writes in batches, with retries that cannot overwrite a later write."""
+
+import threading
+import uuid
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from coppice._errors import TRANSIENT_CODES, CoppiceError, WriteError
+from coppice._transport import NODE_TIMEOUT_S, Transport
+
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_NO_IDS = np.empty(0, dtype=np.uint64)
+
+
+@dataclass(frozen=True, eq=False)
+class Write:
+    """An upsert or a delete.
+
+    Attributes:
+        encode_batch: Returns the body for the given row indexes, client id and sequence.
+    """
+
+    method: str
+    path: str
+    media_type: str
+    ids: NDArray[np.uint64]
+    batch_size: int
+    encode_batch: Callable[[NDArray[np.intp], str, int], bytes]
+
+
+@dataclass(frozen=True, eq=False)
+class _Incomplete:
+    """The ids that are not acknowledged. `error` is None if they were never sent."""
+
+    error: CoppiceError | None
+    refused_ids: NDArray[np.uint64]
+    unknown_ids: NDArray[np.uint64]
+
+
+class _Stream:
+    """One client id. Its lock keeps it to one request at a time, with increasing sequences."""
+
+    def __init__(self) -> None:
+        self.client_id = str(uuid.uuid4())
+        self.sequence = 0
+        self.lock = threading.Lock()
+
+
+class Writer:
+    """Sends writes over several streams. Thread-safe.
+
+    A point id always uses the same stream. The cluster rejects a sequence once it has seen a
+    higher one of that client id, so an abandoned write cannot replace a later one of its point.
+    """
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._streams = [_Stream() for _ in range(transport.concurrency)]
+
+    def write(self, write: Write) -> None:
+        hashes = (write.ids * _HASH_MULTIPLIER) >> np.uint64(32)
+        stream_indexes = hashes % np.uint64(len(self._streams))
+        tasks = []
+        for index, stream in enumerate(self._streams):
+            rows = np.flatnonzero(stream_indexes == index)
+            if len(rows):
+                tasks.append(partial(self._write_rows, write, stream, rows))
+        outcomes = [outcome for outcome in self._transport.run_tasks(tasks) if outcome]
+        if outcomes:
+            raise _combine_outcomes(write.ids, outcomes)
+
+    def _write_rows(
+        self, write: Write, stream: _Stream, rows: NDArray[np.intp], stop: threading.Event
+    ) -> _Incomplete | None:
+        for start in range(0, len(rows), write.batch_size):
+            if stop.is_set():
+                return _Incomplete(None, write.ids[rows[start:]], _NO_IDS)
+            end = start + write.batch_size
+            with stream.lock:
+                stream.sequence += 1
+                body = write.encode_batch(rows[start:end], stream.client_id, stream.sequence)
+                outcome = self._send_batch(write, write.ids[rows[start:end]], body, stop)
+            if outcome:
+                stop.set()
+                refused_ids = np.concatenate((outcome.refused_ids, write.ids[rows[end:]]))
+                return _Incomplete(outcome.error, refused_ids, outcome.unknown_ids)
+        return None
+
+    def _send_batch(
+        self, write: Write, ids: NDArray[np.uint64], body: bytes, stop: threading.Event
+    ) -> _Incomplete | None:
+        """Repeats one request. An id is refused only if every attempt certainly refused it."""
+        pending_ids = ids
+        uncertain_ids = _NO_IDS
+        for _ in self._transport.generate_attempts():
+            # A shorter timeout would turn a late refusal into an unknown outcome.
+            reply = self._transport.send(write.method, write.path, body, write.media_type, NODE_TIMEOUT_S)
+            if isinstance(reply, bytes):
+                return None
+            failure = reply
+            if failure.is_unanswered:
+                uncertain_ids = ids
+            elif "refused_ids" in failure.fields:
+                refused_ids = _parse_ids(failure.fields["refused_ids"])
+                unknown_ids = _parse_ids(failure.fields["unknown_ids"])
+                uncertain_ids = np.union1d(uncertain_ids, unknown_ids)
+                pending_ids = np.intersect1d(pending_ids, np.union1d(refused_ids, unknown_ids))
+                if len(pending_ids) == 0:
+                    return None
+            if not failure.is_transient or stop.is_set():
+                break
+        is_uncertain = np.isin(pending_ids, uncertain_ids)
+        return _Incomplete(failure.error, pending_ids[~is_uncertain], pending_ids[is_uncertain])
+
+
+def _parse_ids(texts: list[str]) -> NDArray[np.uint64]:
+    return np.array([int(text) for text in texts], dtype=np.uint64)
+
+
+def _combine_outcomes(ids: NDArray[np.uint64], outcomes: list[_Incomplete]) -> CoppiceError:
+    error = next(outcome.error for outcome in outcomes if outcome.error)
+    unknown_ids = np.unique(np.concatenate([outcome.unknown_ids for outcome in outcomes]))
+    refused_ids = np.setdiff1d(np.concatenate([outcome.refused_ids for outcome in outcomes]), unknown_ids)
+    if error.code not in TRANSIENT_CODES and np.isin(ids, refused_ids).all():
+        return error
+    return WriteError(
+        f"{len(refused_ids)} ids were refused and {len(unknown_ids)} have an unknown outcome; "
+        f"the last error was {error}",
+        "OUTCOME_UNKNOWN" if len(unknown_ids) else error.code,
+        refused_ids,
+        unknown_ids,
+    )

@@ -1,0 +1,28 @@
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from local_cluster import LocalCluster, run_cluster, run_command
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    """Three nodes with 8 dimensions. A test deletes the points that it writes."""
+    options = ("--dimension", 8, "--max-cell-size", 10_000)
+    with run_cluster(tmp_path_factory.mktemp("cluster"), 3, *options) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture(scope="session")
+def credentials(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("secure") / "credentials"
+    run_command("credentials", directory)
+    return directory
+
+
+@pytest.fixture(scope="session")
+def secure_cluster(credentials: Path) -> Iterator[LocalCluster]:
+    options = ("--dimension", 8, "--credentials", credentials)
+    with run_cluster(credentials.parent / "data", 1, *options) as running_cluster:
+        yield running_cluster

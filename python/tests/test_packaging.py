@@ -1,0 +1,37 @@
+"""Installs the package as users do, with the build tools and dependencies already present."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from local_cluster import REPOSITORY
+
+PIP = (sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check")
+OFFLINE_OPTIONS = ("--no-deps", "--no-index", "--no-build-isolation")
+
+
+def assert_installs(requirement: str, target_directory: Path) -> None:
+    subprocess.run([*PIP, "install", *OFFLINE_OPTIONS, "--target", target_directory, requirement], check=True)
+    command = [sys.executable, "-c", "import coppice; print(coppice.__file__)"]
+    module_path = subprocess.check_output(command, cwd=target_directory, text=True)
+    assert Path(module_path.strip()).parent == target_directory / "coppice"
+    assert (target_directory / "coppice" / "py.typed").exists()
+
+
+def test_installs_from_wheel(tmp_path: Path) -> None:
+    subprocess.run(
+        [*PIP, "wheel", *OFFLINE_OPTIONS, "--wheel-dir", tmp_path, REPOSITORY / "python"],
+        check=True,
+    )
+    [wheel] = tmp_path.glob("coppice-*.whl")
+    assert_installs(str(wheel), tmp_path / "packages")
+
+
+def test_installs_from_git_url(tmp_path: Path) -> None:
+    repository = tmp_path / "repository"
+    shutil.copytree(REPOSITORY / "python", repository / "python", ignore=shutil.ignore_patterns(".*"))
+    git = ["git", "-C", str(repository), "-c", "user.name=test", "-c", "user.email=test@localhost"]
+    for arguments in (["init", "-q"], ["add", "."], ["commit", "-qm", "Add the package"]):
+        subprocess.run(git + arguments, check=True)
+    assert_installs(f"git+{repository.as_uri()}#subdirectory=python", tmp_path / "packages")

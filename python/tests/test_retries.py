@@ -1,0 +1,150 @@
+"""The client's retries, against a server whose responses the test scripts."""
+
+import json
+import multiprocessing
+import pickle
+import struct
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+import numpy as np
+import pytest
+
+import coppice
+
+Reply = tuple[int, bytes] | None
+OK: Reply = (200, b"{}")
+NO_ANSWER: Reply = None
+
+
+class ScriptedServer(ThreadingHTTPServer):
+    """Answers each POST with the next of `replies`, and repeats the last one."""
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), ScriptedHandler)
+        self.replies: list[Reply] = [OK]
+        self.bodies: list[bytes] = []
+
+    def connect_client(self, concurrency: int = 1) -> coppice.Client:
+        url = f"127.0.0.1:{self.server_port}"
+        return coppice.Client(url, timeout_s=2, concurrency=concurrency)
+
+    def get_requests(self) -> list[dict[str, Any]]:
+        return [json.loads(body) for body in self.bodies]
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    server: ScriptedServer
+
+    def do_GET(self) -> None:
+        self.send_reply(200, b'{"settings": {"dimension": 1}, "nodes": []}')
+
+    def do_POST(self) -> None:
+        self.server.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+        replies = self.server.replies
+        reply = replies.pop(0) if len(replies) > 1 else replies[0]
+        if reply is not None:
+            self.send_reply(*reply)
+
+    def send_reply(self, status: int, body: bytes) -> None:
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(body)
+
+
+@pytest.fixture
+def server() -> Iterator[ScriptedServer]:
+    with ScriptedServer() as scripted_server:
+        threading.Thread(target=scripted_server.serve_forever, args=(0.01,)).start()
+        yield scripted_server
+        scripted_server.shutdown()
+
+
+def create_write_error(refused_ids: list[int], unknown_ids: list[int]) -> Reply:
+    error = {
+        "code": "OUTCOME_UNKNOWN" if unknown_ids else "UNAVAILABLE",
+        "message": "scripted",
+        "refused_ids": list(map(str, refused_ids)),
+        "unknown_ids": list(map(str, unknown_ids)),
+    }
+    return (504 if unknown_ids else 503, json.dumps({"error": error}).encode())
+
+
+def create_results(ids_by_query: list[list[int]], incomplete: list[dict[str, Any]]) -> Reply:
+    ids = [point_id for query_ids in ids_by_query for point_id in query_ids]
+    counts = [value for query_ids in ids_by_query for value in (len(query_ids), 1, 1)]
+    layout = f"<4s3I{len(ids)}Q{len(ids)}d{len(counts)}I"
+    body = struct.pack(layout, b"CPRE", 1, len(ids_by_query), len(ids), *ids, *ids, *counts)
+    return (200, body + json.dumps(incomplete).encode())
+
+
+def test_retry_repeats_identity_and_next_write_increases_it(server: ScriptedServer) -> None:
+    server.replies = [NO_ANSWER, create_write_error([1], []), OK]
+    client = server.connect_client()
+    client.delete(1)
+    client.delete(1)
+    assert [request["sequence"] for request in server.get_requests()] == [1, 1, 1, 2]
+    assert len({request["client_id"] for request in server.get_requests()}) == 1
+
+
+@pytest.mark.parametrize(
+    ("replies", "expected_refused", "expected_unknown"),
+    [
+        ([create_write_error([1, 2], [])], [1, 2], []),
+        ([NO_ANSWER, create_write_error([1, 2], [])], [], [1, 2]),
+        ([(502, b"proxy"), create_write_error([1], [])], [], [1]),
+        ([create_write_error([1], [2]), create_write_error([1, 2, 3], [])], [1], [2]),
+        ([create_write_error([1], []), NO_ANSWER], [], [1]),
+    ],
+)
+def test_outcome_combines_all_attempts(
+    server: ScriptedServer,
+    replies: list[Reply],
+    expected_refused: list[int],
+    expected_unknown: list[int],
+) -> None:
+    server.replies = list(replies)
+    with pytest.raises(coppice.WriteError) as failure:
+        server.connect_client().delete([1, 2, 3])
+    error = pickle.loads(pickle.dumps(failure.value))
+    assert error.refused_ids.tolist() == expected_refused
+    assert error.unknown_ids.tolist() == expected_unknown
+    assert error.code == ("OUTCOME_UNKNOWN" if expected_unknown else "UNAVAILABLE")
+
+
+def test_unsent_batches_are_refused(server: ScriptedServer) -> None:
+    server.replies = [OK, create_write_error([10_000], [])]
+    with pytest.raises(coppice.WriteError) as failure:
+        server.connect_client().delete(np.arange(20_002))
+    assert failure.value.refused_ids.tolist() == [10_000, 20_000, 20_001]
+
+
+def test_point_always_uses_one_client_id(server: ScriptedServer) -> None:
+    client = server.connect_client(concurrency=4)
+    client.delete(np.arange(100))
+    client.delete(np.arange(99, 0, -3))
+    pairs = {(point_id, request["client_id"]) for request in server.get_requests() for point_id in request["ids"]}
+    assert len(pairs) == 100
+    assert len({client_id for _, client_id in pairs}) == 4
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_forked_process_gets_its_own_client_id(server: ScriptedServer) -> None:
+    client = server.connect_client()
+    child = multiprocessing.get_context("fork").Process(target=client.delete, args=(1,))
+    child.start()
+    child.join()
+    client.delete(1)
+    assert len({request["client_id"] for request in server.get_requests()}) == 2
+
+
+def test_only_failed_queries_are_repeated(server: ScriptedServer) -> None:
+    failure = {"index": 1, "error": {"code": "OVERLOADED", "message": "scripted"}}
+    partial = {"index": 0, "missing_cells": ["7"], "exact_within_distance": 0.5}
+    server.replies = [create_results([[1, 2], []], [failure]), create_results([[3]], [partial])]
+    result = server.connect_client().search([[10.0], [20.0]], k=2, allow_partial=True)
+    assert server.bodies[1][28:] == struct.pack("<f", 20.0)
+    assert result.distances.tolist() == [[1, 2], [3, np.inf]]
+    assert result.partial == {1: coppice.PartialInfo((7,), 0.5)}

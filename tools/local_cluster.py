@@ -1,0 +1,60 @@
+"""A cluster of real processes on loopback, for tests and measurements."""
+
+import json
+import random
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parents[1]
+LAUNCHER = REPOSITORY / "bin" / "coppice"
+
+
+class LocalCluster:
+    def __init__(self, data_directory: Path) -> None:
+        self.data_directory = data_directory
+
+    def start_nodes(self, *options: object) -> None:
+        """Starts the nodes that are down."""
+        run_command("cluster", "start", "--data-dir", self.data_directory, *options)
+
+    def get_nodes(self) -> list[dict[str, Any]]:
+        return list(json.loads((self.data_directory / "cluster.json").read_text())["nodes"])
+
+    def get_url(self, node_index: int = 0) -> str:
+        return str(self.get_nodes()[node_index]["http_url"])
+
+    def stop_nodes(self) -> None:
+        if (self.data_directory / "cluster.json").exists():
+            run_command("cluster", "stop", "--data-dir", self.data_directory)
+
+
+def run_command(*arguments: object) -> None:
+    subprocess.run([LAUNCHER, *map(str, arguments)], check=True, timeout=600)
+
+
+def find_base_port(port_count: int) -> int:
+    """Returns the first of `port_count` free ports, below the ephemeral range."""
+    for base_port in random.sample(range(20_000, 30_000), 100):
+        with ExitStack() as sockets:
+            try:
+                for port in range(base_port, base_port + port_count):
+                    sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+            except OSError:
+                continue
+            return base_port
+    raise OSError(f"found no range of port_count={port_count} free ports")
+
+
+@contextmanager
+def run_cluster(data_directory: Path, node_count: int, *options: object) -> Iterator[LocalCluster]:
+    cluster = LocalCluster(data_directory)
+    try:
+        base_port = find_base_port(2 * node_count)
+        cluster.start_nodes("--nodes", node_count, "--base-port", base_port, *options)
+        yield cluster
+    finally:
+        cluster.stop_nodes()
