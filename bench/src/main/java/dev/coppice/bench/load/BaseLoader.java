@@ -1,0 +1,80 @@
+package dev.coppice.bench.load;
+
+import dev.coppice.bench.data.Points;
+import dev.coppice.bench.data.RandomStream;
+import dev.coppice.bench.load.BenchOptions.Generator;
+import dev.coppice.bench.report.RunRecord.LoadResult;
+import dev.coppice.client.BulkImporter;
+import dev.coppice.client.CoppiceClient;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** Loads the base of a workload. */
+public final class BaseLoader {
+  private static final int COMPONENTS_PER_CHUNK = 1 << 21;
+
+  private final Points base;
+  private final BulkImporter importer;
+  private final Consumer<String> log;
+  private final long startNanos = RunClock.getNanos();
+
+  /** Starts the time that {@link #loadSlice} reports. */
+  public BaseLoader(CoppiceClient client, Points base, Consumer<String> log) {
+    Benchmark.checkDimension(client, base.vectors().dimension());
+    this.base = base;
+    this.log = log;
+    importer = new BulkImporter(client, _ -> {});
+  }
+
+  /** Divides an empty cluster into cells, from one random row of each equal range of the base. */
+  public void partitionCluster() {
+    int sampleSize = importer.getSampleSize(base.getCount());
+    if (sampleSize == 0) {
+      return;
+    }
+    var stream = new RandomStream(base.getCount());
+    double stride = (double) base.getCount() / sampleSize;
+    float[] sample =
+        base.vectors()
+            .select(
+                sampleSize,
+                index ->
+                    Math.min(
+                        base.getCount() - 1,
+                        (long) ((index + stream.createGenerator(index).nextDouble()) * stride)))
+            .readRows(0, sampleSize);
+    importer.partition(sample, base.getCount());
+    log.accept(
+        String.format(
+            Locale.ROOT,
+            "Partitioned from %,d sampled points in %.1f s",
+            sampleSize,
+            getElapsedSeconds()));
+  }
+
+  /** Upserts the rows of {@code generator}, and returns when they are durable. */
+  public LoadResult loadSlice(Generator generator) {
+    long firstRow = base.getCount() * generator.index() / generator.count();
+    long endRow = base.getCount() * (generator.index() + 1) / generator.count();
+    int rowsPerChunk = COMPONENTS_PER_CHUNK / base.vectors().dimension();
+    for (long row = firstRow; row < endRow; row += rowsPerChunk) {
+      int rowCount = (int) Math.min(rowsPerChunk, endRow - row);
+      importer.add(base.readIds(row, rowCount), base.vectors().readRows(row, rowCount));
+    }
+    importer.finish();
+    double seconds = getElapsedSeconds();
+    var result = new LoadResult(endRow - firstRow, seconds, (endRow - firstRow) / seconds);
+    log.accept(
+        String.format(
+            Locale.ROOT,
+            "Loaded %,d points in %.1f s (%,.0f points/s)",
+            result.pointCount(),
+            seconds,
+            result.pointsPerS()));
+    return result;
+  }
+
+  private double getElapsedSeconds() {
+    return RunClock.toSeconds(RunClock.getNanos() - startNanos);
+  }
+}

@@ -1,0 +1,145 @@
+package dev.coppice.bench.load;
+
+import dev.coppice.bench.load.BenchOptions.Generator;
+import dev.coppice.bench.oracle.Answer;
+import dev.coppice.bench.report.RunRecord;
+import dev.coppice.bench.report.RunRecord.LoadResult;
+import dev.coppice.bench.report.RunRecord.StaleClientResult;
+import dev.coppice.bench.report.WriteEvent;
+import dev.coppice.bench.workload.Workload;
+import dev.coppice.bench.workload.WorkloadSource;
+import dev.coppice.bench.workload.WrittenIds;
+import dev.coppice.client.ClientOptions;
+import dev.coppice.client.CoppiceClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One generator's part of a run on a cluster that holds the base of the workload.
+ *
+ * @param log receives progress messages
+ */
+public record Benchmark(
+    WorkloadSource source,
+    Workload workload,
+    BenchOptions options,
+    ClientOptions clientOptions,
+    Consumer<String> log) {
+  /** The time between the warm-up and a fixed start, in which the warm-up's queries drain. */
+  private static final double DRAIN_SECONDS = 2.0 * PhaseRunner.TRIAL_TIMEOUT.toSeconds();
+
+  /** Gives the other generators time to finish before this one changes the data. */
+  private static final long UNDO_DELAY_NANOS = 20 * RunClock.NANOS_PER_SECOND;
+
+  /**
+   * Replays the phases, verifies the writes and checks the answers against the unwritten points.
+   */
+  public RunRecord replayWorkload(@Nullable LoadResult load) {
+    Generator generator = options.generator();
+    int clientCount = generator.getShare(options.clientCount());
+    var writtenIds = new WrittenIds(workload);
+    try (var pool = new ClientPool(clientOptions, Math.min(options.threadCount(), clientCount));
+        CoppiceClient adminClient = CoppiceClient.connect(clientOptions)) {
+      checkDimension(adminClient, workload.getDimension());
+      List<List<PointService>> services =
+          pool.connectClients(clientCount).stream()
+              .map(clients -> clients.stream().<PointService>map(PointService.Remote::new).toList())
+              .toList();
+      // Only generator 0 polls the cluster, so that the cost of that does not grow with their
+      // count.
+      ClusterMonitor monitor = generator.index() == 0 ? new ClusterMonitor(adminClient) : null;
+      var loadRunner =
+          new LoadRunner(
+              services,
+              workload.k(),
+              generator,
+              () ->
+                  monitor == null
+                      ? CompletableFuture.completedFuture(ClusterSnapshot.EMPTY)
+                      : monitor.takeSnapshot());
+      var phaseRunner =
+          new PhaseRunner(workload, writtenIds, options, clientOptions.timeout(), loadRunner, log);
+      var verifier = new StateVerifier(services.getFirst().getFirst(), writtenIds, generator);
+
+      restoreBaseState(verifier);
+      var staleClients = new StaleClients(pool, generator.getShare(workload.staleClientCount()));
+      phaseRunner.runPhases(prepareStart(monitor, phaseRunner));
+
+      List<Answer> staleAnswers = new ArrayList<>();
+      StaleClientResult staleResult =
+          workload.phases().isEmpty()
+              ? null
+              : staleClients.sendFirstQueries(
+                  workload.phases().getLast().queries(), workload.k(), staleAnswers);
+      long endNanos = RunClock.getNanos();
+      List<WriteEvent> writes = phaseRunner.getWriteEvents();
+      log.accept("Verifying %d writes".formatted(writes.size()));
+      StateVerifier.Result verification =
+          verifier.verifyWrites(WriteEvent.createHistory(writes, writtenIds));
+      var record =
+          new RunRecord(
+              source,
+              generator.index(),
+              generator.count(),
+              load,
+              phaseRunner.checkAnswers(staleAnswers),
+              writes,
+              verification.lostWrites(),
+              verification.unverifiedCount(),
+              staleResult);
+      if (options.isUndoEnabled() && verification.unverifiedCount() == 0) {
+        RunClock.sleepUntil(endNanos + (generator.count() > 1 ? UNDO_DELAY_NANOS : 0));
+        restoreBaseState(verifier);
+      }
+      return record;
+    }
+  }
+
+  static void checkDimension(CoppiceClient client, int dimension) {
+    if (client.getSettings().dimension() != dimension) {
+      throw new IllegalArgumentException(
+          "the workload has dimension=%d, but the cluster has dimension=%d"
+              .formatted(dimension, client.getSettings().dimension()));
+    }
+  }
+
+  private void restoreBaseState(StateVerifier verifier) {
+    int restoredCount = verifier.restoreBaseState();
+    if (restoredCount > 0) {
+      log.accept("Restored the base state of %d ids".formatted(restoredCount));
+    }
+  }
+
+  /** Lets the cluster settle and warm up, and returns the start time of the first phase. */
+  private long prepareStart(@Nullable ClusterMonitor monitor, PhaseRunner phaseRunner) {
+    Long startAtMillis = options.startAtMillis();
+    if (startAtMillis == null) {
+      if (monitor != null
+          && options.settleSeconds() > 0
+          && !monitor.waitUntilSettled(
+              RunClock.getNanos() + RunClock.toNanos(options.settleSeconds()))) {
+        log.accept(
+            "The cluster still has pending operations after %s s"
+                .formatted(options.settleSeconds()));
+      }
+      phaseRunner.runWarmUp(options.warmUpSeconds());
+      return RunClock.getNanos();
+    }
+    long startNanos = TimeUnit.MILLISECONDS.toNanos(startAtMillis);
+    long remainingNanos = startNanos - RunClock.getNanos();
+    if (remainingNanos < 0) {
+      throw new IllegalArgumentException(
+          "start_at=%d passed %.1f s before this generator was ready"
+              .formatted(startAtMillis, -RunClock.toSeconds(remainingNanos)));
+    }
+    double warmUpSeconds =
+        Math.min(options.warmUpSeconds(), RunClock.toSeconds(remainingNanos) - DRAIN_SECONDS);
+    RunClock.sleepUntil(startNanos - RunClock.toNanos(warmUpSeconds + DRAIN_SECONDS));
+    phaseRunner.runWarmUp(warmUpSeconds);
+    return startNanos;
+  }
+}

@@ -1,0 +1,297 @@
+package dev.coppice.bench.load;
+
+import dev.coppice.bench.data.Points;
+import dev.coppice.bench.load.LoadRunner.Result;
+import dev.coppice.bench.oracle.Answer;
+import dev.coppice.bench.oracle.Oracle;
+import dev.coppice.bench.report.RunRecord.PhaseRecord;
+import dev.coppice.bench.report.RunRecord.RateSearchResult;
+import dev.coppice.bench.report.RunRecord.Trial;
+import dev.coppice.bench.report.WriteEvent;
+import dev.coppice.bench.workload.Phase;
+import dev.coppice.bench.workload.Workload;
+import dev.coppice.bench.workload.Writes;
+import dev.coppice.bench.workload.Writes.Mutation;
+import dev.coppice.bench.workload.WrittenIds;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the phases of a workload into intervals of load, and keeps their results and writes. */
+final class PhaseRunner {
+  /**
+   * The query timeout of unreported load, which bounds the time that an overload takes to drain.
+   */
+  static final Duration TRIAL_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final double TRIAL_RAMP_SECONDS = 1;
+  private static final double TRIAL_SECONDS = 3;
+  private static final int TRIAL_SAMPLE_DIVISOR = 50;
+  private static final double[] WARM_UP_RATE_FACTORS = {0.1, 0.3, 0.6, 1, 1};
+  private static final double MAX_WARM_UP_WRITE_RATE = 1_000;
+  private static final int MAX_WARM_UP_ROW_COUNT = 10_000;
+  private static final long START_DELAY_NANOS = 20_000_000;
+
+  /** The reported result of a phase, and the sampled answers of all load that the phase caused. */
+  private record PhaseResult(
+      Result result, List<Answer> answers, @Nullable RateSearchResult rateSearch) {}
+
+  private final Workload workload;
+  private final WrittenIds writtenIds;
+  private final BenchOptions options;
+  private final Duration timeout;
+  private final LoadRunner runner;
+  private final Consumer<String> log;
+  private final long[] sentWriteCounts;
+  private final Queue<WriteEvent> writeEvents = new ConcurrentLinkedQueue<>();
+  private final List<PhaseResult> results = new ArrayList<>();
+
+  PhaseRunner(
+      Workload workload,
+      WrittenIds writtenIds,
+      BenchOptions options,
+      Duration timeout,
+      LoadRunner runner,
+      Consumer<String> log) {
+    this.workload = workload;
+    this.writtenIds = writtenIds;
+    this.options = options;
+    this.timeout = timeout;
+    this.runner = runner;
+    this.log = log;
+    sentWriteCounts = new long[workload.phases().size()];
+  }
+
+  /**
+   * Sends the first phase's queries at a rising rate. If the workload writes, it also upserts base
+   * points with their own vectors, which runs the write path and changes no answer.
+   */
+  void runWarmUp(double seconds) {
+    if (seconds <= 0 || workload.phases().isEmpty()) {
+      return;
+    }
+    log.accept(String.format(Locale.ROOT, "Warming up for %.0f s", seconds));
+    Phase phase = workload.phases().getFirst();
+    Points base = workload.base();
+    long[] rows =
+        LongStream.range(0, base.getCount())
+            .filter(row -> !writtenIds.containsId(base.getId(row)))
+            .limit(MAX_WARM_UP_ROW_COUNT)
+            .toArray();
+    double writeRate =
+        rows.length == 0
+            ? 0
+            : Math.min(
+                MAX_WARM_UP_WRITE_RATE,
+                workload.phases().stream().mapToDouble(Phase::writeRate).max().orElse(0));
+    double stepSeconds = seconds / WARM_UP_RATE_FACTORS.length;
+    var writes =
+        new Writes(
+            (long) (stepSeconds * writeRate),
+            index -> {
+              long row = rows[(int) (index % rows.length)];
+              return new Mutation(base.getId(row), base.vectors(), row);
+            });
+    List<Interval> steps = new ArrayList<>();
+    for (double factor : WARM_UP_RATE_FACTORS) {
+      steps.add(
+          new Interval(
+              stepSeconds,
+              factor * getQueryRate(phase),
+              phase.queries(),
+              TRIAL_TIMEOUT,
+              0,
+              writeRate,
+              writes,
+              (_, _, _, _) -> {}));
+    }
+    runNow(steps);
+  }
+
+  /** Runs every phase, the first of them not before {@code startNanos}. */
+  void runPhases(long startNanos) {
+    Double p99LimitMillis = options.p99LimitMillis();
+    if (p99LimitMillis != null) {
+      RunClock.sleepUntil(startNanos);
+      IntStream.range(0, workload.phases().size())
+          .forEach(index -> results.add(searchMaxRate(index, p99LimitMillis)));
+      return;
+    }
+    List<Interval> intervals =
+        IntStream.range(0, workload.phases().size())
+            .mapToObj(
+                index -> createPhaseInterval(index, getQueryRate(workload.phases().get(index))))
+            .toList();
+    log.accept(
+        String.format(
+            Locale.ROOT,
+            "Running %d phases for %.0f s",
+            intervals.size(),
+            intervals.stream().mapToDouble(Interval::seconds).sum()));
+    for (Result result :
+        runner.runIntervals(
+            intervals, startNanos + (options.startAtMillis() == null ? START_DELAY_NANOS : 0))) {
+      results.add(new PhaseResult(result, result.answers(), null));
+    }
+  }
+
+  List<WriteEvent> getWriteEvents() {
+    return List.copyOf(writeEvents);
+  }
+
+  /**
+   * Checks all answers in one pass over the base. {@code lateAnswers} join those of the last phase.
+   */
+  List<PhaseRecord> checkAnswers(List<Answer> lateAnswers) {
+    List<Answer> answers =
+        Stream.concat(
+                results.stream().flatMap(phase -> phase.answers().stream()), lateAnswers.stream())
+            .toList();
+    log.accept(
+        String.format(
+            Locale.ROOT,
+            "Checking %,d answers against %,d points",
+            answers.size(),
+            workload.base().getCount()));
+    Map<Integer, String> defects =
+        Oracle.checkUnwrittenPoints(answers, workload.base(), writtenIds::containsId);
+    List<PhaseRecord> records = new ArrayList<>();
+    int firstIndex = 0;
+    for (PhaseResult phase : results) {
+      int endIndex =
+          records.size() == results.size() - 1
+              ? answers.size()
+              : firstIndex + phase.answers().size();
+      Map<Integer, String> phaseDefects = new HashMap<>();
+      for (int index = firstIndex; index < endIndex; index++) {
+        String defect = defects.get(index);
+        if (defect != null) {
+          phaseDefects.put(index - firstIndex, defect);
+        }
+      }
+      Result result = phase.result();
+      records.add(
+          new PhaseRecord(
+              result.interval().queryRate(),
+              result.interval().seconds(),
+              result.measurement(),
+              result.clientCpuSeconds(),
+              result.usage(),
+              answers.subList(firstIndex, endIndex),
+              phaseDefects,
+              phase.rateSearch()));
+      firstIndex = endIndex;
+    }
+    return records;
+  }
+
+  private PhaseResult searchMaxRate(int phaseIndex, double p99LimitMillis) {
+    Phase phase = workload.phases().get(phaseIndex);
+    List<Result> runs = new ArrayList<>();
+    RateSearchResult search =
+        RateSearch.findMaxRate(
+            getQueryRate(phase),
+            p99LimitMillis,
+            rate ->
+                runTrial(
+                    phase,
+                    List.of(
+                        createTrialInterval(phaseIndex, rate, TRIAL_RAMP_SECONDS),
+                        createTrialInterval(phaseIndex, rate, TRIAL_SECONDS)),
+                    runs),
+            rate ->
+                runTrial(
+                    phase,
+                    List.of(
+                        createTrialInterval(phaseIndex, rate, TRIAL_RAMP_SECONDS),
+                        createPhaseInterval(phaseIndex, rate)),
+                    runs));
+    return new PhaseResult(
+        runs.getLast(), runs.stream().flatMap(run -> run.answers().stream()).toList(), search);
+  }
+
+  /** Runs {@code intervals}, adds their results to {@code runs} and evaluates the last. */
+  private Trial runTrial(Phase phase, List<Interval> intervals, List<Result> runs) {
+    runs.addAll(runNow(intervals));
+    Result result = runs.getLast();
+    var trial =
+        new Trial(
+            result.interval().queryRate(),
+            result.measurement().getLatencyMillis(99),
+            result.measurement().getErrorCount());
+    log.accept(
+        String.format(
+            Locale.ROOT,
+            "%s: %,.0f queries/s for %.0f s: p99 %.1f ms, %,d errors",
+            phase.name(),
+            trial.offeredQps(),
+            result.interval().seconds(),
+            trial.p99Ms(),
+            trial.errorCount()));
+    return trial;
+  }
+
+  private List<Result> runNow(List<Interval> intervals) {
+    return runner.runIntervals(intervals, RunClock.getNanos() + START_DELAY_NANOS);
+  }
+
+  private Interval createPhaseInterval(int phaseIndex, double queryRate) {
+    Phase phase = workload.phases().get(phaseIndex);
+    double totalSeconds = workload.phases().stream().mapToDouble(Phase::getRunSeconds).sum();
+    int sampleCount =
+        (int)
+            Math.ceil(
+                options.generator().getShare(options.checkCount())
+                    * phase.getRunSeconds()
+                    / totalSeconds);
+    return createInterval(
+        phaseIndex, queryRate, phase.getRunSeconds(), timeout, sampleCount, phase.writes().count());
+  }
+
+  private Interval createTrialInterval(int phaseIndex, double queryRate, double seconds) {
+    Phase phase = workload.phases().get(phaseIndex);
+    long writeCount = phase.writes().count() == 0 ? 0 : (long) (seconds * phase.writeRate());
+    int sampleCount = options.checkCount() / TRIAL_SAMPLE_DIVISOR / workload.phases().size();
+    return createInterval(phaseIndex, queryRate, seconds, TRIAL_TIMEOUT, sampleCount, writeCount);
+  }
+
+  /** Returns an interval with the next {@code writeCount} writes of a phase. */
+  private Interval createInterval(
+      int phaseIndex,
+      double queryRate,
+      double seconds,
+      Duration queryTimeout,
+      int sampleCount,
+      long writeCount) {
+    Phase phase = workload.phases().get(phaseIndex);
+    long firstSequence = sentWriteCounts[phaseIndex];
+    sentWriteCounts[phaseIndex] += writeCount;
+    return new Interval(
+        seconds,
+        queryRate,
+        phase.queries(),
+        queryTimeout,
+        sampleCount,
+        phase.writeRate(),
+        new Writes(writeCount, row -> writtenIds.getMutation(phaseIndex, firstSequence + row)),
+        (row, startNanos, endNanos, outcome) ->
+            writeEvents.add(
+                new WriteEvent(
+                    phaseIndex, firstSequence + row, startNanos, endNanos - startNanos, outcome)));
+  }
+
+  private double getQueryRate(Phase phase) {
+    return Objects.requireNonNullElse(options.queryRate(), phase.queryRate());
+  }
+}

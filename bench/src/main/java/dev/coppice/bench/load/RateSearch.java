@@ -1,0 +1,76 @@
+package dev.coppice.bench.load;
+
+import dev.coppice.bench.report.RunRecord.RateSearchResult;
+import dev.coppice.bench.report.RunRecord.Trial;
+import dev.coppice.bench.workload.Ranges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.DoubleFunction;
+
+/**
+ * Finds the highest query rate without errors and with p99 within a limit. Short trials bracket and
+ * bisect the rate. They overestimate it, so the result is a rate that also passed a whole phase.
+ */
+final class RateSearch {
+  private static final int MAX_TRIAL_COUNT = 14;
+  private static final double RESOLUTION = 1.04;
+  private static final double MIN_RATE = 1;
+
+  /** The share of the best trial's rate that each successive whole phase gets. */
+  private static final double[] CONFIRMATION_FACTORS = {1, 0.92, 0.8, 0.6};
+
+  private final double p99LimitMillis;
+  private final List<Trial> trials = new ArrayList<>();
+
+  private RateSearch(double p99LimitMillis) {
+    this.p99LimitMillis = p99LimitMillis;
+  }
+
+  /** Calls {@code runPhase} at least once; its last call has the returned rate unless that is 0. */
+  static RateSearchResult findMaxRate(
+      double initialRate,
+      double p99LimitMillis,
+      DoubleFunction<Trial> runTrial,
+      DoubleFunction<Trial> runPhase) {
+    var search = new RateSearch(p99LimitMillis);
+    double bestRate = search.bisectRate(Math.max(MIN_RATE, initialRate), runTrial);
+    for (double factor : CONFIRMATION_FACTORS) {
+      double rate = Math.rint(bestRate * factor);
+      if (search.recordTrial(runPhase.apply(rate))) {
+        return new RateSearchResult(rate, List.copyOf(search.trials));
+      }
+    }
+    return new RateSearchResult(0, List.copyOf(search.trials));
+  }
+
+  /** Returns the highest rate that passed a trial, or the next rate to try if none did. */
+  private double bisectRate(double initialRate, DoubleFunction<Trial> runTrial) {
+    double passedRate = 0;
+    double failedRate = Double.POSITIVE_INFINITY;
+    double rate = initialRate;
+    while (trials.size() < MAX_TRIAL_COUNT
+        && failedRate > passedRate * RESOLUTION
+        && rate <= Ranges.MAX_RATE) {
+      boolean hasPassed = recordTrial(runTrial.apply(rate));
+      // The first failure bounds the whole search, and may be due only to compilation or to
+      // replicas
+      // that the balancer is still adding.
+      if (!hasPassed && Double.isInfinite(failedRate)) {
+        hasPassed = recordTrial(runTrial.apply(rate));
+      }
+      if (hasPassed) {
+        passedRate = rate;
+      } else {
+        failedRate = rate;
+      }
+      double nextRate = Double.isInfinite(failedRate) ? 2 * rate : (passedRate + failedRate) / 2;
+      rate = Math.max(MIN_RATE, Math.rint(nextRate));
+    }
+    return passedRate > 0 ? passedRate : rate;
+  }
+
+  private boolean recordTrial(Trial trial) {
+    trials.add(trial);
+    return trial.errorCount() == 0 && trial.p99Ms() <= p99LimitMillis;
+  }
+}
