@@ -23,7 +23,16 @@ import picocli.CommandLine.ScopeType;
       "  coppice import vectors.npy",
       "  coppice query --id 0 -k 10"
     },
-    subcommands = {CredentialsCommand.class, HelpCommand.class})
+    subcommands = {
+      ClusterCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
+      QueryCommand.class,
+      StatusCommand.class,
+      DrainCommand.class,
+      CredentialsCommand.class,
+      HelpCommand.class
+    })
 public final class CoppiceCommand {
   static final class VersionProvider implements IVersionProvider {
     @Override

@@ -1,0 +1,116 @@
+package dev.coppice.cli;
+
+import dev.coppice.cli.format.Json;
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
+import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "drain",
+    description = {
+      "Move all replicas off a node, and wait until it is safe to remove.",
+      "The drain continues if this command is interrupted."
+    },
+    footer = {"  coppice drain db4:7400 --seeds db1:7400", "  coppice drain db4:7400 --cancel"})
+final class DrainCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int REPLICATION_FACTOR = 3;
+
+  private record Report(String address, boolean drained) {}
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "ADDRESS",
+      converter = AddressConverter.class,
+      description = "The node's address, as 'status' shows it.")
+  private String address;
+
+  @Option(names = "--cancel", description = "Let the node take replicas again.")
+  private boolean isCancel;
+
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(names = "--json", description = "Print the summary as JSON.")
+  private boolean isJson;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try (CoppiceClient client = connection.connect()) {
+      if (isCancel) {
+        client.setDraining(address, false);
+      } else {
+        checkDrainCanFinish(client.getStatus());
+        client.setDraining(address, true);
+        awaitNoReplicas(client);
+      }
+    }
+    String summary = isCancel ? " takes replicas again." : " has no replicas and can be stopped.";
+    spec.commandLine()
+        .getOut()
+        .println(
+            isJson
+                ? Json.MAPPER.writeValueAsString(new Report(address, !isCancel))
+                : address + summary);
+    return ExitCode.OK;
+  }
+
+  private void checkDrainCanFinish(ClusterStatus status) {
+    if (status.nodes().stream().map(NodeStatus::address).noneMatch(address::equals)) {
+      throw new IllegalArgumentException(
+          "no node has address=%s; 'coppice status' lists the nodes".formatted(address));
+    }
+    long otherCount =
+        status.nodes().stream()
+            .filter(node -> node.state() == NodeState.UP && !node.address().equals(address))
+            .count();
+    if (otherCount < REPLICATION_FACTOR) {
+      throw new CoppiceException(
+          ErrorCode.UNAVAILABLE,
+          "a drain needs %d other nodes that are up, but there are %d; add a node first"
+              .formatted(REPLICATION_FACTOR, otherCount));
+    }
+  }
+
+  private void awaitNoReplicas(CoppiceClient client) throws InterruptedException {
+    long previousCount = 0;
+    while (true) {
+      ClusterStatus status = client.getStatus();
+      long replicaCount = countReplicas(status);
+      if (status.isDirectoryAvailable() && replicaCount == 0) {
+        return;
+      }
+      if (replicaCount != previousCount) {
+        spec.commandLine().getErr().printf("%s has %,d replicas left%n", address, replicaCount);
+        previousCount = replicaCount;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private long countReplicas(ClusterStatus status) {
+    return Stream.of(status.cells(), status.idShards(), List.of(status.directory()))
+        .flatMap(List::stream)
+        .filter(this::hasReplica)
+        .count();
+  }
+
+  private boolean hasReplica(GroupStatus group) {
+    return group.voters().contains(address) || group.readReplicas().contains(address);
+  }
+}

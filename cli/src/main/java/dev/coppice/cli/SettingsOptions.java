@@ -1,0 +1,68 @@
+package dev.coppice.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.coppice.cli.cluster.LocalClusterOptions;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.message.Limits;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that are fixed when a cluster is created. */
+final class SettingsOptions {
+  private static final int MAX_SHARD_COUNT = 65_536;
+  private static final int MIN_CELL_SIZE = 16;
+
+  @Option(
+      names = "--dimension",
+      paramLabel = "N",
+      description =
+          "The components per vector (default: " + LocalClusterOptions.DEFAULT_DIMENSION + ").")
+  private @Nullable Integer dimension;
+
+  @Option(
+      names = "--max-cell-size",
+      paramLabel = "POINTS",
+      description =
+          "The size above which a cell splits (default: "
+              + ClusterSettings.DEFAULT_MAX_CELL_SIZE
+              + ").")
+  private @Nullable Integer maxCellSize;
+
+  @Option(
+      names = "--id-shards",
+      paramLabel = "N",
+      description =
+          "The number of ID shards (default: " + ClusterSettings.DEFAULT_SHARD_COUNT + ").")
+  private @Nullable Integer shardCount;
+
+  @Option(names = "--no-balancer", description = "Do not react to query load.")
+  private boolean isBalancerDisabled;
+
+  @Option(
+      names = "--no-leases",
+      description = "Confirm each read with a majority instead of relying on bounded clock drift.")
+  private boolean isLeaseDisabled;
+
+  /** Returns {@code defaults} with the values that the command line gives. */
+  ClusterSettings applyTo(ClusterSettings defaults) {
+    return new ClusterSettings(
+        Arguments.checkRange(
+            "--dimension",
+            requireNonNullElse(dimension, defaults.dimension()),
+            1,
+            Limits.MAX_DIMENSION),
+        Arguments.checkRange(
+            "--id-shards",
+            requireNonNullElse(shardCount, defaults.shardCount()),
+            1,
+            MAX_SHARD_COUNT),
+        Arguments.checkRange(
+            "--max-cell-size",
+            requireNonNullElse(maxCellSize, defaults.maxCellSize()),
+            MIN_CELL_SIZE,
+            Integer.MAX_VALUE),
+        defaults.isBalancerEnabled() && !isBalancerDisabled,
+        defaults.isLeaseEnabled() && !isLeaseDisabled);
+  }
+}

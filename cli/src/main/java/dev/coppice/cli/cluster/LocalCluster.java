@@ -1,0 +1,198 @@
+package dev.coppice.cli.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.coppice.cli.cluster.ClusterFiles.NodeEntry;
+import dev.coppice.client.ClientOptions;
+import dev.coppice.protocol.net.CredentialFiles;
+import dev.coppice.protocol.net.TransportSecurity;
+import dev.coppice.protocol.runtime.Role;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster with one process per node on loopback. Nodes start through the launcher that the system
+ * property {@code coppice.launcher} names, so that JVM options are defined only there. Use {@link
+ * #getNode} to kill, pause or resume a node, and {@link #startNode} to restart it. Thread-safe.
+ *
+ * <p>An open cluster holds a lock on its directory, for which other programs wait.
+ */
+public final class LocalCluster implements Closeable {
+  private static final Duration BASE_START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration START_TIMEOUT_PER_NODE = Duration.ofSeconds(3);
+
+  private final Path directory;
+  private final LocalClusterOptions options;
+  private final boolean isDetached;
+  private final FileChannel lockChannel;
+  private final List<LocalNode> nodes;
+  private boolean isClosed;
+
+  private LocalCluster(Path path, LocalClusterOptions options, boolean isDetached)
+      throws IOException {
+    this.options = options;
+    this.isDetached = isDetached;
+    directory = Files.createDirectories(path).toRealPath();
+    lockChannel = FileChannel.open(directory.resolve("cluster.lock"), CREATE, WRITE);
+    try {
+      lockChannel.lock();
+      readOptions(directory).ifPresent(options::checkCompatibleWith);
+      List<NodeEntry> entries = ClusterFiles.readNodes(directory);
+      nodes =
+          IntStream.range(0, options.nodeCount())
+              .mapToObj(
+                  index -> {
+                    long pid = index < entries.size() ? entries.get(index).pid() : 0;
+                    return new LocalNode(directory, options, index, isDetached, pid);
+                  })
+              .toList();
+    } catch (IOException | RuntimeException e) {
+      lockChannel.close();
+      throw e;
+    }
+  }
+
+  /** Opens or creates a cluster whose nodes {@link #close} kills. It starts no node. */
+  public static LocalCluster open(Path directory, LocalClusterOptions options) throws IOException {
+    return new LocalCluster(directory, options, false);
+  }
+
+  /** Opens or creates a cluster whose nodes outlive this process and its terminal. */
+  public static LocalCluster openDetached(Path directory, LocalClusterOptions options)
+      throws IOException {
+    return new LocalCluster(directory, options, true);
+  }
+
+  /** Returns the options with which the cluster in {@code directory} was last started. */
+  public static Optional<LocalClusterOptions> readOptions(Path directory) throws IOException {
+    return ClusterFiles.readOptions(directory);
+  }
+
+  public LocalClusterOptions getOptions() {
+    return options;
+  }
+
+  public LocalNode getNode(int index) {
+    return nodes.get(index);
+  }
+
+  public List<LocalNode> getNodes() {
+    return nodes;
+  }
+
+  /** Returns the options of a client with the admin role. */
+  public ClientOptions createClientOptions() {
+    ClientOptions clientOptions = ClientOptions.create(options.getSeeds());
+    if (options.credentialsDirectory() == null) {
+      return clientOptions;
+    }
+    Path credentials = Path.of(options.credentialsDirectory());
+    return clientOptions.withCredentials(
+        credentials.resolve(CredentialFiles.CA_CERTIFICATE),
+        TransportSecurity.readToken(
+            credentials.resolve(CredentialFiles.getTokenFileName(Role.ADMIN))));
+  }
+
+  /**
+   * Starts the nodes that are not running and waits until the cluster serves.
+   *
+   * @return the number of nodes that were started
+   * @throws IOException if a port is in use, a node exits or the cluster does not serve in time
+   */
+  public int start() throws IOException, InterruptedException {
+    ClientOptions clientOptions = createClientOptions();
+    int startedCount = spawnStoppedNodes(nodes).size();
+    awaitServing(clientOptions);
+    return startedCount;
+  }
+
+  /** Starts one node unless it is running, and returns without waiting for it. */
+  public void startNode(int index) throws IOException, InterruptedException {
+    spawnStoppedNodes(List.of(nodes.get(index)));
+  }
+
+  /** Stops all nodes gracefully, and returns how many were running. */
+  public int stop() throws IOException, InterruptedException {
+    List<LocalNode> runningNodes = nodes.stream().filter(LocalNode::isRunning).toList();
+    for (LocalNode node : runningNodes) {
+      node.requestStop();
+    }
+    for (LocalNode node : runningNodes) {
+      node.awaitStop();
+    }
+    return runningNodes.size();
+  }
+
+  /** Kills the nodes unless the cluster is detached, and unlocks the directory. Files stay. */
+  @Override
+  public synchronized void close() throws IOException {
+    isClosed = true;
+    try (lockChannel) {
+      if (!isDetached) {
+        for (LocalNode node : nodes) {
+          node.kill();
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while killing the nodes in " + directory);
+    }
+  }
+
+  private synchronized List<LocalNode> spawnStoppedNodes(List<LocalNode> candidates)
+      throws IOException, InterruptedException {
+    if (isClosed) {
+      throw new IOException("the cluster in %s is closed".formatted(directory));
+    }
+    List<LocalNode> stoppedNodes = candidates.stream().filter(node -> !node.isRunning()).toList();
+    for (LocalNode node : stoppedNodes) {
+      node.checkPortsAreFree();
+    }
+    for (LocalNode node : stoppedNodes) {
+      node.spawn();
+      // After each node, so that an interrupted start leaves no process unrecorded.
+      ClusterFiles.writeFiles(directory, options, nodes);
+    }
+    return stoppedNodes;
+  }
+
+  private void awaitServing(ClientOptions clientOptions) throws IOException, InterruptedException {
+    Duration timeout = BASE_START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size()));
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<String> addresses = nodes.stream().map(LocalNode::getAddress).toList();
+    try (var probe = new ReadinessProbe(clientOptions, addresses)) {
+      while (true) {
+        Optional<String> problem = probe.findProblem();
+        checkNodesAreRunning();
+        if (problem.isEmpty()) {
+          return;
+        }
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw new IOException(
+              "the cluster did not serve within %d s: %s; the logs are in %s"
+                  .formatted(timeout.toSeconds(), problem.get(), directory));
+        }
+        Thread.sleep(Polling.INTERVAL);
+      }
+    }
+  }
+
+  private void checkNodesAreRunning() throws IOException {
+    for (LocalNode node : nodes) {
+      if (!node.isRunning()) {
+        throw new IOException(
+            "node %s has exited; %s ends with:%n%s"
+                .formatted(node.getAddress(), node.getLogFile(), node.readLogTail()));
+      }
+    }
+  }
+}

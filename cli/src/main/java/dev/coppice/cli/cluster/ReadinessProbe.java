@@ -1,0 +1,83 @@
+package dev.coppice.cli.cluster;
+
+import dev.coppice.client.ClientOptions;
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that the given nodes are members, that all groups are replicated and that search works.
+ */
+final class ReadinessProbe implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final int REPLICATION_FACTOR = 3;
+
+  private final ClientOptions options;
+  private final List<String> addresses;
+  private @Nullable CoppiceClient client;
+
+  ReadinessProbe(ClientOptions options, List<String> addresses) {
+    this.options = options.withTimeout(REQUEST_TIMEOUT);
+    this.addresses = addresses;
+  }
+
+  /** Returns why the cluster is not ready, or nothing if it is. */
+  Optional<String> findProblem() {
+    try {
+      if (client == null) {
+        client = CoppiceClient.connect(options);
+      }
+      return findProblem(client);
+    } catch (CompletionException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    } catch (CoppiceException e) {
+      if (e.getCode() == ErrorCode.UNAUTHENTICATED) {
+        throw e;
+      }
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Optional<String> findProblem(CoppiceClient connection) {
+    ClusterStatus status = connection.getStatus();
+    if (!status.isDirectoryAvailable()) {
+      return Optional.of("the directory is unavailable");
+    }
+    for (String address : addresses) {
+      // The directory may not have noticed a restart, so the node must also answer by itself.
+      long nodeId = connection.getNodeStatsAsync(address).join().nodeId();
+      if (status.nodes().stream().noneMatch(node -> node.nodeId() == nodeId && isServing(node))) {
+        return Optional.of("node %s is not up".formatted(address));
+      }
+    }
+    long upCount = status.nodes().stream().filter(node -> node.state() == NodeState.UP).count();
+    long voterCount = Math.min(REPLICATION_FACTOR, upCount);
+    if (Stream.of(status.cells(), status.idShards(), List.of(status.directory()))
+        .flatMap(List::stream)
+        .anyMatch(group -> group.voters().size() < voterCount)) {
+      return Optional.of("a group has fewer than %d voters".formatted(voterCount));
+    }
+    connection.search(new float[status.settings().dimension()], 1);
+    return Optional.empty();
+  }
+
+  private static boolean isServing(NodeStatus node) {
+    return node.state() == NodeState.UP || node.state() == NodeState.DRAINING;
+  }
+
+  @Override
+  public void close() {
+    if (client != null) {
+      client.close();
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.coppice.cli.format;
+
+import dev.coppice.client.PointBatch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Writes an export. Closing it without {@link #commit} leaves existing files unchanged. */
+public interface PointWriter extends Closeable {
+  /** Creates a writer for the format that the extension of {@code path} denotes. */
+  static PointWriter create(Path path, int dimension) throws IOException {
+    Path directory = path.toAbsolutePath().resolveSibling("");
+    if (!Files.isDirectory(directory)) {
+      throw new NoSuchFileException(directory.toString());
+    }
+    return switch (FileFormat.findByExtension(path).orElse(null)) {
+      case NPY -> new NpyPointWriter(path, dimension);
+      case JSONL -> new JsonLinesPointWriter(path, dimension);
+      case null, default ->
+          throw new IllegalArgumentException(path + ": an export must end in .npy or .jsonl");
+    };
+  }
+
+  void writeBatch(PointBatch batch) throws IOException;
+
+  /** Makes the export durable under its final names, and returns them. */
+  List<Path> commit() throws IOException;
+}

@@ -1,0 +1,20 @@
+package dev.coppice.cli.format;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read a vector file. A null component is inferred from the file.
+ *
+ * @param dimension the dimension that the vectors must have
+ * @param dataset the name of the dataset in an HDF5 file
+ * @param hasHeader whether a CSV file starts with column names
+ * @param idColumn the name of the id column of a CSV file
+ */
+public record ReadOptions(
+    int dimension,
+    @Nullable FileFormat format,
+    @Nullable Path idsFile,
+    String dataset,
+    @Nullable Boolean hasHeader,
+    @Nullable String idColumn) {}

@@ -1,0 +1,83 @@
+package dev.coppice.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+import picocli.CommandLine.PropertiesDefaultProvider;
+
+class CoppiceCommandTest {
+  private final StringWriter output = new StringWriter();
+
+  @TempDir Path directory;
+
+  static Stream<String> listCommands() {
+    return listCommandNames(CoppiceCommand.createCommandLine());
+  }
+
+  private static Stream<String> listCommandNames(CommandLine command) {
+    return command.getSubcommands().values().stream()
+        .filter(child -> !child.getCommandSpec().helpCommand())
+        .flatMap(
+            child ->
+                Stream.concat(
+                    Stream.of(child.getCommandSpec().qualifiedName()), listCommandNames(child)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommands")
+  void helpHasAnExample(String command) throws IOException {
+    assertThat(execute(command.substring("coppice ".length()) + " --help")).isZero();
+    assertThat(output.toString()).containsSubsequence("Usage: " + command, "Examples:", command);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "statsu | Did you mean",
+        "cluster | Missing required subcommand",
+        "cluster start | --data-dir",
+        "cluster start --data-dir absent --nodes 0 | --nodes=0",
+        "cluster start --data-dir absent --dimension 5000 | --dimension=5000",
+        "cluster start --data-dir absent --base-port 65534 | --base-port=65534",
+        "cluster stop --data-dir absent | contains no cluster",
+        "status --seeds db1 | is not HOST:PORT",
+        "status --timeout 0 | --timeout=0",
+        "status --token-file absent | needs --ca-certificate",
+        "query | --vector",
+        "query --id 1 --vector 1 | mutually exclusive",
+        "query --id 1 -k 0 | -k=0"
+      })
+  void invalidArgumentsGiveAMessageAndExitCode2(String arguments, String expectedMessage)
+      throws IOException {
+    assertThat(execute(arguments)).isEqualTo(2);
+    assertThat(output.toString()).contains(expectedMessage).doesNotContain("Exception");
+  }
+
+  /** Every default address is one that the test owns, in case a check lets a command proceed. */
+  private int execute(String arguments) throws IOException {
+    var writer = new PrintWriter(output, true);
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var defaults = new Properties();
+      defaults.setProperty("seeds", "127.0.0.1:" + socket.getLocalPort());
+      defaults.setProperty("base-port", Integer.toString(socket.getLocalPort()));
+      return CoppiceCommand.createCommandLine()
+          .setDefaultValueProvider(new PropertiesDefaultProvider(defaults))
+          .setOut(writer)
+          .setErr(writer)
+          .execute(arguments.replace("absent", directory.resolve("absent").toString()).split(" "));
+    }
+  }
+}

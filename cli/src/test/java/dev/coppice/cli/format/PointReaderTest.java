@@ -1,0 +1,287 @@
+package dev.coppice.cli.format;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.coppice.bench.npy.NpyType;
+import dev.coppice.bench.npy.NpyWriter;
+import dev.coppice.client.PointBatch;
+import io.jhdf.HdfFile;
+import io.jhdf.WritableHdfFile;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PointReaderTest {
+  private static final float[] VECTORS = {1.5f, -2, 0.25f, 4, 5e-3f, 6};
+  private static final long[] IDS = {7, -1};
+  private static final long[] ROW_INDEXES = {0, 1};
+  private static final ReadOptions DEFAULTS = new ReadOptions(3, null, null, "train", null, null);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1.5,-2,0.25\n4,5e-3,6",
+        "\uFEFF1.5,-2,0.25\r\n4,5E-03,6\r\n",
+        "x,y,z\r1.5,-2,0.25\r4,0.005,6\r",
+        "\n# comment\n1.5, -2 ,.25,\n\n,,,\n\"4\",\"0.005\",\"+6.\",\n  \n",
+        "sep=;\nx;y;z\n1,5;-2;0,25\n4;0,005;6\n",
+        "1.5;-2;0.25\n4;0.005;6\n",
+        "1.5\t-2\t0.25\n4\t0.005\t6\n",
+        " 1.5  -2 0.25\n 4 0.005 6 \n",
+        "embedding\n\"[1.5, -2, 0.25]\"\n\"[4, 0.005, 6]\"\n"
+      })
+  void readsCsvWithoutIds(String text) throws IOException {
+    assertPoints(read(writeText("points.csv", text), DEFAULTS), ROW_INDEXES, VECTORS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "7,1.5,-2,0.25\n18446744073709551615,4,0.005,6\n",
+        "\uFEFFID,x,y,z\n7,1.5,-2,0.25\n18446744073709551615,4,0.005,6\n",
+        "x,y,z,item_id\n1.5,-2,0.25,7.0\n4,0.005,6,18446744073709551615\n",
+        ",0,1,2\n7,1.5,-2,0.25\n18446744073709551615,4,0.005,6\n",
+        "id,vector\n7,\"[1.5,-2,0.25]\"\n18446744073709551615,\"[ 4. 0.005\n 6. ]\"\n"
+      })
+  void readsCsvWithIds(String text) throws IOException {
+    assertPoints(read(writeText("points.csv", text), DEFAULTS), IDS, VECTORS);
+  }
+
+  @Test
+  void readsUtf16Csv() throws IOException {
+    Path path =
+        Files.writeString(
+            directory.resolve("points.txt"), "\uFEFF1.5\t-2\t0.25\r\n4\t0.005\t6\r\n", UTF_16LE);
+    assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
+  }
+
+  @Test
+  void optionsResolveAmbiguousCsv() throws IOException {
+    Path path = writeText("points.csv", "0,1,2\n4,5,6\n");
+    assertThat(read(path, new ReadOptions(3, null, null, "", true, null)).ids()).hasSize(1);
+    assertThat(read(path, new ReadOptions(3, null, null, "", false, null)).ids()).hasSize(2);
+    writeText("points.csv", "x,sku,y,z\n1.5,7,-2,0.25\n4,18446744073709551615,0.005,6\n");
+    assertPoints(read(path, new ReadOptions(3, null, null, "", null, "sku")), IDS, VECTORS);
+  }
+
+  @Test
+  void readsJsonLines() throws IOException {
+    Path path =
+        writeText(
+            "points.jsonl",
+            """
+            {"id": 7, "tags": {"id": [1]}, "vector": [1.5, -2, 0.25]}
+
+            {"vector": [4, 5e-3, 6], "id": "18446744073709551615"}
+            """);
+    assertPoints(read(path, DEFAULTS), IDS, VECTORS);
+    writeText("points.jsonl", "[1.5, -2, 0.25]\r\n[4, 5e-3, 6]");
+    assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
+  }
+
+  static Stream<Arguments> listMalformedTexts() {
+    return Stream.of(
+        arguments("csv", "1,2,3\n\n4,5\n", "line 3: the vector has 2 components"),
+        arguments("csv", "1,2,3\n4,,6\n", "line 2: column 2: '' is not a number"),
+        arguments("csv", "1,2,3\n4,5,3d\n", "line 2: column 3: '3d' is not a number"),
+        arguments("csv", "NaN,NaN,NaN\n", "line 1: column 1: 'NaN' is not a finite"),
+        arguments("csv", "1,2,1e39\n", "line 1: column 3: '1e39' is not a finite"),
+        arguments("csv", "x,2,3\n4,5,6\n", "line 1: column 1: 'x' is not a number"),
+        arguments("csv", "0,1,2\n4,5,6\n", "line 1: the row 0, 1, ... could be a header"),
+        arguments("csv", "1,5;2;3\n1.234;5;6\n", "line 2: column 1: '1.234' is ambiguous"),
+        arguments("csv", "a,b,c,d\n1,2,3,4\n", "line 1: the header 'a,b,c,d' has 4 columns"),
+        arguments("csv", "id,x,y,z\n1.8E+19,2,3,4\n", "line 2: column 1: id='1.8E+19'"),
+        arguments("csv", "id,x,y,z\n-1,2,3,4\n", "line 2: column 1: id='-1'"),
+        arguments("csv", "1,2,3\n\"4,5,6\n", "malformed CSV: (startline 2)"),
+        arguments("jsonl", "[1,2,3]\n[4,5,\n", "line 2: malformed JSON"),
+        arguments("jsonl", "[1,2,null]\n", "line 1: 'null' is not a number"),
+        arguments("jsonl", "{\"id\":1}\n", "line 1: the key \"vector\" is missing"),
+        arguments("jsonl", "{\"id\":1,\"vector\":[1,2,3]}\n[1,2,3]", "line 2: the id is missing"),
+        arguments("csv", "1,2,3\n#N/A,5,6\n", "line 2: column 1: '#N/A' is not a number"),
+        arguments("csv", "x,y,z\n", "no data rows"),
+        arguments("csv", "id,x,y,z\n9007199254740992.0,2,3,4\n", "line 2: column 1: id="),
+        arguments("jsonl", "[1,2,NaN]\n", "line 1: 'NaN' is not a finite"),
+        arguments("hdf5", "1,2,3\n", "cannot read HDF5"),
+        arguments("xlsx", "1,2,3\n", "pass --format"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMalformedTexts")
+  void namesLineAndCause(String extension, String text, String expectedMessage) throws IOException {
+    assertRejected(writeText("points." + extension, text), DEFAULTS, expectedMessage);
+  }
+
+  @Test
+  void readsFvecsAndRejectsDamage() throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(32).order(LITTLE_ENDIAN);
+    for (int index = 0; index < VECTORS.length; index++) {
+      (index % 3 == 0 ? buffer.putInt(3) : buffer).putFloat(VECTORS[index]);
+    }
+    Path path = Files.write(directory.resolve("points.fvecs"), buffer.array());
+    assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
+    assertRejected(Files.write(path, Arrays.copyOf(buffer.array(), 31)), DEFAULTS, "truncated");
+    assertRejected(
+        Files.write(path, buffer.putInt(16, 2).array()), DEFAULTS, "row 1 has dimension=2");
+  }
+
+  @Test
+  void readsFbinAndRejectsTruncation() throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(32).order(LITTLE_ENDIAN).putInt(2).putInt(3);
+    buffer.asFloatBuffer().put(VECTORS);
+    Path path = Files.write(directory.resolve("points.fbin"), buffer.array());
+    assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
+    assertRejected(Files.write(path, Arrays.copyOf(buffer.array(), 20)), DEFAULTS, "truncated");
+  }
+
+  @Test
+  void readsHdf5() throws IOException {
+    Path path = directory.resolve("points.hdf5");
+    try (WritableHdfFile file = HdfFile.write(path)) {
+      file.putDataset("train", new float[][] {{1.5f, -2, 0.25f}, {4, 5e-3f, 6}});
+      file.putDataset("test", new double[][] {{1, 2, 3}, {4, 1e300, 6}});
+    }
+    assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
+    assertRejected(path, new ReadOptions(3, null, null, "test", null, null), "row 1, column 1");
+    assertRejected(path, new ReadOptions(3, null, null, "base", null, null), "does not exist");
+  }
+
+  @Test
+  void namesRowOfFloat64OverflowAndNaN() throws IOException {
+    String header = "{'descr': '<f8', 'fortran_order': True, 'shape': (2, 3), }\n";
+    ByteBuffer buffer = ByteBuffer.allocate(10 + header.length() + 48).order(LITTLE_ENDIAN);
+    buffer.put("\u0093NUMPY\1\0".getBytes(ISO_8859_1)).putShort((short) header.length());
+    buffer.put(header.getBytes(ISO_8859_1)).asDoubleBuffer().put(5, 1e39);
+    Path path = Files.write(directory.resolve("points.npy"), buffer.array());
+    assertRejected(path, DEFAULTS, "row 1, column 2 (counted from 0) is infinite or too large");
+    buffer.asDoubleBuffer().put(2, Double.NaN);
+    assertRejected(
+        Files.write(path, buffer.array()), DEFAULTS, "row 0, column 1 (counted from 0) is NaN");
+    assertRejected(path, new ReadOptions(4, null, null, "", null, null), "dimension=4");
+  }
+
+  @Test
+  void readsAndValidatesIdFiles() throws IOException {
+    Path path = writeText("points.csv", "1.5,-2,0.25\n4,5e-3,6");
+    assertPoints(read(path, withIds(writeIds(NpyType.UINT64, IDS))), IDS, VECTORS);
+    Path textIds = writeText("ids.txt", "id\r\n7\r\n18446744073709551615\r\n\r\n");
+    assertPoints(read(path, withIds(textIds)), IDS, VECTORS);
+    assertRejected(path, withIds(writeIds(NpyType.INT64, IDS)), "row 1: id=-1 is negative");
+    assertRejected(path, withIds(writeIds(NpyType.INT64, 1, 2, 3)), "3 ids for 2 vectors");
+    assertRejected(writeText("own.csv", "1,2,3,4\n"), withIds(textIds), "omit --ids");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup.npy", "backup.jsonl"})
+  void exportRestoresEveryBit(String name) throws IOException {
+    var random = new SplittableRandom(1);
+    long[] ids = random.longs(30_000).toArray();
+    var vectors = new float[3 * ids.length];
+    for (int index = 0; index < vectors.length; index++) {
+      float value = Float.intBitsToFloat(random.nextInt());
+      vectors[index] = Float.isFinite(value) ? value : -0f;
+    }
+    assertPoints(read(export(name, ids, vectors), DEFAULTS), ids, vectors);
+  }
+
+  @Test
+  void emptyExportIsValid() throws IOException {
+    assertThat(read(export("backup.npy", new long[0], new float[0]), DEFAULTS).ids()).isEmpty();
+  }
+
+  @Test
+  void exportNeverLosesItsIdsSilently() throws IOException {
+    Path path = export("backup.npy", IDS, VECTORS);
+    export("other.npy", ROW_INDEXES, VECTORS);
+    Path movedIds = Files.move(directory.resolve("backup.ids.npy"), directory.resolve("moved.npy"));
+    assertRejected(path, DEFAULTS, "backup.ids.npy is missing");
+    assertPoints(read(path, withIds(movedIds)), IDS, VECTORS);
+    Files.move(directory.resolve("other.ids.npy"), directory.resolve("backup.ids.npy"));
+    assertRejected(path, DEFAULTS, "belongs to another export");
+  }
+
+  @Test
+  void detectsCorruptExport() throws IOException {
+    Path path = export("backup.npy", IDS, VECTORS);
+    byte[] bytes = Files.readAllBytes(path);
+    bytes[128] ^= 1;
+    assertRejected(Files.write(path, bytes), DEFAULTS, "the export is corrupt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup.npy", "backup.jsonl"})
+  void abandonedExportKeepsThePreviousOne(String name) throws IOException {
+    Path path = export(name, IDS, VECTORS);
+    try (PointWriter writer = PointWriter.create(path, 3)) {
+      writer.writeBatch(new PointBatch(ROW_INDEXES, VECTORS));
+    }
+    assertPoints(read(path, DEFAULTS), IDS, VECTORS);
+    assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
+  }
+
+  private Path export(String name, long[] ids, float[] vectors) throws IOException {
+    try (PointWriter writer = PointWriter.create(directory.resolve(name), 3)) {
+      writer.writeBatch(new PointBatch(ids, vectors));
+      return writer.commit().getFirst();
+    }
+  }
+
+  private Path writeText(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+
+  private Path writeIds(NpyType type, long... ids) throws IOException {
+    Path path = Files.createTempFile(directory, "ids", ".npy");
+    try (var writer = new NpyWriter(path, type, ids.length)) {
+      writer.writeLongs(0, ids);
+    }
+    return path;
+  }
+
+  private static ReadOptions withIds(Path idsFile) {
+    return new ReadOptions(3, null, idsFile, "train", null, null);
+  }
+
+  private static PointBatch read(Path path, ReadOptions options) throws IOException {
+    var ids = new LongArrayList();
+    var vectors = new FloatArrayList();
+    try (var reader = new PointReader(path, options)) {
+      reader.forEachBatch(
+          batch -> {
+            ids.addElements(ids.size(), batch.ids());
+            vectors.addElements(vectors.size(), batch.vectors());
+          });
+    }
+    return new PointBatch(ids.toLongArray(), vectors.toFloatArray());
+  }
+
+  private static void assertPoints(PointBatch actual, long[] expectedIds, float[] expectedVectors) {
+    assertThat(actual.ids()).isEqualTo(expectedIds);
+    assertThat(actual.vectors()).isEqualTo(expectedVectors);
+  }
+
+  private static void assertRejected(Path path, ReadOptions options, String expectedMessage) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(path, options))
+        .withMessageStartingWith(path.toString())
+        .withMessageContaining(expectedMessage);
+  }
+}
