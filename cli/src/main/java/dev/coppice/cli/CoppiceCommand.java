@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
     },
     subcommands = {
       ClusterCommand.class,
+      NodeCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       QueryCommand.class,

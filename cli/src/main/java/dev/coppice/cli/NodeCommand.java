@@ -1,0 +1,118 @@
+package dev.coppice.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.coppice.cli.cluster.LocalClusterOptions;
+import dev.coppice.protocol.net.HostAndPort;
+import dev.coppice.server.NodeOptions;
+import dev.coppice.server.NodeProcess;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = {
+      "Run one node in the foreground.",
+      "The first seed creates the cluster, with its own settings, once every other seed has"
+          + " answered that it has none. Other nodes take the settings from the cluster. On SIGTERM"
+          + " the node transfers its leaderships and exits."
+    },
+    footer = {
+      "  coppice node --data-dir data --listen 127.0.0.1:7400 --seeds 127.0.0.1:7400",
+      "  coppice node --data-dir /var/lib/coppice --listen 0.0.0.0:7400 --advertise db1:7400 \\",
+      "      --seeds db1:7400,db2:7400,db3:7400 --zone a --credentials /etc/coppice"
+    })
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The directory of this node's data.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description =
+          "The address of the binary protocol. Beyond loopback it needs --credentials"
+              + " (default: ${DEFAULT-VALUE}).")
+  private String listenAddress = "127.0.0.1:" + LocalClusterOptions.DEFAULT_BASE_PORT;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      required = true,
+      converter = AddressConverter.class,
+      description = "The advertised addresses of the initial nodes, in one order on all nodes.")
+  private List<String> seeds = List.of();
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "The address at which others reach this node (default: --listen).")
+  private @Nullable String advertiseAddress;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "The failure domain. The voters of a cell go to distinct zones.")
+  private String zone = "";
+
+  @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "The address of the HTTP API (default: --listen with the next port).")
+  private @Nullable String httpListenAddress;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "The output of 'coppice credentials'. Turns on TLS and tokens.")
+  private @Nullable Path credentialsDirectory;
+
+  @Mixin private final SettingsOptions settings = new SettingsOptions();
+
+  @Option(
+      names = "--churn",
+      hidden = true,
+      description = "Split, merge and move cells continuously, for fault tests.")
+  private boolean isChurnEnabled;
+
+  @Override
+  public Integer call() throws Exception {
+    String address = requireNonNullElse(advertiseAddress, listenAddress);
+    if (address.startsWith("0.0.0.0:") || address.startsWith("[::]:")) {
+      throw new IllegalArgumentException(
+          "other nodes cannot connect to the wildcard address %s; set --advertise"
+              .formatted(address));
+    }
+    HostAndPort listen = HostAndPort.parse(listenAddress);
+    NodeProcess node =
+        NodeProcess.start(
+            new NodeOptions(
+                dataDirectory,
+                listenAddress,
+                address,
+                requireNonNullElse(
+                    httpListenAddress,
+                    new HostAndPort(listen.host(), listen.port() + 1).toString()),
+                seeds,
+                zone,
+                settings.applyTo(LocalClusterOptions.DEFAULT_SETTINGS),
+                credentialsDirectory,
+                isChurnEnabled));
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "coppice-shutdown"));
+    node.awaitTermination();
+    return ExitCode.OK;
+  }
+}
