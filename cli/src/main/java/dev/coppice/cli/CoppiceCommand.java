@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       "  coppice query --id 0 -k 10"
     },
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       ImportCommand.class,

@@ -1,0 +1,197 @@
+package dev.coppice.cli.demo;
+
+import dev.coppice.bench.data.Family;
+import dev.coppice.bench.data.Rows;
+import dev.coppice.bench.load.BaseLoader;
+import dev.coppice.bench.load.BenchOptions;
+import dev.coppice.bench.load.BenchOptions.Generator;
+import dev.coppice.bench.load.Benchmark;
+import dev.coppice.bench.report.Report;
+import dev.coppice.bench.report.Report.PhaseReport;
+import dev.coppice.bench.report.ReportBuilder;
+import dev.coppice.bench.report.RunRecord;
+import dev.coppice.bench.workload.Scenario;
+import dev.coppice.bench.workload.Workload;
+import dev.coppice.bench.workload.WorkloadSpec;
+import dev.coppice.cli.cluster.LocalCluster;
+import dev.coppice.cli.cluster.LocalClusterOptions;
+import dev.coppice.cli.cluster.Ports;
+import dev.coppice.cli.cluster.TemporaryCluster;
+import dev.coppice.cli.format.Table;
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.Query;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Runs the benchmark's hotspot scenario on a temporary cluster, at a rate that suits the machine.
+ */
+public final class Demo {
+  private static final int DIMENSION = 64;
+  private static final int K = 20;
+  private static final int ID_SHARD_COUNT = 8;
+  private static final int DATA_CLUSTER_COUNT = 10;
+  private static final int MIN_NODE_COUNT = 4;
+  private static final int MAX_NODE_COUNT = 8;
+  private static final int CLIENT_CORE_COUNT = 2;
+  private static final int WRITE_RATE = 50;
+  private static final int CHECK_COUNT = 1000;
+  private static final double LOAD_SHARE = 0.5;
+
+  private final int pointCount;
+  private final int phaseSeconds;
+  private final PrintWriter output;
+  private final int coreCount = Runtime.getRuntime().availableProcessors();
+  private final int nodeCount =
+      Math.clamp(coreCount - CLIENT_CORE_COUNT, MIN_NODE_COUNT, MAX_NODE_COUNT);
+  private final boolean isPinned =
+      coreCount >= nodeCount + CLIENT_CORE_COUNT && System.getProperty("os.name").equals("Linux");
+
+  public Demo(int pointCount, int phaseSeconds, PrintWriter output) {
+    this.pointCount = pointCount;
+    this.phaseSeconds = phaseSeconds;
+    this.output = output;
+  }
+
+  /** Returns whether every checked answer was exact and no acknowledged write was lost. */
+  public boolean run() throws IOException, InterruptedException {
+    output.printf(
+        "Starting %d node processes %s.%n",
+        nodeCount, isPinned ? "with one core each" : "that share %d cores".formatted(coreCount));
+    try (var temporaryCluster = new TemporaryCluster(createClusterOptions())) {
+      LocalCluster cluster = temporaryCluster.getCluster();
+      cluster.start();
+      output.printf("Dashboard: %s%n", cluster.getNode(0).getHttpUrl());
+      Report report = runWorkload(cluster);
+      printReport(report);
+      return !report.hasFailed();
+    }
+  }
+
+  private LocalClusterOptions createClusterOptions() throws IOException {
+    // A cell can hold one cluster of the data, with a little room for the hotspot's writes.
+    int maxCellSize = 3 * getDataClusterSize() / 2;
+    return LocalClusterOptions.create(
+            nodeCount,
+            Ports.findFreeBasePort(nodeCount),
+            new ClusterSettings(DIMENSION, ID_SHARD_COUNT, maxCellSize, true, true))
+        .withPinning(isPinned ? 1 : 0, 0);
+  }
+
+  private Report runWorkload(LocalCluster cluster) throws IOException, InterruptedException {
+    // The hotspot's inserts fill its cell within one phase.
+    double hotWriteRate = Math.min(2000, (double) getDataClusterSize() / phaseSeconds);
+    var spec =
+        new WorkloadSpec(
+            Scenario.HOTSPOT,
+            Family.BLOBS,
+            null,
+            pointCount,
+            1,
+            DIMENSION,
+            getDataClusterSize(),
+            K,
+            phaseSeconds,
+            0,
+            WRITE_RATE,
+            hotWriteRate,
+            false);
+    Workload workload = spec.openWorkload();
+    try (CoppiceClient client = CoppiceClient.connect(cluster.createClientOptions())) {
+      output.printf("Loading %,d vectors of dimension %d.%n", pointCount, DIMENSION);
+      var loader = new BaseLoader(client, workload.base(), output::println);
+      loader.partitionCluster();
+      var load = loader.loadSlice(Generator.SINGLE);
+
+      output.println("Warming up and measuring the capacity.");
+      double queryRate =
+          Math.ceil(LOAD_SHARE * measureCapacity(client, workload.phases().getFirst().queries()));
+      output.printf(
+          "%nSending %,.0f exact top-%d queries/s, with writes. After %d s, 40%% of the queries"
+              + " jump to 0.5%% of%nthe data, and %d s later to another 0.5%%.%n%n",
+          queryRate, K, phaseSeconds, phaseSeconds);
+      long startMillis = System.currentTimeMillis() + 2000;
+      var options =
+          new BenchOptions(
+              Generator.SINGLE, 1, 1, queryRate, null, CHECK_COUNT, 0, 0, startMillis, false);
+      var benchmark =
+          new Benchmark(spec, workload, options, cluster.createClientOptions(), _ -> {});
+      CompletableFuture<RunRecord> record =
+          CompletableFuture.supplyAsync(
+              () -> benchmark.replayWorkload(load), Thread.ofPlatform().daemon()::start);
+      new Timeline(client, output, startMillis).printPhases(workload.phases());
+      output.printf("%nChecking answers against brute force, and reading back every write.%n");
+      return ReportBuilder.buildReport(workload, List.of(record.join()), Duration.ZERO);
+    }
+  }
+
+  /** Returns the best one-second throughput of a closed loop, which also warms up the nodes. */
+  private double measureCapacity(CoppiceClient client, Rows queries) {
+    int concurrency = 2 * Math.min(coreCount, nodeCount);
+    long row = 0;
+    long bestCount = 0;
+    for (int second = 0; second < Math.min(phaseSeconds, 10); second++) {
+      long firstRow = row;
+      long endNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+      for (; System.nanoTime() < endNanos; row += concurrency) {
+        LongStream.range(row, row + concurrency)
+            .mapToObj(
+                index ->
+                    client.searchAsync(Query.create(queries.readRow(index % queries.count()), K)))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+      bestCount = Math.max(bestCount, row - firstRow);
+    }
+    return (double) bestCount;
+  }
+
+  private void printReport(Report report) {
+    var table =
+        new Table(
+            "PHASE",
+            ">QUERIES/S",
+            ">WRITES",
+            ">ERRORS",
+            ">P50 MS",
+            ">P99 MS",
+            "P99 MS IN EACH SECOND");
+    for (PhaseReport phase : report.phases()) {
+      table.addRow(
+          phase.name(),
+          Math.round(phase.achievedQps()),
+          phase.writeCount(),
+          phase.errorCount(),
+          "%.1f".formatted(phase.p50Ms()),
+          "%.1f".formatted(phase.p99Ms()),
+          phase.p99MsBySecond().stream()
+              .map(millis -> "%.0f".formatted(millis))
+              .collect(Collectors.joining(" ")));
+    }
+    output.printf("%nLatency at the client%n%s%n", table);
+    report.defects().forEach(output::println);
+    output.printf(
+        "%s: %,d of %,d checked answers were wrong; %,d writes were lost and %,d unverified.%n",
+        report.hasFailed() ? "FAILED" : "PASSED",
+        report.phases().stream().mapToLong(PhaseReport::wrongCount).sum(),
+        report.phases().stream().mapToLong(PhaseReport::checkedCount).sum(),
+        report.lostWriteCount(),
+        report.unverifiedWriteCount());
+    if (!isPinned) {
+      output.printf(
+          "The nodes shared their cores, so moving load could not add capacity. With %d cores or"
+              + " more on Linux,%neach node gets its own.%n",
+          MIN_NODE_COUNT + CLIENT_CORE_COUNT);
+    }
+  }
+
+  private int getDataClusterSize() {
+    return pointCount / DATA_CLUSTER_COUNT;
+  }
+}
