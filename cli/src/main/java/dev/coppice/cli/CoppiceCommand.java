@@ -33,6 +33,9 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       DrainCommand.class,
       CredentialsCommand.class,
+      WorkloadCommand.class,
+      BenchCommand.class,
+      BenchMergeCommand.class,
       HelpCommand.class
     })
 public final class CoppiceCommand {

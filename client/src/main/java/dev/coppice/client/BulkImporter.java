@@ -1,6 +1,5 @@
 package dev.coppice.client;
 
-import dev.coppice.client.core.AdminSender;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.protocol.message.ErrorCode;

@@ -1,6 +1,7 @@
 package dev.coppice.client;
 
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.net.TransportSecurity;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

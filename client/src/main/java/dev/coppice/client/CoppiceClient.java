@@ -1,11 +1,12 @@
 package dev.coppice.client;
 
-import dev.coppice.client.core.AdminSender;
-import dev.coppice.client.core.ClientCore;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.net.EventLoop;
+import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import java.util.List;
@@ -52,12 +53,10 @@ public final class CoppiceClient implements AutoCloseable {
     try {
       core =
           await(
-              CompletableFuture.supplyAsync(
-                      () ->
-                          ClientCore.connect(
-                              eventLoop, transport, options.seeds(), options.timeout()),
-                      eventLoop)
-                  .thenCompose(future -> future));
+              submit(
+                  () ->
+                      ClientCore.connect(
+                          eventLoop, transport, options.seeds(), options.timeout())));
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -221,6 +220,7 @@ public final class CoppiceClient implements AutoCloseable {
     }
   }
 
+  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity, as intended.
   private <T extends @Nullable Object> CompletableFuture<T> submit(
       Supplier<CompletableFuture<T>> start) {
     var result = new CompletableFuture<T>();

@@ -1,6 +1,5 @@
 package dev.coppice.client;
 
-import dev.coppice.client.core.AdminSender;
 import dev.coppice.protocol.message.ClientMessage.ExportReply;
 import dev.coppice.protocol.message.CoppiceException;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;

@@ -1,5 +1,45 @@
 package dev.coppice.server;
 
+import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.DrainRequest;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ClientMessage.StatsRequest;
+import dev.coppice.protocol.message.ClientMessage.StatusRequest;
+import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.server.membership.ClusterJoiner;
+import dev.coppice.server.membership.RollbackDetector;
+import dev.coppice.server.message.NodeMessage.JoinReply;
+import dev.coppice.server.message.NodeMessage.JoinRequest;
+import dev.coppice.server.message.NodeMessage.WitnessReport;
+import dev.coppice.server.message.NodeMessage.WitnessRequest;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.runtime.Counters;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import dev.coppice.server.storage.Disk;
+import dev.coppice.server.storage.SmallFile;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A storage node without threads or sockets of its own. It starts in steps: replay the WAL, join a
  * cluster, check the disk against the peers, recover the replicas, serve.
@@ -22,19 +62,28 @@ public final class Node {
   /**
    * Starts a node. Call it on the scheduler's thread.
    *
-   * @param onRollback the disk is an old copy: the caller must stop this node, call {@link #resetDisk}
-   *     and start a new one
+   * @param onRollback the disk is an old copy: the caller must stop this node, call {@link
+   *     #resetDisk} and start a new one
    * @throws CorruptLogException if the WAL is damaged; the caller reacts in the same way
    */
-  public Node(NodeConfig config, Scheduler scheduler, Transport transport, Workers workers, Disk disk, Runnable onRollback) {
+  public Node(
+      NodeConfig config,
+      Scheduler scheduler,
+      Transport transport,
+      Workers workers,
+      Disk disk,
+      Runnable onRollback) {
     this.config = config;
     this.workers = workers;
     this.onRollback = onRollback;
     store = new NodeStore(disk, scheduler, workers, config.tuning());
     rpc = new Rpc(scheduler, transport, config.address());
-    self = new NodeRecord(store.getNodeId(), 1, config.address(), config.httpUrl(), config.zone(), NodeState.UP);
+    self =
+        new NodeRecord(
+            store.getNodeId(), 1, config.address(), config.httpUrl(), config.zone(), NodeState.UP);
     rpc.setRequestHandler(this::handleRequest);
-    ClusterSettings foundingSettings = disk.list().contains(REJOIN_MARKER) ? null : config.settings();
+    ClusterSettings foundingSettings =
+        disk.list().contains(REJOIN_MARKER) ? null : config.settings();
     store.whenAllDurable(() -> scheduler.defer(() -> join(foundingSettings)));
   }
 
@@ -80,7 +129,16 @@ public final class Node {
     var synchronizer = new MapSynchronizer(rpc, map, config.seeds());
     var newContext =
         new NodeContext(
-            self.nodeId(), rpc.getScheduler(), workers, rpc, map, synchronizer, new GroupCaller(rpc, map, synchronizer), new SegmentCatalog(store.getSegments()), config.tuning(), new Counters());
+            self.nodeId(),
+            rpc.getScheduler(),
+            workers,
+            rpc,
+            map,
+            synchronizer,
+            new GroupCaller(rpc, map, synchronizer),
+            new SegmentCatalog(store.getSegments()),
+            config.tuning(),
+            new Counters());
     var detector = new RollbackDetector(newContext, store, onRollback);
     context = newContext;
     rollbackDetector = detector;
@@ -92,8 +150,13 @@ public final class Node {
           newServices.start();
         };
     boolean isRestart = store.getBootPosition().durableSequence() > 0;
-    LongStream groupIds = LongStream.concat(LongStream.of(Ids.DIRECTORY), checkpoints.stream().mapToLong(ReplicaCheckpoint::groupId));
-    detector.checkDisk(isRestart ? groupIds : LongStream.empty(), () -> newServices.replicas.recover(checkpoints, serve));
+    LongStream groupIds =
+        LongStream.concat(
+            LongStream.of(Ids.DIRECTORY),
+            checkpoints.stream().mapToLong(ReplicaCheckpoint::groupId));
+    detector.checkDisk(
+        isRestart ? groupIds : LongStream.empty(),
+        () -> newServices.replicas.recover(checkpoints, serve));
   }
 
   private void handleRequest(Request request) {
@@ -108,12 +171,17 @@ public final class Node {
       return;
     }
     switch (message) {
-      // A founder whose map is not yet durable has no context, and answers as one that has no cluster.
-      case JoinRequest _ when isIdentityDurable -> request.reply(new JoinReply(self, context == null ? null : context.map().createDelta(0)));
-      case WitnessRequest witness -> request.reply(new WitnessReport(store.getWitnessedPosition(witness.nodeId())));
-      case WitnessReport report when rollbackDetector != null -> rollbackDetector.checkReport(report);
+      // A founder whose map is not yet durable has no context, and answers as one that has no
+      // cluster.
+      case JoinRequest _ when isIdentityDurable ->
+          request.reply(new JoinReply(self, context == null ? null : context.map().createDelta(0)));
+      case WitnessRequest witness ->
+          request.reply(new WitnessReport(store.getWitnessedPosition(witness.nodeId())));
+      case WitnessReport report when rollbackDetector != null ->
+          rollbackDetector.checkReport(report);
       case Message _ when services != null -> services.dispatch(request);
-      case SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ -> request.reply(createNotReadyError());
+      case SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
+          request.reply(createNotReadyError());
       default -> request.reply(new RedirectReply(0, null));
     }
   }

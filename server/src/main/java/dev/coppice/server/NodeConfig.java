@@ -1,8 +1,20 @@
 package dev.coppice.server;
 
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.runtime.NodeTuning;
+import java.util.List;
+
 /**
  * What a node is told at start.
  *
  * @param settings used only if this node founds the cluster
  */
-public record NodeConfig(String address, String httpUrl, String zone, List<String> seeds, ClusterSettings settings, NodeTuning tuning, PlannerOptions plannerOptions) {}
+public record NodeConfig(
+    String address,
+    String httpUrl,
+    String zone,
+    List<String> seeds,
+    ClusterSettings settings,
+    NodeTuning tuning,
+    PlannerOptions plannerOptions) {}

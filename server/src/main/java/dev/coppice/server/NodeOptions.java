@@ -1,5 +1,10 @@
 package dev.coppice.server;
 
+import dev.coppice.protocol.cluster.ClusterSettings;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The options of a node process.
  *
@@ -7,4 +12,12 @@ package dev.coppice.server;
  * @param isChurnEnabled orders random splits, merges and moves all the time, for fault tests
  */
 public record NodeOptions(
-    Path dataDirectory, String listenAddress, String advertiseAddress, String httpListenAddress, List<String> seeds, String zone, ClusterSettings settings, @Nullable Path credentialsDirectory, boolean isChurnEnabled) {}
+    Path dataDirectory,
+    String listenAddress,
+    String advertiseAddress,
+    String httpListenAddress,
+    List<String> seeds,
+    String zone,
+    ClusterSettings settings,
+    @Nullable Path credentialsDirectory,
+    boolean isChurnEnabled) {}

@@ -1,6 +1,40 @@
 package dev.coppice.server;
 
-/** Runs a {@link Node} on real threads, sockets and files, with its HTTP server. A fatal error halts the JVM. */
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.client.ClientOptions;
+import dev.coppice.index.Searcher;
+import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.codec.MessageCodec;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.net.EventLoop;
+import dev.coppice.protocol.net.HostAndPort;
+import dev.coppice.protocol.net.NettyTransport;
+import dev.coppice.protocol.net.TransportSecurity;
+import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.http.HttpServer;
+import dev.coppice.server.http.NodeAccess;
+import dev.coppice.server.message.NodeMessage;
+import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.server.runtime.ThreadWorkers;
+import dev.coppice.server.runtime.Workers;
+import dev.coppice.server.storage.CorruptLogException;
+import dev.coppice.server.storage.DiskSegmentStorage;
+import dev.coppice.server.storage.FileDisk;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link Node} on real threads, sockets and files, with its HTTP server. A fatal error halts
+ * the JVM.
+ */
 public final class NodeProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
@@ -19,10 +53,14 @@ public final class NodeProcess implements AutoCloseable {
   private NodeProcess(NodeOptions options) {
     this.options = options;
     Path credentials = options.credentialsDirectory();
-    security = credentials == null ? TransportSecurity.createPlaintext() : TransportSecurity.forNode(credentials);
+    security =
+        credentials == null
+            ? TransportSecurity.createPlaintext()
+            : TransportSecurity.forNode(credentials);
     disk = new FileDisk(options.dataDirectory());
     // Until the JIT has compiled it, the scan is a thousand times slower.
-    Searcher.warmUp(options.settings().dimension(), new SegmentCatalog(new DiskSegmentStorage(disk)));
+    Searcher.warmUp(
+        options.settings().dimension(), new SegmentCatalog(new DiskSegmentStorage(disk)));
     run = startRun();
     try {
       httpServer = HttpServer.start(options.httpListenAddress(), security, new Access());
@@ -49,7 +87,8 @@ public final class NodeProcess implements AutoCloseable {
     httpServer.close();
     Run current = run;
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
-    while (!current.loop().call(current.node()::handOverLeadership) && System.nanoTime() < deadlineNanos) {
+    while (!current.loop().call(current.node()::handOverLeadership)
+        && System.nanoTime() < deadlineNanos) {
       LockSupport.parkNanos(HANDOVER_POLL_INTERVAL.toNanos());
     }
     current.transport().close();
@@ -60,10 +99,13 @@ public final class NodeProcess implements AutoCloseable {
   private Run startRun() {
     var loop = new EventLoop("coppice-node", NodeProcess::halt);
     var workers = new ThreadWorkers(loop);
-    var transport = new NettyTransport(loop, MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class)), security);
+    var transport =
+        new NettyTransport(
+            loop, MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class)), security);
     try {
       transport.listen(options.listenAddress());
-      return new Run(loop, workers, transport, loop.call(() -> createNode(loop, transport, workers)));
+      return new Run(
+          loop, workers, transport, loop.call(() -> createNode(loop, transport, workers)));
     } catch (RuntimeException e) {
       loop.close();
       throw e;
@@ -71,15 +113,28 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private Node createNode(EventLoop loop, Transport transport, Workers workers) {
-    var httpAddress = new HostAndPort(HostAndPort.parse(options.advertiseAddress()).host(), HostAndPort.parse(options.httpListenAddress()).port());
+    var httpAddress =
+        new HostAndPort(
+            HostAndPort.parse(options.advertiseAddress()).host(),
+            HostAndPort.parse(options.httpListenAddress()).port());
     PlannerOptions plannerOptions =
-        options.isChurnEnabled() ? PlannerOptions.createAccelerated().withChurnInterval(SECONDS.toNanos(1)) : PlannerOptions.createDefault();
+        options.isChurnEnabled()
+            ? PlannerOptions.createAccelerated().withChurnInterval(SECONDS.toNanos(1))
+            : PlannerOptions.createDefault();
     var config =
         new NodeConfig(
-            options.advertiseAddress(), (security.isPlaintext() ? "http://" : "https://") + httpAddress, options.zone(), options.seeds(), options.settings(), NodeTuning.createDefault(), plannerOptions);
+            options.advertiseAddress(),
+            (security.isPlaintext() ? "http://" : "https://") + httpAddress,
+            options.zone(),
+            options.seeds(),
+            options.settings(),
+            NodeTuning.createDefault(),
+            plannerOptions);
     Runnable onRollback =
         () -> {
-          LOGGER.error("A peer has seen more of this node's log than its disk holds. It rejoins as a new node.");
+          LOGGER.error(
+              "A peer has seen more of this node's log than its disk holds. It rejoins as a new"
+                  + " node.");
           loop.close();
           Thread.ofPlatform().start(() -> restartWithEmptyDisk(loop));
         };
@@ -130,7 +185,8 @@ public final class NodeProcess implements AutoCloseable {
 
     @Override
     public ClientOptions getClientOptions() {
-      return new ClientOptions(List.of(options.advertiseAddress()), ClientOptions.DEFAULT_TIMEOUT, security);
+      return new ClientOptions(
+          List.of(options.advertiseAddress()), ClientOptions.DEFAULT_TIMEOUT, security);
     }
   }
 }

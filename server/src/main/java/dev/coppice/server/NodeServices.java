@@ -1,5 +1,64 @@
 package dev.coppice.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.DrainRequest;
+import dev.coppice.protocol.message.ClientMessage.ExportRequest;
+import dev.coppice.protocol.message.ClientMessage.GetRequest;
+import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ClientMessage.StatsReply;
+import dev.coppice.protocol.message.ClientMessage.StatsRequest;
+import dev.coppice.protocol.message.ClientMessage.StatusReply;
+import dev.coppice.protocol.message.ClientMessage.StatusRequest;
+import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.directory.Directory;
+import dev.coppice.server.directory.DirectoryLeader;
+import dev.coppice.server.directory.StatusBuilder;
+import dev.coppice.server.handoff.CellLeader;
+import dev.coppice.server.idshard.CellWriter;
+import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.idshard.ShardLeader;
+import dev.coppice.server.idshard.ShardReader;
+import dev.coppice.server.membership.LoadReporter;
+import dev.coppice.server.membership.RollbackDetector;
+import dev.coppice.server.message.NodeMessage.ChunkRequest;
+import dev.coppice.server.message.NodeMessage.CreateGroup;
+import dev.coppice.server.message.NodeMessage.DirectoryRequest;
+import dev.coppice.server.message.NodeMessage.LeaderRequest;
+import dev.coppice.server.message.NodeMessage.NodeReport;
+import dev.coppice.server.message.NodeMessage.RaftBatch;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.message.NodeMessage.SnapshotRelease;
+import dev.coppice.server.message.NodeMessage.SnapshotRequest;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.query.LoadMeter;
+import dev.coppice.server.query.QueryCoordinator;
+import dev.coppice.server.query.ScanService;
+import dev.coppice.server.replica.GroupFactory;
+import dev.coppice.server.replica.LeaderRole;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.replica.Scrubber;
+import dev.coppice.server.replica.SnapshotServer;
+import dev.coppice.server.replica.StateMachine;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** The parts of a node that has joined a cluster, and the dispatch of requests to them. */
 final class NodeServices implements GroupFactory {
   private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
@@ -17,14 +76,20 @@ final class NodeServices implements GroupFactory {
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
 
-  NodeServices(NodeContext context, NodeStore store, NodeRecord self, RollbackDetector rollbackDetector, PlannerOptions plannerOptions) {
+  NodeServices(
+      NodeContext context,
+      NodeStore store,
+      NodeRecord self,
+      RollbackDetector rollbackDetector,
+      PlannerOptions plannerOptions) {
     this.context = context;
     this.store = store;
     this.rollbackDetector = rollbackDetector;
     this.plannerOptions = plannerOptions;
     replicas = new ReplicaSet(context, store, this);
     cellWriter = new CellWriter(context);
-    var loadMeter = new LoadMeter(context.scheduler(), context.workers().getParallelism(Workers.Lane.SCAN));
+    var loadMeter =
+        new LoadMeter(context.scheduler(), context.workers().getParallelism(Workers.Lane.SCAN));
     scanService = new ScanService(context, replicas, loadMeter);
     coordinator = new QueryCoordinator(context, scanService, loadMeter);
     shardReader = new ShardReader(context, replicas);
@@ -33,15 +98,17 @@ final class NodeServices implements GroupFactory {
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(loadMeter::getLoad);
     context.rpc().setDisconnectListener(replicas::onPeerDisconnected);
-    context.map().setChangeListener(
-        facts -> {
-          store.saveMapChange(facts);
-          for (Fact fact : facts) {
-            if (fact instanceof Placement placement) {
-              replicas.onPlacementChanged(placement);
-            }
-          }
-        });
+    context
+        .map()
+        .setChangeListener(
+            facts -> {
+              store.saveMapChange(facts);
+              for (Fact fact : facts) {
+                if (fact instanceof Placement placement) {
+                  replicas.onPlacementChanged(placement);
+                }
+              }
+            });
   }
 
   /** Starts the periodic work, and the replicas that the founding of the cluster gave this node. */
@@ -60,7 +127,9 @@ final class NodeServices implements GroupFactory {
     if (Ids.isCell(groupId)) {
       return new Cell(context, groupId, metadata, stores);
     }
-    return Ids.isShard(groupId) ? new IdShard(context, Ids.getShardIndex(groupId), metadata, stores) : new Directory(context, metadata);
+    return Ids.isShard(groupId)
+        ? new IdShard(context, Ids.getShardIndex(groupId), metadata, stores)
+        : new Directory(context, metadata);
   }
 
   @Override
@@ -68,7 +137,9 @@ final class NodeServices implements GroupFactory {
     if (Ids.isCell(replica.getGroupId())) {
       return new CellLeader(context, replica, reporter::scheduleReport);
     }
-    return Ids.isShard(replica.getGroupId()) ? new ShardLeader(context, replica, cellWriter) : new DirectoryLeader(context, replica, plannerOptions);
+    return Ids.isShard(replica.getGroupId())
+        ? new ShardLeader(context, replica, cellWriter)
+        : new DirectoryLeader(context, replica, plannerOptions);
   }
 
   void dispatch(Request request) {
@@ -80,31 +151,48 @@ final class NodeServices implements GroupFactory {
           batch.packets().forEach(replicas::deliver);
         }
       }
-      case WriteRequest write -> replicas.handleLeaderRequest(Ids.getShardGroupId(write.shardIndex()), request);
+      case WriteRequest write ->
+          replicas.handleLeaderRequest(Ids.getShardGroupId(write.shardIndex()), request);
       case NodeReport report -> {
         if (rollbackDetector.witness(report.position())) {
           replicas.handleLeaderRequest(Ids.DIRECTORY, request);
         }
       }
-      case LeaderRequest leaderRequest -> replicas.handleLeaderRequest(leaderRequest.groupId(), request);
+      case LeaderRequest leaderRequest ->
+          replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
       case GetRequest get -> shardReader.getPoint(get, request);
       case ExportRequest export -> shardReader.exportPage(export, request);
       case SyncRequest sync -> request.reply(context.map().createDelta(sync.sinceVersion()));
       case StatsRequest _ -> request.reply(new StatsReply(reporter.getStats()));
       case StatusRequest status ->
-          callDirectory(status, reply -> request.reply(reply instanceof StatusReply ? reply : new StatusReply(StatusBuilder.buildWithoutDirectory(context.map()))));
+          callDirectory(
+              status,
+              reply ->
+                  request.reply(
+                      reply instanceof StatusReply
+                          ? reply
+                          : new StatusReply(StatusBuilder.buildWithoutDirectory(context.map()))));
       case DrainRequest drain -> callDirectory(drain, request::reply);
       case CreateGroup create -> replicas.bootstrap(create.placement());
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
       case SnapshotRelease release -> snapshotServer.closeSession(release);
-      default -> request.replyError(ErrorCode.INVALID_ARGUMENT, request.getMessage().getClass().getSimpleName() + " is not a request");
+      default ->
+          request.replyError(
+              ErrorCode.INVALID_ARGUMENT,
+              request.getMessage().getClass().getSimpleName() + " is not a request");
     }
   }
 
   private void callDirectory(ClientMessage message, Consumer<Message> onReply) {
-    context.caller().callLeader(Ids.DIRECTORY, () -> new DirectoryRequest(message), context.nanoTime() + DIRECTORY_TIMEOUT_NANOS, outcome -> onReply.accept(outcome.reply()));
+    context
+        .caller()
+        .callLeader(
+            Ids.DIRECTORY,
+            () -> new DirectoryRequest(message),
+            context.nanoTime() + DIRECTORY_TIMEOUT_NANOS,
+            outcome -> onReply.accept(outcome.reply()));
   }
 
   private void tick() {

@@ -1,5 +1,24 @@
 package dev.coppice.server;
 
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.DrainRequest;
+import dev.coppice.protocol.message.ClientMessage.ExportRequest;
+import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Role;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.List;
+
 /** Checks a request's permission and arguments before anything acts on it. */
 final class RequestValidator {
   private RequestValidator() {}
@@ -14,7 +33,9 @@ final class RequestValidator {
           default -> Role.NODE;
         };
     if (!role.includes(required)) {
-      throw new CoppiceException(ErrorCode.PERMISSION_DENIED, "the request needs role %s, but the token has %s".formatted(required, role));
+      throw new CoppiceException(
+          ErrorCode.PERMISSION_DENIED,
+          "the request needs role %s, but the token has %s".formatted(required, role));
     }
   }
 
@@ -26,8 +47,10 @@ final class RequestValidator {
         Limits.checkTimeout(search.timeoutMillis());
       }
       case WriteRequest write -> checkWrite(write, settings);
-      case ExportRequest export when export.shardIndex() < 0 || export.shardIndex() >= settings.shardCount() ->
-          throw Limits.createInvalidArgument("shardIndex=%d does not exist".formatted(export.shardIndex()));
+      case ExportRequest export
+          when export.shardIndex() < 0 || export.shardIndex() >= settings.shardCount() ->
+          throw Limits.createInvalidArgument(
+              "shardIndex=%d does not exist".formatted(export.shardIndex()));
       case PartitionRequest partition -> checkPartition(partition, settings);
       default -> {}
     }
@@ -43,8 +66,10 @@ final class RequestValidator {
     var distinctIds = new LongOpenHashSet(write.ids());
     if (distinctIds.isEmpty()
         || distinctIds.size() != write.ids().length
-        || Arrays.stream(write.ids()).anyMatch(id -> Ids.findShardIndex(id, settings.shardCount()) != write.shardIndex())) {
-      throw Limits.createInvalidArgument("ids must be one or more distinct ids of shardIndex=" + write.shardIndex());
+        || Arrays.stream(write.ids())
+            .anyMatch(id -> Ids.findShardIndex(id, settings.shardCount()) != write.shardIndex())) {
+      throw Limits.createInvalidArgument(
+          "ids must be one or more distinct ids of shardIndex=" + write.shardIndex());
     }
   }
 
@@ -56,13 +81,18 @@ final class RequestValidator {
     }
     List<TreeNode> nodes = partition.nodes();
     long childCount = nodes.stream().mapToLong(TreeNode::getChildCount).sum();
-    long[] leafIds = nodes.stream().filter(TreeNode::isLeaf).mapToLong(TreeNode::id).sorted().toArray();
+    long[] leafIds =
+        nodes.stream().filter(TreeNode::isLeaf).mapToLong(TreeNode::id).sorted().toArray();
     if (!Ids.isCell(partition.label())
         || childCount + 1 != nodes.size()
         || nodes.stream().anyMatch(node -> node.id() < 0 || node.id() >= nodes.size())
         || partition.leafGroups().stream().anyMatch(group -> group.length == 0)
-        || !Arrays.equals(leafIds, partition.leafGroups().stream().flatMapToLong(Arrays::stream).sorted().toArray())) {
-      throw Limits.createInvalidArgument("nodes must form a whole tree with consecutive ids, and leafGroups must list each leaf once");
+        || !Arrays.equals(
+            leafIds,
+            partition.leafGroups().stream().flatMapToLong(Arrays::stream).sorted().toArray())) {
+      throw Limits.createInvalidArgument(
+          "nodes must form a whole tree with consecutive ids, and leafGroups must list each leaf"
+              + " once");
     }
   }
 }

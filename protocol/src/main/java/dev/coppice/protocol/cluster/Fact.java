@@ -1,6 +1,7 @@
 package dev.coppice.protocol.cluster;
 
 import dev.coppice.geometry.TreeNode;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * One record of the cluster map. Each key has a single writer at a time, so copies merge by keeping
@@ -24,7 +25,8 @@ public sealed interface Fact {
     }
 
     public boolean hasNode(long nodeId) {
-      return LongArrayList.wrap(voterNodeIds).contains(nodeId) || LongArrayList.wrap(learnerNodeIds).contains(nodeId);
+      return LongArrayList.wrap(voterNodeIds).contains(nodeId)
+          || LongArrayList.wrap(learnerNodeIds).contains(nodeId);
     }
 
     public boolean isRetired() {

@@ -1,6 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import dev.coppice.protocol.cluster.ClusterMap;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;

@@ -1,11 +1,54 @@
 package dev.coppice.server.cell;
 
+import static dev.coppice.server.runtime.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.cell.CellCommand.Abort;
+import dev.coppice.server.cell.CellCommand.Activate;
+import dev.coppice.server.cell.CellCommand.Begin;
+import dev.coppice.server.cell.CellCommand.Discard;
+import dev.coppice.server.cell.CellCommand.Finish;
+import dev.coppice.server.cell.CellCommand.Reshape;
+import dev.coppice.server.cell.CellCommand.Retire;
+import dev.coppice.server.cell.CellCommand.Seal;
+import dev.coppice.server.cell.CellCommand.Stage;
+import dev.coppice.server.cell.CellCommand.StageChunk;
+import dev.coppice.server.cell.CellCommand.Write;
+import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.HandoffAttempt;
+import dev.coppice.server.message.LeafTransfer;
+import dev.coppice.server.message.NodeMessage.CellWriteReply;
+import dev.coppice.server.message.NodeMessage.HandoffReply;
+import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.Watermark;
+import dev.coppice.server.replica.StateMachine;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The state machine of a cell.
  *
  * <p>A cell takes part in one handoff at a time. Its second store holds that handoff's points while
  * no query may see them: a recipient's from {@code Stage} to {@code Activate}, and a donor's from
- * {@code Seal} to {@code Finish}. Only the donor's log can abort a handoff, and only before the seal.
+ * {@code Seal} to {@code Finish}. Only the donor's log can abort a handoff, and only before the
+ * seal.
  */
 public final class Cell implements StateMachine {
   /** A handoff as its recipient records it. */
@@ -131,7 +174,14 @@ public final class Cell implements StateMachine {
 
   @Override
   public byte[] saveMetadata() {
-    return METADATA_CODEC.encode(new Metadata(regions, watermarks.toList(), outgoing, incoming, List.copyOf(activations.values()), isRetired));
+    return METADATA_CODEC.encode(
+        new Metadata(
+            regions,
+            watermarks.toList(),
+            outgoing,
+            incoming,
+            List.copyOf(activations.values()),
+            isRetired));
   }
 
   @Override
@@ -158,7 +208,8 @@ public final class Cell implements StateMachine {
     for (PointChanges.Insertion insertion : write.changes().insertions()) {
       if (!regions.owns(insertion.leafId())) {
         unownedLeafIds.add(insertion.leafId());
-      } else if (watermarks.isCompleted(Ids.findShardIndex(insertion.id(), shardCount), insertion.version())) {
+      } else if (watermarks.isCompleted(
+          Ids.findShardIndex(insertion.id(), shardCount), insertion.version())) {
         context.counters().increment(Counter.INSERTIONS_FENCED);
       } else {
         accepted.insertions().add(insertion);
@@ -197,7 +248,11 @@ public final class Cell implements StateMachine {
     long[] movedLeafIds = Arrays.stream(begin.movedLeafIds()).sorted().toArray();
     outgoing = new OutgoingHandoff(index, begin.recipient(), movedLeafIds, null);
     changeRegions(begin.refinements(), regions.plannedGroups());
-    checkState(Arrays.stream(movedLeafIds).allMatch(regions::owns), "a moved leaf is not owned (label, movedLeafIds)", label, movedLeafIds);
+    checkState(
+        Arrays.stream(movedLeafIds).allMatch(regions::owns),
+        "a moved leaf is not owned (label, movedLeafIds)",
+        label,
+        movedLeafIds);
     movingPoints = new MovingPoints(context, points, regions, movedLeafIds);
     return ACCEPTED;
   }
@@ -209,9 +264,19 @@ public final class Cell implements StateMachine {
     }
     replaceHandoffPoints(requireNonNull(movingPoints).extract());
     releaseMovingPoints();
-    List<TreeNode> paths = regions.createTransferredPaths(dimension, handoff.movedLeafIds(), handoff.recipient().groupId());
-    List<long[]> movedGroups = regions.plannedGroups().stream().filter(group -> Arrays.stream(group).allMatch(handoff::moves)).toList();
-    outgoing = new OutgoingHandoff(handoffId, handoff.recipient(), handoff.movedLeafIds(), new LeafTransfer(paths, watermarks.toList(), movedGroups));
+    List<TreeNode> paths =
+        regions.createTransferredPaths(
+            dimension, handoff.movedLeafIds(), handoff.recipient().groupId());
+    List<long[]> movedGroups =
+        regions.plannedGroups().stream()
+            .filter(group -> Arrays.stream(group).allMatch(handoff::moves))
+            .toList();
+    outgoing =
+        new OutgoingHandoff(
+            handoffId,
+            handoff.recipient(),
+            handoff.movedLeafIds(),
+            new LeafTransfer(paths, watermarks.toList(), movedGroups));
     changeRegions(paths, regions.plannedGroups());
     onOwnershipChanged();
     context.counters().increment(Counter.HANDOFFS_SEALED);
@@ -219,13 +284,17 @@ public final class Cell implements StateMachine {
   }
 
   private Message endOutgoing(long handoffId, boolean isSealExpected) {
-    if (outgoing == null || outgoing.handoffId() != handoffId || outgoing.isSealed() != isSealExpected) {
+    if (outgoing == null
+        || outgoing.handoffId() != handoffId
+        || outgoing.isSealed() != isSealExpected) {
       return REFUSED;
     }
     outgoing = null;
     releaseMovingPoints();
     replaceHandoffPoints(context.createStore(true));
-    context.counters().increment(isSealExpected ? Counter.HANDOFFS_FINISHED : Counter.HANDOFFS_ABORTED);
+    context
+        .counters()
+        .increment(isSealExpected ? Counter.HANDOFFS_FINISHED : Counter.HANDOFFS_ABORTED);
     retireIfEmpty();
     return ACCEPTED;
   }
@@ -234,7 +303,11 @@ public final class Cell implements StateMachine {
     if (regions.leafIds().length > 0 || hasUnfinishedWork()) {
       return REFUSED;
     }
-    checkState(points.getRowCount() == 0, "a cell without leaves has points (label, rowCount)", label, points.getRowCount());
+    checkState(
+        points.getRowCount() == 0,
+        "a cell without leaves has points (label, rowCount)",
+        label,
+        points.getRowCount());
     isRetired = true;
     context.counters().increment(Counter.CELLS_RETIRED);
     publishFacts();
@@ -263,7 +336,9 @@ public final class Cell implements StateMachine {
   }
 
   private Message applyChunk(StageChunk chunk) {
-    if (incoming == null || !incoming.attempt().equals(chunk.attempt()) || chunk.chunkIndex() > incoming.chunkCount()) {
+    if (incoming == null
+        || !incoming.attempt().equals(chunk.attempt())
+        || chunk.chunkIndex() > incoming.chunkCount()) {
       return isActivated(chunk.attempt()) ? ACTIVATED : REFUSED;
     }
     if (chunk.chunkIndex() == incoming.chunkCount()) {
@@ -283,7 +358,8 @@ public final class Cell implements StateMachine {
     points.absorb(handoffPoints);
     LeafTransfer transfer = activate.transfer();
     watermarks.merge(transfer.watermarks());
-    changeRegions(transfer.pathNodes(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());
+    changeRegions(
+        transfer.pathNodes(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());
     onOwnershipChanged();
     context.counters().increment(Counter.HANDOFFS_ACTIVATED);
     return ACTIVATED;

@@ -1,5 +1,14 @@
 package dev.coppice.server.cell;
 
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.server.message.HandoffAttempt;
+import dev.coppice.server.message.LeafTransfer;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.Watermark;
+import java.util.List;
+
 /** An entry in a cell's log. A command whose precondition fails has no effect. */
 public sealed interface CellCommand {
   RecordCodec<CellCommand> CODEC = RecordCodec.of(CellCommand.class);
@@ -16,10 +25,15 @@ public sealed interface CellCommand {
    *
    * @param plannedGroups replaces the leaves of the cells that a bulk import expects
    */
-  record Reshape(long epoch, List<TreeNode> nodes, List<long[]> plannedGroups) implements CellCommand {}
+  record Reshape(long epoch, List<TreeNode> nodes, List<long[]> plannedGroups)
+      implements CellCommand {}
 
-  /** Refines, then starts to hand {@code movedLeafIds} to {@code recipient}. The donor keeps serving them. */
-  record Begin(long epoch, List<TreeNode> refinements, long[] movedLeafIds, Placement recipient) implements CellCommand {}
+  /**
+   * Refines, then starts to hand {@code movedLeafIds} to {@code recipient}. The donor keeps serving
+   * them.
+   */
+  record Begin(long epoch, List<TreeNode> refinements, long[] movedLeafIds, Placement recipient)
+      implements CellCommand {}
 
   /** The donor gives the leaves up, and keeps their points until {@link Finish}. */
   record Seal(long handoffId) implements CellCommand {}
@@ -27,7 +41,10 @@ public sealed interface CellCommand {
   /** The donor ends a handoff that it has not sealed. */
   record Abort(long handoffId) implements CellCommand {}
 
-  /** The donor drops the points that the recipient has activated, and retires if it has no leaf left. */
+  /**
+   * The donor drops the points that the recipient has activated, and retires if it has no leaf
+   * left.
+   */
   record Finish(long handoffId) implements CellCommand {}
 
   /** A cell without leaves, and without a handoff, retires. */
@@ -37,10 +54,12 @@ public sealed interface CellCommand {
   record Stage(HandoffAttempt attempt) implements CellCommand {}
 
   /** The recipient stages the next chunk. */
-  record StageChunk(HandoffAttempt attempt, int chunkIndex, PointChanges changes) implements CellCommand {}
+  record StageChunk(HandoffAttempt attempt, int chunkIndex, PointChanges changes)
+      implements CellCommand {}
 
   /** The recipient takes ownership of the staged points and their leaves. */
-  record Activate(HandoffAttempt attempt, int chunkCount, LeafTransfer transfer) implements CellCommand {}
+  record Activate(HandoffAttempt attempt, int chunkCount, LeafTransfer transfer)
+      implements CellCommand {}
 
   /** The recipient drops the staged points of a handoff that the donor has aborted. */
   record Discard(HandoffAttempt attempt) implements CellCommand {}

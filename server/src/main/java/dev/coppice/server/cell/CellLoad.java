@@ -1,5 +1,10 @@
 package dev.coppice.server.cell;
 
+import dev.coppice.geometry.partition.QueryBall;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
 /** The work that one replica of a cell has been offered. It is local and affects no answer. */
 public final class CellLoad {
   private static final int SAMPLE_CAPACITY = 256;
@@ -7,7 +12,10 @@ public final class CellLoad {
   private static final double COST_SMOOTHING = 0.05;
   private static final double INITIAL_SCAN_NANOS = 100_000;
 
-  /** One scan that was slowed by compilation or preemption moves the estimate by at most this factor. */
+  /**
+   * One scan that was slowed by compilation or preemption moves the estimate by at most this
+   * factor.
+   */
   private static final double MAX_COST_RATIO = 4;
 
   private final Deque<QueryBall> querySample = new ArrayDeque<>();
@@ -21,8 +29,10 @@ public final class CellLoad {
     offeredScanCount++;
   }
 
-  public void recordCompletedScan(double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
-    meanScanNanos += COST_SMOOTHING * (Math.min(scanNanos, MAX_COST_RATIO * meanScanNanos) - meanScanNanos);
+  public void recordCompletedScan(
+      double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
+    meanScanNanos +=
+        COST_SMOOTHING * (Math.min(scanNanos, MAX_COST_RATIO * meanScanNanos) - meanScanNanos);
     if (completedScanCount++ % SAMPLE_INTERVAL == 0 && Double.isFinite(squaredRadius)) {
       if (querySample.size() == SAMPLE_CAPACITY) {
         querySample.remove();
@@ -58,6 +68,8 @@ public final class CellLoad {
 
   /** Returns the share of the sampled scans that found no neighbor; 0 until the sample is full. */
   public double getVainScanShare() {
-    return querySample.size() < SAMPLE_CAPACITY ? 0 : querySample.stream().filter(ball -> !ball.isUseful()).count() / (double) SAMPLE_CAPACITY;
+    return querySample.size() < SAMPLE_CAPACITY
+        ? 0
+        : querySample.stream().filter(ball -> !ball.isUseful()).count() / (double) SAMPLE_CAPACITY;
   }
 }

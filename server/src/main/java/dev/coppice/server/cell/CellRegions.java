@@ -1,5 +1,11 @@
 package dev.coppice.server.cell;
 
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.Ids;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The part of the routing tree that a cell owns. Immutable.
  *
@@ -9,7 +15,12 @@ package dev.coppice.server.cell;
  * @param nextNodeId the first tree node id that the cell has not used; ids start with the label
  * @param plannedGroups the leaves of each cell that a bulk import expects this cell to split into
  */
-public record CellRegions(long epoch, List<TreeNode> pathNodes, long[] leafIds, long nextNodeId, List<long[]> plannedGroups) {
+public record CellRegions(
+    long epoch,
+    List<TreeNode> pathNodes,
+    long[] leafIds,
+    long nextNodeId,
+    List<long[]> plannedGroups) {
   private static final int LABEL_SHIFT = 32;
 
   /** The first cell starts with all of space, and every other cell with nothing. */
@@ -27,24 +38,42 @@ public record CellRegions(long epoch, List<TreeNode> pathNodes, long[] leafIds, 
     return Arrays.binarySearch(leafIds, leafId) >= 0;
   }
 
-  /** Returns the regions after {@code nodes} are merged, with the planned groups that remain whole. */
+  /**
+   * Returns the regions after {@code nodes} are merged, with the planned groups that remain whole.
+   */
   CellRegions merge(int dimension, long label, List<TreeNode> nodes, List<long[]> groups) {
     RoutingTree tree = createTree(dimension);
     tree.merge(nodes);
-    long[] newLeafIds = tree.getNodes().stream().filter(node -> node.isLeaf() && node.owner() == label).mapToLong(TreeNode::id).sorted().toArray();
+    long[] newLeafIds =
+        tree.getNodes().stream()
+            .filter(node -> node.isLeaf() && node.owner() == label)
+            .mapToLong(TreeNode::id)
+            .sorted()
+            .toArray();
     long newNextNodeId = nextNodeId;
     for (TreeNode node : nodes) {
       if (node.id() >>> LABEL_SHIFT == label) {
         newNextNodeId = Math.max(newNextNodeId, node.id() + 1);
       }
     }
-    List<long[]> ownedGroups = groups.stream().filter(group -> Arrays.stream(group).allMatch(id -> Arrays.binarySearch(newLeafIds, id) >= 0)).toList();
-    return new CellRegions(epoch + 1, tree.getPathNodes(newLeafIds), newLeafIds, newNextNodeId, ownedGroups);
+    List<long[]> ownedGroups =
+        groups.stream()
+            .filter(
+                group ->
+                    Arrays.stream(group).allMatch(id -> Arrays.binarySearch(newLeafIds, id) >= 0))
+            .toList();
+    return new CellRegions(
+        epoch + 1, tree.getPathNodes(newLeafIds), newLeafIds, newNextNodeId, ownedGroups);
   }
 
-  /** Returns the paths to {@code movedLeafIds} (sorted), with those leaves owned by {@code recipientLabel}. */
+  /**
+   * Returns the paths to {@code movedLeafIds} (sorted), with those leaves owned by {@code
+   * recipientLabel}.
+   */
   List<TreeNode> createTransferredPaths(int dimension, long[] movedLeafIds, long recipientLabel) {
-    return createTree(dimension).getPathNodes(movedLeafIds).stream().map(node -> node.isLeaf() ? node.withOwner(recipientLabel) : node).toList();
+    return createTree(dimension).getPathNodes(movedLeafIds).stream()
+        .map(node -> node.isLeaf() ? node.withOwner(recipientLabel) : node)
+        .toList();
   }
 
   private RoutingTree createTree(int dimension) {

@@ -1,12 +1,21 @@
 package dev.coppice.server.cell;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.server.message.Departure;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
 /**
  * The points that recently moved from this replica's cell to another.
  *
  * <p>A query can read the new cell before the insertion and the old one after the removal. Only a
  * removal after the query's start can cause that, so the log is local and timed by the local clock.
- * It is complete since its <em>horizon</em>; a query that started earlier starts again. A restart, a
- * snapshot or a change of leaves just moves the horizon, so records are neither stored nor copied.
+ * It is complete since its <em>horizon</em>; a query that started earlier starts again. A restart,
+ * a snapshot or a change of leaves just moves the horizon, so records are neither stored nor
+ * copied.
  */
 public final class DepartureLog {
   private static final long RETENTION_NANOS = SECONDS.toNanos(5);
@@ -23,7 +32,8 @@ public final class DepartureLog {
 
   void add(Departure departure, long nowNanos) {
     records.add(new TimedDeparture(nowNanos, departure));
-    while (records.size() > MAX_RECORD_COUNT || nowNanos - records.element().timeNanos() > RETENTION_NANOS) {
+    while (records.size() > MAX_RECORD_COUNT
+        || nowNanos - records.element().timeNanos() > RETENTION_NANOS) {
       horizonNanos = records.remove().timeNanos() + 1;
     }
   }

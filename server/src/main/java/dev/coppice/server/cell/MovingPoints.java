@@ -1,5 +1,12 @@
 package dev.coppice.server.cell;
 
+import dev.coppice.geometry.LeafSelector;
+import dev.coppice.index.PointStore;
+import dev.coppice.index.Selection;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import java.util.function.Predicate;
+
 /**
  * Classifies a donor's points in the background as soon as a handoff begins, so that applying the
  * seal only has to classify the points that arrived since.
@@ -13,20 +20,27 @@ public final class MovingPoints {
 
   MovingPoints(NodeContext context, PointStore store, CellRegions regions, long[] movedLeafIds) {
     this.store = store;
-    predicate = LeafSelector.create(context.getSettings().dimension(), regions.pathNodes(), regions.leafIds(), movedLeafIds);
+    predicate =
+        LeafSelector.create(
+            context.getSettings().dimension(),
+            regions.pathNodes(),
+            regions.leafIds(),
+            movedLeafIds);
     selection = store.select(predicate);
-    context.workers().submit(
-        Workers.Lane.COPY,
-        () -> {
-          selection.precompute();
-          return true;
-        },
-        _ -> {
-          isPrepared = true;
-          if (isReleased) {
-            selection.release();
-          }
-        });
+    context
+        .workers()
+        .submit(
+            Workers.Lane.COPY,
+            () -> {
+              selection.precompute();
+              return true;
+            },
+            _ -> {
+              isPrepared = true;
+              if (isReleased) {
+                selection.release();
+              }
+            });
   }
 
   /** Returns the thread-safe test of whether one of the cell's vectors moves. */

@@ -1,9 +1,33 @@
 package dev.coppice.server.directory;
 
+import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.server.replica.StateMachine;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+
 /** The state machine of the directory. */
 public final class Directory implements StateMachine {
   /** The stored form of the directory. */
-  record Metadata(MapDelta map, long labelLimit, long[] drainingNodeIds, List<ClusterStatus.Event> events, ClusterStatus.Totals totals) {}
+  record Metadata(
+      MapDelta map,
+      long labelLimit,
+      long[] drainingNodeIds,
+      List<ClusterStatus.Event> events,
+      ClusterStatus.Totals totals) {}
 
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final int MAX_EVENT_COUNT = 200;
@@ -30,7 +54,9 @@ public final class Directory implements StateMachine {
   public Message apply(long index, byte[] command) {
     DirectoryUpdate update = DirectoryUpdate.CODEC.decode(command);
     for (Fact fact : update.facts()) {
-      if (fact instanceof Placement placement && Ids.isCell(placement.groupId()) && map.isNewer(placement)) {
+      if (fact instanceof Placement placement
+          && Ids.isCell(placement.groupId())
+          && map.isNewer(placement)) {
         countChange(placement);
         map.publish(List.of(placement));
       }
@@ -49,7 +75,8 @@ public final class Directory implements StateMachine {
 
   @Override
   public byte[] saveMetadata() {
-    return METADATA_CODEC.encode(new Metadata(map.createDelta(0), labelLimit, drainingNodeIds, List.copyOf(events), totals));
+    return METADATA_CODEC.encode(
+        new Metadata(map.createDelta(0), labelLimit, drainingNodeIds, List.copyOf(events), totals));
   }
 
   @Override
@@ -69,8 +96,12 @@ public final class Directory implements StateMachine {
     long newVoterCount = 0;
     long learnerChangeCount = 0;
     if (old != null && !placement.isRetired()) {
-      newVoterCount = Arrays.stream(placement.voterNodeIds()).filter(id -> !LongArrayList.wrap(old.voterNodeIds()).contains(id)).count();
-      learnerChangeCount = Math.abs(placement.learnerNodeIds().length - old.learnerNodeIds().length);
+      newVoterCount =
+          Arrays.stream(placement.voterNodeIds())
+              .filter(id -> !LongArrayList.wrap(old.voterNodeIds()).contains(id))
+              .count();
+      learnerChangeCount =
+          Math.abs(placement.learnerNodeIds().length - old.learnerNodeIds().length);
     }
     totals =
         new ClusterStatus.Totals(

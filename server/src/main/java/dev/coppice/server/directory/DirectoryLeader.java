@@ -1,6 +1,50 @@
 package dev.coppice.server.directory;
 
-/** The leader role of the directory: takes the nodes' reports, detects failed nodes and runs the planner. */
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.DrainRequest;
+import dev.coppice.protocol.message.ClientMessage.StatusReply;
+import dev.coppice.protocol.message.ClientMessage.StatusRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.server.balancer.ClusterView;
+import dev.coppice.server.balancer.Decision;
+import dev.coppice.server.balancer.Planner;
+import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.message.NodeMessage.DirectoryRequest;
+import dev.coppice.server.message.NodeMessage.NodeReport;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.NodeMessage.ReportReply;
+import dev.coppice.server.replica.LeaderRole;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader role of the directory: takes the nodes' reports, detects failed nodes and runs the
+ * planner.
+ */
 public final class DirectoryLeader implements LeaderRole {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryLeader.class);
   private static final long PLAN_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -42,8 +86,13 @@ public final class DirectoryLeader implements LeaderRole {
       case NodeReport report -> request.reply(recordReport(report));
       case DirectoryRequest(DrainRequest drain) -> drain(drain, request);
       case DirectoryRequest(StatusRequest _) ->
-          request.reply(new StatusReply(StatusBuilder.build(directory.map, planner, List.copyOf(directory.events), directory.totals)));
-      default -> request.replyError(ErrorCode.INVALID_ARGUMENT, "the directory does not handle this request");
+          request.reply(
+              new StatusReply(
+                  StatusBuilder.build(
+                      directory.map, planner, List.copyOf(directory.events), directory.totals)));
+      default ->
+          request.replyError(
+              ErrorCode.INVALID_ARGUMENT, "the directory does not handle this request");
     }
   }
 
@@ -65,24 +114,37 @@ public final class DirectoryLeader implements LeaderRole {
     }
     register(report.node());
     lastReportNanos.put(nodeId, context.nanoTime());
-    planner.recordReport(nodeId, report.load(), report.replicas(), report.isComplete(), context.nanoTime());
+    planner.recordReport(
+        nodeId, report.load(), report.replicas(), report.isComplete(), context.nanoTime());
     if (report.isComplete()) {
       completelyReportedNodeIds.add(nodeId);
     }
     proposePending();
-    return new ReportReply(directory.map.createDelta(report.mapVersion()), !completelyReportedNodeIds.contains(nodeId));
+    return new ReportReply(
+        directory.map.createDelta(report.mapVersion()),
+        !completelyReportedNodeIds.contains(nodeId));
   }
 
   private void register(NodeRecord reported) {
     NodeRecord known = nodes.get(reported.nodeId());
-    NodeState state = drainingNodeIds.contains(reported.nodeId()) ? NodeState.DRAINING : NodeState.UP;
+    NodeState state =
+        drainingNodeIds.contains(reported.nodeId()) ? NodeState.DRAINING : NodeState.UP;
     long version = known == null ? 0 : known.version();
-    var current = new NodeRecord(reported.nodeId(), version, reported.address(), reported.httpUrl(), reported.zone(), state);
+    var current =
+        new NodeRecord(
+            reported.nodeId(),
+            version,
+            reported.address(),
+            reported.httpUrl(),
+            reported.zone(),
+            state);
     if (current.equals(known)) {
       return;
     }
     for (NodeRecord other : List.copyOf(nodes.values())) {
-      if (other.nodeId() != reported.nodeId() && other.address().equals(reported.address()) && other.state() != NodeState.REPLACED) {
+      if (other.nodeId() != reported.nodeId()
+          && other.address().equals(reported.address())
+          && other.state() != NodeState.REPLACED) {
         // A delayed report must not displace the node that now reports from this address.
         if (other.state() != NodeState.DOWN) {
           return;
@@ -97,18 +159,26 @@ public final class DirectoryLeader implements LeaderRole {
     NodeRecord previous = nodes.put(node.nodeId(), node);
     pendingFacts.add(node);
     if (previous != null && previous.state() != node.state()) {
-      recordEvent(ClusterStatus.EventKind.NODE_STATE, Ids.DIRECTORY, "Node %s is %s.".formatted(node.address(), node.state()));
+      recordEvent(
+          ClusterStatus.EventKind.NODE_STATE,
+          Ids.DIRECTORY,
+          "Node %s is %s.".formatted(node.address(), node.state()));
     }
   }
 
   private void recordEvent(ClusterStatus.EventKind kind, long groupId, String reason) {
     LOGGER.info("{} of {}: {}", kind, Ids.formatGroup(groupId), reason);
-    pendingEvents.add(new ClusterStatus.Event(context.scheduler().currentTimeMillis(), kind, groupId, reason));
+    pendingEvents.add(
+        new ClusterStatus.Event(context.scheduler().currentTimeMillis(), kind, groupId, reason));
   }
 
   private void drain(DrainRequest drain, Request request) {
     Optional<NodeRecord> node =
-        nodes.values().stream().filter(known -> known.address().equals(drain.address()) && known.state() != NodeState.REPLACED).findFirst();
+        nodes.values().stream()
+            .filter(
+                known ->
+                    known.address().equals(drain.address()) && known.state() != NodeState.REPLACED)
+            .findFirst();
     if (node.isEmpty()) {
       request.replyError(ErrorCode.NOT_FOUND, "no node has address=" + drain.address());
       return;
@@ -118,7 +188,10 @@ public final class DirectoryLeader implements LeaderRole {
     } else {
       drainingNodeIds.remove(node.get().nodeId());
     }
-    replica.propose(DirectoryUpdate.CODEC.encode(new DirectoryUpdate(List.of(), List.of(), 0, drainingNodeIds.toLongArray())), request::reply);
+    replica.propose(
+        DirectoryUpdate.CODEC.encode(
+            new DirectoryUpdate(List.of(), List.of(), 0, drainingNodeIds.toLongArray())),
+        request::reply);
   }
 
   private void plan() {
@@ -146,10 +219,14 @@ public final class DirectoryLeader implements LeaderRole {
 
   private void proposePending() {
     boolean needsLabels = directory.labelLimit - nextLabel < LABEL_BLOCK_SIZE / 2;
-    if (isClosed || isProposing || (pendingFacts.isEmpty() && pendingEvents.isEmpty() && !needsLabels)) {
+    if (isClosed
+        || isProposing
+        || (pendingFacts.isEmpty() && pendingEvents.isEmpty() && !needsLabels)) {
       return;
     }
-    byte[] command = DirectoryUpdate.CODEC.encode(new DirectoryUpdate(pendingFacts, pendingEvents, nextLabel + LABEL_BLOCK_SIZE, null));
+    byte[] command =
+        DirectoryUpdate.CODEC.encode(
+            new DirectoryUpdate(pendingFacts, pendingEvents, nextLabel + LABEL_BLOCK_SIZE, null));
     pendingFacts.clear();
     pendingEvents.clear();
     isProposing = true;

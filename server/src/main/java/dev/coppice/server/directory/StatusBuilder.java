@@ -1,5 +1,24 @@
 package dev.coppice.server.directory;
 
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.server.balancer.GroupLoad;
+import dev.coppice.server.balancer.Planner;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /** Describes a cluster for operators. */
 public final class StatusBuilder {
   private StatusBuilder() {}
@@ -9,13 +28,22 @@ public final class StatusBuilder {
     return build(map, null, List.of(), new ClusterStatus.Totals(0, 0, 0, 0));
   }
 
-  static ClusterStatus build(ClusterMap map, @Nullable Planner planner, List<ClusterStatus.Event> events, ClusterStatus.Totals totals) {
+  static ClusterStatus build(
+      ClusterMap map,
+      @Nullable Planner planner,
+      List<ClusterStatus.Event> events,
+      ClusterStatus.Totals totals) {
     var groups = new Long2ObjectLinkedOpenHashMap<ClusterStatus.GroupStatus>();
     var replicaCounts = new Long2IntOpenHashMap();
     var leaderCounts = new Long2IntOpenHashMap();
     for (Placement placement : map.getActivePlacements()) {
-      GroupLoad load = planner == null ? new GroupLoad(0, 0, 0, 0, 0, 0) : planner.getGroupLoad(placement.groupId());
-      LongStream.concat(Arrays.stream(placement.voterNodeIds()), Arrays.stream(placement.learnerNodeIds())).forEach(id -> replicaCounts.addTo(id, 1));
+      GroupLoad load =
+          planner == null
+              ? new GroupLoad(0, 0, 0, 0, 0, 0)
+              : planner.getGroupLoad(placement.groupId());
+      LongStream.concat(
+              Arrays.stream(placement.voterNodeIds()), Arrays.stream(placement.learnerNodeIds()))
+          .forEach(id -> replicaCounts.addTo(id, 1));
       leaderCounts.addTo(load.leaderNodeId(), 1);
       groups.put(
           placement.groupId(),
@@ -36,20 +64,37 @@ public final class StatusBuilder {
       if (node.state() != NodeState.REPLACED) {
         nodes.add(
             new ClusterStatus.NodeStatus(
-                id, node.address(), node.httpUrl(), node.zone(), node.state(), replicaCounts.get(id), leaderCounts.get(id), planner == null ? null : planner.getNodeLoad(id)));
+                id,
+                node.address(),
+                node.httpUrl(),
+                node.zone(),
+                node.state(),
+                replicaCounts.get(id),
+                leaderCounts.get(id),
+                planner == null ? null : planner.getNodeLoad(id)));
       }
     }
     nodes.sort(Comparator.comparing(ClusterStatus.NodeStatus::address));
-    LongStream labels = LongStream.concat(map.getTree().getNodes().stream().mapToLong(TreeNode::owner), groups.keySet().longStream());
+    LongStream labels =
+        LongStream.concat(
+            map.getTree().getNodes().stream().mapToLong(TreeNode::owner),
+            groups.keySet().longStream());
     return new ClusterStatus(
         map.getSettings(),
         planner != null,
         planner == null ? 0 : planner.getPendingOperationCount(),
         map.getTree().getNodeCount(),
         nodes,
-        labels.filter(id -> Ids.isCell(id) && groups.containsKey(id)).distinct().mapToObj(groups::get).toList(),
+        labels
+            .filter(id -> Ids.isCell(id) && groups.containsKey(id))
+            .distinct()
+            .mapToObj(groups::get)
+            .toList(),
         groups.values().stream().filter(group -> Ids.isShard(group.groupId())).toList(),
-        groups.getOrDefault(Ids.DIRECTORY, new ClusterStatus.GroupStatus(Ids.DIRECTORY, 0, 0, null, List.of(), List.of(), 0, 0, 0)),
+        groups.getOrDefault(
+            Ids.DIRECTORY,
+            new ClusterStatus.GroupStatus(
+                Ids.DIRECTORY, 0, 0, null, List.of(), List.of(), 0, 0, 0)),
         events,
         totals);
   }

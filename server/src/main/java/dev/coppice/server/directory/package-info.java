@@ -1,4 +1,7 @@
-/** The directory: the group that publishes the cluster map and hosts the planner. It is off the data path. */
+/**
+ * The directory: the group that publishes the cluster map and hosts the planner. It is off the data
+ * path.
+ */
 @NullMarked
 package dev.coppice.server.directory;
 

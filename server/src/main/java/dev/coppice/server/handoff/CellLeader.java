@@ -1,5 +1,42 @@
 package dev.coppice.server.handoff;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.BulkPlan;
+import dev.coppice.geometry.partition.RebuildPlanner;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellCommand;
+import dev.coppice.server.cell.CellCommand.Activate;
+import dev.coppice.server.cell.CellCommand.Discard;
+import dev.coppice.server.cell.CellCommand.Reshape;
+import dev.coppice.server.cell.CellCommand.Stage;
+import dev.coppice.server.cell.CellCommand.StageChunk;
+import dev.coppice.server.cell.CellCommand.Write;
+import dev.coppice.server.cell.CellRegions;
+import dev.coppice.server.cell.OutgoingHandoff;
+import dev.coppice.server.message.HandoffAttempt;
+import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.NodeMessage.HandoffActivate;
+import dev.coppice.server.message.NodeMessage.HandoffChunk;
+import dev.coppice.server.message.NodeMessage.HandoffInquiry;
+import dev.coppice.server.message.NodeMessage.HandoffReply;
+import dev.coppice.server.message.NodeMessage.HandoffStage;
+import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.replica.LeaderRole;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The leader role of a cell. */
 public final class CellLeader implements LeaderRole {
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
@@ -47,7 +84,9 @@ public final class CellLeader implements LeaderRole {
     switch (request.getMessage()) {
       case CellWrite write -> proposeWrite(new Write(write.watermarks(), write.changes()), request);
       case HandoffStage stage -> proposeStaging(new Stage(stage.attempt()), request);
-      case HandoffChunk chunk -> proposeStaging(new StageChunk(chunk.attempt(), chunk.chunkIndex(), chunk.changes()), request);
+      case HandoffChunk chunk ->
+          proposeStaging(
+              new StageChunk(chunk.attempt(), chunk.chunkIndex(), chunk.changes()), request);
       case HandoffActivate activate -> proposeActivation(activate, request);
       case HandoffInquiry inquiry -> replica.read(request, () -> answerInquiry(inquiry, request));
       case PartitionRequest partition -> proposePartition(partition, request);
@@ -56,14 +95,19 @@ public final class CellLeader implements LeaderRole {
           starter.start(order.operation());
         }
       }
-      default -> request.replyError(ErrorCode.INVALID_ARGUMENT, "a cell does not handle " + request.getMessage().getClass().getSimpleName());
+      default ->
+          request.replyError(
+              ErrorCode.INVALID_ARGUMENT,
+              "a cell does not handle " + request.getMessage().getClass().getSimpleName());
     }
   }
 
   @Override
   public void tick() {
     Cell.IncomingHandoff incoming = cell.getIncoming();
-    if (incoming != null && !isInquiring && context.nanoTime() - lastStagingNanos > INQUIRY_DELAY_NANOS) {
+    if (incoming != null
+        && !isInquiring
+        && context.nanoTime() - lastStagingNanos > INQUIRY_DELAY_NANOS) {
       inquire(incoming.attempt());
     }
   }
@@ -78,8 +122,11 @@ public final class CellLeader implements LeaderRole {
 
   private void proposeWrite(Write write, Request request) {
     if (replica.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES
-        || cell.getPoints().getBufferedRowCount() > MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount()) {
-      request.replyError(ErrorCode.OVERLOADED, "cell %d has too many writes in progress".formatted(cell.getLabel()));
+        || cell.getPoints().getBufferedRowCount()
+            > MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount()) {
+      request.replyError(
+          ErrorCode.OVERLOADED,
+          "cell %d has too many writes in progress".formatted(cell.getLabel()));
     } else {
       replica.propose(write.encode(), request::reply);
     }
@@ -106,7 +153,8 @@ public final class CellLeader implements LeaderRole {
   /** Rebuilds each subtree that a merge has made wholly owned, which keeps the tree bounded. */
   private void collapseSubtrees() {
     CellRegions regions = cell.getRegions();
-    List<TreeNode> nodes = RebuildPlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
+    List<TreeNode> nodes =
+        RebuildPlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
     if (!nodes.isEmpty()) {
       context.counters().increment(Counter.SUBTREES_REBUILT);
       replica.propose(new Reshape(regions.epoch(), nodes, List.of()).encode(), _ -> {});
@@ -119,7 +167,9 @@ public final class CellLeader implements LeaderRole {
       request.reply(new OkReply());
       return;
     }
-    BulkPlan plan = new BulkPlan(partition.nodes(), partition.leafGroups()).rebase(regions.pathNodes().getFirst(), cell.getLabel(), regions.nextNodeId());
+    BulkPlan plan =
+        new BulkPlan(partition.nodes(), partition.leafGroups())
+            .rebase(regions.pathNodes().getFirst(), cell.getLabel(), regions.nextNodeId());
     replica.propose(
         new Reshape(regions.epoch(), plan.nodes(), plan.leafGroups()).encode(),
         reply -> {
@@ -135,23 +185,27 @@ public final class CellLeader implements LeaderRole {
   }
 
   /**
-   * Asks a silent donor whether the handoff is open. A donor finishes only after the activation, so a
-   * handoff that is closed there, and still staged here, was aborted.
+   * Asks a silent donor whether the handoff is open. A donor finishes only after the activation, so
+   * a handoff that is closed there, and still staged here, was aborted.
    */
   private void inquire(HandoffAttempt attempt) {
     isInquiring = true;
-    context.caller().callLeader(
-        attempt.donorLabel(),
-        () -> new HandoffInquiry(attempt.donorLabel(), attempt.handoffId()),
-        context.nanoTime() + INQUIRY_DELAY_NANOS,
-        outcome -> {
-          isInquiring = false;
-          lastStagingNanos = context.nanoTime();
-          boolean isClosedAtDonor = outcome.reply() instanceof RedirectReply || DonorDriver.hasStatus(outcome.reply(), HandoffStatus.REFUSED);
-          if (isClosedAtDonor && !isClosed) {
-            replica.propose(new Discard(attempt).encode(), _ -> onOperationEnded.run());
-          }
-        });
+    context
+        .caller()
+        .callLeader(
+            attempt.donorLabel(),
+            () -> new HandoffInquiry(attempt.donorLabel(), attempt.handoffId()),
+            context.nanoTime() + INQUIRY_DELAY_NANOS,
+            outcome -> {
+              isInquiring = false;
+              lastStagingNanos = context.nanoTime();
+              boolean isClosedAtDonor =
+                  outcome.reply() instanceof RedirectReply
+                      || DonorDriver.hasStatus(outcome.reply(), HandoffStatus.REFUSED);
+              if (isClosedAtDonor && !isClosed) {
+                replica.propose(new Discard(attempt).encode(), _ -> onOperationEnded.run());
+              }
+            });
   }
 
   private void onStartEnded() {

@@ -1,8 +1,38 @@
 package dev.coppice.server.handoff;
 
+import static dev.coppice.server.runtime.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellCommand;
+import dev.coppice.server.cell.CellCommand.Abort;
+import dev.coppice.server.cell.CellCommand.Finish;
+import dev.coppice.server.cell.CellCommand.Seal;
+import dev.coppice.server.cell.OutgoingHandoff;
+import dev.coppice.server.message.HandoffAttempt;
+import dev.coppice.server.message.LeafTransfer;
+import dev.coppice.server.message.NodeMessage.CreateGroup;
+import dev.coppice.server.message.NodeMessage.HandoffActivate;
+import dev.coppice.server.message.NodeMessage.HandoffChunk;
+import dev.coppice.server.message.NodeMessage.HandoffReply;
+import dev.coppice.server.message.NodeMessage.HandoffStage;
+import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Drives one handoff on the donor's leader: stage, copy the points, copy the changes made meanwhile,
- * seal, copy the last changes, activate, finish.
+ * Drives one handoff on the donor's leader: stage, copy the points, copy the changes made
+ * meanwhile, seal, copy the last changes, activate, finish.
  *
  * <p>Before the seal any failure aborts the handoff. After it the driver retries for as long as it
  * leads, and a later leader copies the sealed points again.
@@ -42,7 +72,8 @@ final class DonorDriver {
     this.onEnded = onEnded;
     attempt = new HandoffAttempt(cell.getLabel(), handoff.handoffId(), replica.getTerm());
     recipientLabel = handoff.recipient().groupId();
-    maxChunkCount = PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
+    maxChunkCount =
+        PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
     startNanos = context.nanoTime();
   }
 
@@ -57,7 +88,9 @@ final class DonorDriver {
         context.sendToNode(nodeId, new CreateGroup(handoff.recipient()));
       }
     }
-    stream = new PointStream(context, cell.getPoints(), requireNonNull(cell.getMovingPoints()).getPredicate());
+    stream =
+        new PointStream(
+            context, cell.getPoints(), requireNonNull(cell.getMovingPoints()).getPredicate());
     cell.setChangeListener(this::recordChanges);
     send(new HandoffStage(recipientLabel, attempt), this::copyNextChunk);
   }
@@ -97,7 +130,9 @@ final class DonorDriver {
     }
     for (PointChanges.Removal removal : changes.removals()) {
       if (handoff.moves(removal.leafId())) {
-        getOpenTailChunk().removals().add(new PointChanges.Removal(removal.id(), removal.version(), removal.leafId(), null));
+        getOpenTailChunk()
+            .removals()
+            .add(new PointChanges.Removal(removal.id(), removal.version(), removal.leafId(), null));
       }
     }
   }
@@ -131,7 +166,9 @@ final class DonorDriver {
       sendChunk(tail.remove(), this::copyTail);
     } else {
       LeafTransfer transfer = requireNonNull(requireNonNull(cell.getOutgoing()).transfer());
-      send(new HandoffActivate(recipientLabel, attempt, chunkCount, transfer), () -> checkState(false, "an activation was merely accepted", attempt));
+      send(
+          new HandoffActivate(recipientLabel, attempt, chunkCount, transfer),
+          () -> checkState(false, "an activation was merely accepted", attempt));
     }
   }
 
@@ -148,7 +185,11 @@ final class DonorDriver {
   }
 
   private void sendChunk(PointChanges changes, Runnable onAccepted) {
-    context.counters().add(Counter.COPIED_BYTES, (long) changes.insertions().size() * Float.BYTES * context.getSettings().dimension());
+    context
+        .counters()
+        .add(
+            Counter.COPIED_BYTES,
+            (long) changes.insertions().size() * Float.BYTES * context.getSettings().dimension());
     send(new HandoffChunk(recipientLabel, attempt, chunkCount++, changes), onAccepted);
   }
 
@@ -156,12 +197,19 @@ final class DonorDriver {
     if (isStopped) {
       return;
     }
-    if (!isSealed && (context.nanoTime() - startNanos > MAX_COPY_NANOS || tail.size() > MAX_TAIL_CHUNK_COUNT)) {
+    if (!isSealed
+        && (context.nanoTime() - startNanos > MAX_COPY_NANOS
+            || tail.size() > MAX_TAIL_CHUNK_COUNT)) {
       end(new Abort(handoff.handoffId()));
       return;
     }
-    context.caller().callLeader(
-        recipientLabel, () -> request, context.nanoTime() + CALL_TIMEOUT_NANOS, outcome -> handleReply(request, outcome.reply(), onAccepted));
+    context
+        .caller()
+        .callLeader(
+            recipientLabel,
+            () -> request,
+            context.nanoTime() + CALL_TIMEOUT_NANOS,
+            outcome -> handleReply(request, outcome.reply(), onAccepted));
   }
 
   private void handleReply(Message request, Message reply, Runnable onAccepted) {
@@ -173,7 +221,8 @@ final class DonorDriver {
     } else if (!isSealed) {
       end(new Abort(handoff.handoffId()));
     } else if (hasStatus(reply, HandoffStatus.ACTIVATED) || reply instanceof RedirectReply) {
-      // A recipient cannot retire while it stages a sealed handoff, so a retired one has activated it.
+      // A recipient cannot retire while it stages a sealed handoff, so a retired one has activated
+      // it.
       end(new Finish(handoff.handoffId()));
     } else {
       // A refusal means that a later leader has taken over; this one soon learns that.

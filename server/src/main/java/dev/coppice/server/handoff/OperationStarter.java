@@ -1,5 +1,34 @@
 package dev.coppice.server.handoff;
 
+import dev.coppice.geometry.partition.CellSample;
+import dev.coppice.geometry.partition.QueryBall;
+import dev.coppice.geometry.partition.SplitPlan;
+import dev.coppice.geometry.partition.SplitPlanner;
+import dev.coppice.index.Snapshot;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellCommand;
+import dev.coppice.server.cell.CellCommand.Begin;
+import dev.coppice.server.cell.CellCommand.Retire;
+import dev.coppice.server.cell.CellRegions;
+import dev.coppice.server.message.Operation;
+import dev.coppice.server.message.Operation.Merge;
+import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.message.Operation.RepairFanOut;
+import dev.coppice.server.message.Operation.Split;
+import dev.coppice.server.message.Operation.SplitCause;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
 /** Turns an order of the planner into the {@code Begin} entry of a handoff, or declines it. */
 final class OperationStarter {
   private final NodeContext context;
@@ -11,7 +40,8 @@ final class OperationStarter {
   private long unsplittablePointCount;
 
   /** {@code onEnded} runs when an order has been declined or its entry has been acknowledged. */
-  OperationStarter(NodeContext context, Replica replica, Cell cell, BooleanSupplier isClosed, Runnable onEnded) {
+  OperationStarter(
+      NodeContext context, Replica replica, Cell cell, BooleanSupplier isClosed, Runnable onEnded) {
     this.context = context;
     this.replica = replica;
     this.cell = cell;
@@ -40,7 +70,9 @@ final class OperationStarter {
     }
     switch (operation) {
       case Split split -> startSplit(split, regions);
-      case Merge merge -> beginToExistingCell(regions, new SplitPlan(List.of(), regions.leafIds()), merge.recipientLabel());
+      case Merge merge ->
+          beginToExistingCell(
+              regions, new SplitPlan(List.of(), regions.leafIds()), merge.recipientLabel());
       case RepairFanOut _ -> startFanOutRepair(regions);
       case Reconfigure _ -> end();
     }
@@ -48,10 +80,14 @@ final class OperationStarter {
 
   private void startSplit(Split split, CellRegions regions) {
     List<long[]> groups = regions.plannedGroups();
-    if (context.map().getPlacement(split.newLabel()) != null || (split.cause() == SplitCause.PLANNED && groups.size() < 2)) {
+    if (context.map().getPlacement(split.newLabel()) != null
+        || (split.cause() == SplitCause.PLANNED && groups.size() < 2)) {
       end();
     } else if (groups.size() >= 2) {
-      long[] movedLeafIds = groups.subList((groups.size() + 1) / 2, groups.size()).stream().flatMapToLong(Arrays::stream).toArray();
+      long[] movedLeafIds =
+          groups.subList((groups.size() + 1) / 2, groups.size()).stream()
+              .flatMapToLong(Arrays::stream)
+              .toArray();
       beginToNewCell(regions, new SplitPlan(List.of(), movedLeafIds), split);
     } else {
       int maxCellSize = context.getSettings().maxCellSize();
@@ -62,8 +98,10 @@ final class OperationStarter {
           cell.getLoad().getQuerySample(),
           (sample, random) ->
               isByLoad
-                  ? SplitPlanner.planLoadSplit(sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random)
-                  : SplitPlanner.planSizeSplit(sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
+                  ? SplitPlanner.planLoadSplit(
+                      sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random)
+                  : SplitPlanner.planSizeSplit(
+                      sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
           plan -> {
             if (!isByLoad) {
               unsplittablePointCount = plan.isPresent() ? 0 : pointCount;
@@ -75,32 +113,53 @@ final class OperationStarter {
 
   private void startFanOutRepair(CellRegions regions) {
     List<QueryBall> queries = cell.getLoad().getQuerySample();
-    long[] homeLabels = queries.stream().mapToLong(query -> context.map().getTree().findLeaf(query.center()).owner()).toArray();
+    long[] homeLabels =
+        queries.stream()
+            .mapToLong(query -> context.map().getTree().findLeaf(query.center()).owner())
+            .toArray();
     int maxCellSize = context.getSettings().maxCellSize();
     planInBackground(
         regions,
         queries,
-        (sample, random) -> SplitPlanner.planFanOutRepair(sample, homeLabels, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
-        repair -> repair.ifPresentOrElse(found -> beginToExistingCell(regions, found.plan(), found.recipientLabel()), this::end));
+        (sample, random) ->
+            SplitPlanner.planFanOutRepair(
+                sample, homeLabels, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
+        repair ->
+            repair.ifPresentOrElse(
+                found -> beginToExistingCell(regions, found.plan(), found.recipientLabel()),
+                this::end));
   }
 
   private <T> void planInBackground(
-      CellRegions regions, List<QueryBall> queries, BiFunction<CellSample, RandomGenerator, Optional<T>> plan, Consumer<Optional<T>> onPlanned) {
+      CellRegions regions,
+      List<QueryBall> queries,
+      BiFunction<CellSample, RandomGenerator, Optional<T>> plan,
+      Consumer<Optional<T>> onPlanned) {
     Snapshot snapshot = cell.getPoints().acquireSnapshot();
     var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
     int dimension = context.getSettings().dimension();
-    context.workers().submit(
-        Workers.Lane.BACKGROUND,
-        () -> {
-          float[] points = snapshot.sampleVectors(CellSample.MAX_POINT_COUNT, random);
-          return plan.apply(new CellSample(dimension, regions.pathNodes(), regions.leafIds(), snapshot.getRowCount(), points, queries), random);
-        },
-        result -> {
-          snapshot.release();
-          if (!isClosed.getAsBoolean()) {
-            onPlanned.accept(result);
-          }
-        });
+    context
+        .workers()
+        .submit(
+            Workers.Lane.BACKGROUND,
+            () -> {
+              float[] points = snapshot.sampleVectors(CellSample.MAX_POINT_COUNT, random);
+              return plan.apply(
+                  new CellSample(
+                      dimension,
+                      regions.pathNodes(),
+                      regions.leafIds(),
+                      snapshot.getRowCount(),
+                      points,
+                      queries),
+                  random);
+            },
+            result -> {
+              snapshot.release();
+              if (!isClosed.getAsBoolean()) {
+                onPlanned.accept(result);
+              }
+            });
   }
 
   private void beginToNewCell(CellRegions regions, SplitPlan plan, Split split) {

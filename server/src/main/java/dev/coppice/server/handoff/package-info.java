@@ -1,4 +1,7 @@
-/** What the leader of a cell does: it proposes writes, and plans and drives splits, merges and rebuilds. */
+/**
+ * What the leader of a cell does: it proposes writes, and plans and drives splits, merges and
+ * rebuilds.
+ */
 @NullMarked
 package dev.coppice.server.handoff;
 

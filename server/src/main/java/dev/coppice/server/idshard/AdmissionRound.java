@@ -1,5 +1,29 @@
 package dev.coppice.server.idshard;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+
 /** Decides, from the applied state of a shard, which waiting requests go into the next batch. */
 final class AdmissionRound {
   /** An id whose intent has been open for this long waits for a cell that is down. */
@@ -43,11 +67,14 @@ final class AdmissionRound {
     if (!requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
     }
-    long[] refusedBefore = shard.getSessions().getRefusedIds(message.clientId(), message.sequence());
+    long[] refusedBefore =
+        shard.getSessions().getRefusedIds(message.clientId(), message.sequence());
     boolean isAbandoned = shard.getSessions().isAbandoned(message.clientId(), message.sequence());
     if (refusedBefore == null && isAbandoned) {
       context.counters().increment(Counter.WRITES_ABANDONED);
-      String reason = "sequence=%d is older than a later write of its client, and this attempt changed nothing".formatted(message.sequence());
+      String reason =
+          "sequence=%d is older than a later write of its client, and this attempt changed nothing"
+              .formatted(message.sequence());
       write.reply(new WriteReply(new long[0], message.ids(), reason));
       return true;
     }
@@ -61,7 +88,8 @@ final class AdmissionRound {
     }
     context.counters().increment(Counter.WRITES_DEDUPLICATED);
     write.refusedIds.addAll(LongArrayList.wrap(refusedBefore));
-    write.refusalReason = "an earlier attempt refused these ids, and the client has sent a later write";
+    write.refusalReason =
+        "an earlier attempt refused these ids, and the client has sent a later write";
     leader.awaitOpenIntents(write);
     return true;
   }
@@ -96,7 +124,9 @@ final class AdmissionRound {
     return true;
   }
 
-  /** Checks that the id has no open intent, and that the cells of its two vectors have a majority. */
+  /**
+   * Checks that the id has no open intent, and that the cells of its two vectors have a majority.
+   */
   private CellWriter.Health checkRow(PendingWrite write, int row) {
     WriteRequest message = write.message;
     long id = message.ids()[row];
@@ -105,7 +135,9 @@ final class AdmissionRound {
       if (context.nanoTime() - openTask.startNanos < STUCK_INTENT_NANOS) {
         return CellWriter.Health.PROBING;
       }
-      write.refusalReason = "an earlier write to id=%s waits for a cell that is unavailable".formatted(Long.toUnsignedString(id));
+      write.refusalReason =
+          "an earlier write to id=%s waits for a cell that is unavailable"
+              .formatted(Long.toUnsignedString(id));
       return CellWriter.Health.UNAVAILABLE;
     }
     RoutingTree tree = context.map().getTree();
@@ -118,13 +150,16 @@ final class AdmissionRound {
       }
     }
     Row old = shard.getRows().find(id);
-    return old == null ? CellWriter.Health.AVAILABLE : checkCell(write, tree.findLeaf(old.vector()).owner());
+    return old == null
+        ? CellWriter.Health.AVAILABLE
+        : checkCell(write, tree.findLeaf(old.vector()).owner());
   }
 
   private CellWriter.Health checkCell(PendingWrite write, long label) {
     CellWriter.Health health = cellWriter.checkHealth(label, leader);
     if (health == CellWriter.Health.UNAVAILABLE && write.refusalReason.isEmpty()) {
-      write.refusalReason = Ids.formatGroup(label) + " is unavailable: no majority of its replicas answered";
+      write.refusalReason =
+          Ids.formatGroup(label) + " is unavailable: no majority of its replicas answered";
     }
     return health;
   }
@@ -139,9 +174,20 @@ final class AdmissionRound {
       vectors = new float[rows.size() * rowLength];
       for (int index = 0; index < ids.length; index++) {
         ids[index] = message.ids()[rows.getInt(index)];
-        System.arraycopy(message.vectors(), rows.getInt(index) * rowLength, vectors, index * rowLength, rowLength);
+        System.arraycopy(
+            message.vectors(),
+            rows.getInt(index) * rowLength,
+            vectors,
+            index * rowLength,
+            rowLength);
       }
     }
-    return new ShardBatch.Admission(message.clientId(), message.sequence(), message.minOpenSequence(), ids, vectors, write.refusedIds.toLongArray());
+    return new ShardBatch.Admission(
+        message.clientId(),
+        message.sequence(),
+        message.minOpenSequence(),
+        ids,
+        vectors,
+        write.refusedIds.toLongArray());
   }
 }

@@ -1,8 +1,34 @@
 package dev.coppice.server.idshard;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.NodeMessage.CellWriteReply;
+import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.Watermark;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Carries out the intents of all shards that this node leads, in batches per cell. It retries a step
- * for as long as the shard's leader lasts, and tracks which cells can take writes.
+ * Carries out the intents of all shards that this node leads, in batches per cell. It retries a
+ * step for as long as the shard's leader lasts, and tracks which cells can take writes.
  */
 public final class CellWriter {
   /** Whether a cell can take a write. */
@@ -41,10 +67,13 @@ public final class CellWriter {
 
   public CellWriter(NodeContext context) {
     this.context = context;
-    maxChangeCount = PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
+    maxChangeCount =
+        PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
   }
 
-  /** Returns the cell's health. While it is {@code PROBING}, {@code leader} is woken when that ends. */
+  /**
+   * Returns the cell's health. While it is {@code PROBING}, {@code leader} is woken when that ends.
+   */
   Health checkHealth(long label, ShardLeader leader) {
     Destination destination = getDestination(label);
     long nowNanos = context.nanoTime();
@@ -87,22 +116,24 @@ public final class CellWriter {
           destination.probeWaiters.forEach(ShardLeader::scheduleAdmission);
           destination.probeWaiters.clear();
         };
-    context.caller().callLeader(
-        label,
-        () -> new QuorumProbe(label),
-        context.nanoTime() + PROBE_TIMEOUT_NANOS,
-        outcome -> {
-          if (outcome.reply() instanceof RedirectReply) {
-            repairMap(outcome.address(), onDone);
-            return;
-          }
-          if (outcome.reply() instanceof OkReply) {
-            markAvailable(destination);
-          } else {
-            destination.unavailableUntilNanos = context.nanoTime() + UNAVAILABLE_NANOS;
-          }
-          onDone.run();
-        });
+    context
+        .caller()
+        .callLeader(
+            label,
+            () -> new QuorumProbe(label),
+            context.nanoTime() + PROBE_TIMEOUT_NANOS,
+            outcome -> {
+              if (outcome.reply() instanceof RedirectReply) {
+                repairMap(outcome.address(), onDone);
+                return;
+              }
+              if (outcome.reply() instanceof OkReply) {
+                markAvailable(destination);
+              } else {
+                destination.unavailableUntilNanos = context.nanoTime() + UNAVAILABLE_NANOS;
+              }
+              onDone.run();
+            });
   }
 
   private void markAvailable(Destination destination) {
@@ -111,7 +142,9 @@ public final class CellWriter {
   }
 
   private void scheduleSend(long label, Destination destination) {
-    if (!destination.isSendScheduled && destination.callCount < MAX_CALLS_PER_CELL && !destination.tasks.isEmpty()) {
+    if (!destination.isSendScheduled
+        && destination.callCount < MAX_CALLS_PER_CELL
+        && !destination.tasks.isEmpty()) {
       destination.isSendScheduled = true;
       context.scheduler().defer(() -> send(label, destination));
     }
@@ -139,19 +172,22 @@ public final class CellWriter {
     maxRemovedVersions.forEach((shard, version) -> watermarks.add(shard.createWatermark(version)));
     var request = new CellWrite(label, watermarks, changes);
     destination.callCount++;
-    context.caller().callLeader(
-        label,
-        () -> request,
-        context.nanoTime() + CALL_TIMEOUT_NANOS,
-        outcome -> {
-          destination.callCount--;
-          handleOutcome(destination, tasks, outcome);
-          scheduleSend(label, destination);
-        });
+    context
+        .caller()
+        .callLeader(
+            label,
+            () -> request,
+            context.nanoTime() + CALL_TIMEOUT_NANOS,
+            outcome -> {
+              destination.callCount--;
+              handleOutcome(destination, tasks, outcome);
+              scheduleSend(label, destination);
+            });
     scheduleSend(label, destination);
   }
 
-  private void handleOutcome(Destination destination, List<IntentTask> tasks, GroupCaller.Outcome outcome) {
+  private void handleOutcome(
+      Destination destination, List<IntentTask> tasks, GroupCaller.Outcome outcome) {
     List<IntentTask> failedTasks = tasks;
     if (outcome.reply() instanceof CellWriteReply reply) {
       markAvailable(destination);
@@ -177,7 +213,10 @@ public final class CellWriter {
 
   /** Learns where the leaves went. The delay gives a recipient time to activate them. */
   private void repairMap(@Nullable String address, Runnable onDone) {
-    context.synchronizer().sync(
-        address == null ? context.synchronizer().chooseAnyAddress() : address, () -> context.scheduler().schedule(REROUTE_DELAY_NANOS, onDone));
+    context
+        .synchronizer()
+        .sync(
+            address == null ? context.synchronizer().chooseAnyAddress() : address,
+            () -> context.scheduler().schedule(REROUTE_DELAY_NANOS, onDone));
   }
 }

@@ -1,6 +1,29 @@
 package dev.coppice.server.idshard;
 
-/** The state machine of an ID shard: {@code id -> (version, vector)}, the open intents and the sessions. */
+import static dev.coppice.server.runtime.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.coppice.index.PointStore;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.message.Watermark;
+import dev.coppice.server.replica.StateMachine;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of an ID shard: {@code id -> (version, vector)}, the open intents and the
+ * sessions.
+ */
 public final class IdShard implements StateMachine {
   /** The stored form of everything but the rows. */
   record Metadata(long lastVersion, List<Intent> openIntents, SessionTable.Image sessions) {}
@@ -14,13 +37,15 @@ public final class IdShard implements StateMachine {
   private final SessionTable sessions = new SessionTable();
 
   /** In increasing order of version. */
-  private final Long2ObjectLinkedOpenHashMap<Intent> openByVersion = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Intent> openByVersion =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   private final Long2ObjectMap<Intent> openById = new Long2ObjectOpenHashMap<>();
   private Consumer<Intent> intentListener = _ -> {};
   private long lastVersion;
 
-  public IdShard(NodeContext context, int shardIndex, byte[] encodedMetadata, List<PointStore> stores) {
+  public IdShard(
+      NodeContext context, int shardIndex, byte[] encodedMetadata, List<PointStore> stores) {
     this.shardIndex = shardIndex;
     dimension = context.getSettings().dimension();
     rows = stores.isEmpty() ? context.createStore(false) : stores.getFirst();
@@ -60,7 +85,10 @@ public final class IdShard implements StateMachine {
 
   /** Returns which versions up to {@code version} have completed. */
   Watermark createWatermark(long version) {
-    return new Watermark(shardIndex, version, openByVersion.keySet().longStream().takeWhile(open -> open <= version).toArray());
+    return new Watermark(
+        shardIndex,
+        version,
+        openByVersion.keySet().longStream().takeWhile(open -> open <= version).toArray());
   }
 
   @Override
@@ -74,7 +102,11 @@ public final class IdShard implements StateMachine {
       sessions.recordAdmission(admission);
       boolean isDelete = admission.vectors().length == 0;
       for (int row = 0; row < admission.ids().length; row++) {
-        write(admission.ids()[row], isDelete ? null : Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension));
+        write(
+            admission.ids()[row],
+            isDelete
+                ? null
+                : Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension));
       }
     }
     return OK;
@@ -82,7 +114,8 @@ public final class IdShard implements StateMachine {
 
   @Override
   public byte[] saveMetadata() {
-    return METADATA_CODEC.encode(new Metadata(lastVersion, List.copyOf(openByVersion.values()), sessions.save()));
+    return METADATA_CODEC.encode(
+        new Metadata(lastVersion, List.copyOf(openByVersion.values()), sessions.save()));
   }
 
   @Override

@@ -1,5 +1,14 @@
 package dev.coppice.server.idshard;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.PointChanges;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The execution of one intent by a shard's leader: first the insertion, then the removal. */
 final class IntentTask {
   final ShardLeader leader;
@@ -31,12 +40,22 @@ final class IntentTask {
   void addCurrentStep(PointChanges changes) {
     long leafId = requireNonNull(leaf).id();
     if (isInsertionDue) {
-      changes.insertions().add(new PointChanges.Insertion(intent.id(), intent.version(), leafId, getCurrentVector()));
+      changes
+          .insertions()
+          .add(
+              new PointChanges.Insertion(
+                  intent.id(), intent.version(), leafId, getCurrentVector()));
       return;
     }
     float[] newVector = intent.newVector();
-    Departure departure = newVector == null ? null : new Departure(intent.id(), intent.version(), getCurrentVector(), newVector, newLeafId);
-    changes.removals().add(new PointChanges.Removal(intent.id(), intent.oldVersion(), leafId, departure));
+    Departure departure =
+        newVector == null
+            ? null
+            : new Departure(
+                intent.id(), intent.version(), getCurrentVector(), newVector, newLeafId);
+    changes
+        .removals()
+        .add(new PointChanges.Removal(intent.id(), intent.oldVersion(), leafId, departure));
   }
 
   /** Records that the current step is done. Returns whether another one follows. */

@@ -1,5 +1,16 @@
 package dev.coppice.server.idshard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
 /** A write request at a shard's leader, from its arrival until its reply. */
 final class PendingWrite {
   /** The reply goes out at this share of the client's timeout, so that it arrives in time. */
@@ -26,7 +37,10 @@ final class PendingWrite {
   PendingWrite(Scheduler scheduler, WriteRequest message, Request request) {
     this.message = message;
     this.request = request;
-    timer = scheduler.schedule((long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis())), this::expire);
+    timer =
+        scheduler.schedule(
+            (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis())),
+            this::expire);
   }
 
   boolean isAnswered() {
@@ -64,7 +78,10 @@ final class PendingWrite {
   }
 
   private void expire() {
-    String reason = refusalReason.isEmpty() ? "a cell or the ID shard did not answer before the deadline" : refusalReason;
+    String reason =
+        refusalReason.isEmpty()
+            ? "a cell or the ID shard did not answer before the deadline"
+            : refusalReason;
     if (isAdmitted) {
       reply(new WriteReply(refusedIds.toLongArray(), openIds.toLongArray(), reason));
     } else if (isProposed) {

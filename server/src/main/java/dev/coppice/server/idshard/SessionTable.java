@@ -1,19 +1,41 @@
 package dev.coppice.server.idshard;
 
-/** Remembers the requests that each client has had admitted, so that a retry is applied at most once. */
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers the requests that each client has had admitted, so that a retry is applied at most
+ * once.
+ */
 final class SessionTable {
-  /** Far longer than the longest request timeout, so that a forgotten request is no longer retried. */
+  /**
+   * Far longer than the longest request timeout, so that a forgotten request is no longer retried.
+   */
   private static final long RETENTION_MILLIS = MINUTES.toMillis(30);
 
   private static final int MAX_SESSION_COUNT = 20_000;
 
-  /** This many requests below {@code minOpenSequence} stay known, so that a late duplicate succeeds. */
+  /**
+   * This many requests below {@code minOpenSequence} stay known, so that a late duplicate succeeds.
+   */
   private static final int CLOSED_REQUEST_COUNT = 8;
 
   /** The stored form of the table. */
   record Image(long clockMillis, List<SessionImage> sessions) {}
 
-  record SessionImage(String clientId, long lastUseMillis, long minOpenSequence, long[] sequences, List<long[]> refusedIds) {}
+  record SessionImage(
+      String clientId,
+      long lastUseMillis,
+      long minOpenSequence,
+      long[] sequences,
+      List<long[]> refusedIds) {}
 
   private static final class Session {
     final NavigableMap<Long, long[]> refusedIdsBySequence = new TreeMap<>();
@@ -48,12 +70,16 @@ final class SessionTable {
                     clientId,
                     session.lastUseMillis,
                     session.minOpenSequence,
-                    session.refusedIdsBySequence.keySet().stream().mapToLong(Long::longValue).toArray(),
+                    session.refusedIdsBySequence.keySet().stream()
+                        .mapToLong(Long::longValue)
+                        .toArray(),
                     List.copyOf(session.refusedIdsBySequence.values()))));
     return new Image(clockMillis, images);
   }
 
-  /** Returns the ids that an admitted request has not applied, or null if the request is not known. */
+  /**
+   * Returns the ids that an admitted request has not applied, or null if the request is not known.
+   */
   long @Nullable [] getRefusedIds(String clientId, long sequence) {
     Session session = sessions.get(clientId);
     return session == null ? null : session.refusedIdsBySequence.get(sequence);
@@ -66,12 +92,14 @@ final class SessionTable {
   }
 
   void recordAdmission(ShardBatch.Admission admission) {
-    Session session = Objects.requireNonNullElseGet(sessions.remove(admission.clientId()), Session::new);
+    Session session =
+        Objects.requireNonNullElseGet(sessions.remove(admission.clientId()), Session::new);
     sessions.put(admission.clientId(), session);
     session.lastUseMillis = clockMillis;
     session.minOpenSequence = Math.max(session.minOpenSequence, admission.minOpenSequence());
     session.refusedIdsBySequence.put(admission.sequence(), admission.refusedIds());
-    NavigableMap<Long, long[]> closed = session.refusedIdsBySequence.headMap(session.minOpenSequence, false);
+    NavigableMap<Long, long[]> closed =
+        session.refusedIdsBySequence.headMap(session.minOpenSequence, false);
     for (int surplus = closed.size() - CLOSED_REQUEST_COUNT; surplus > 0; surplus--) {
       closed.pollFirstEntry();
     }
@@ -80,7 +108,8 @@ final class SessionTable {
   void advanceClock(long elapsedMillis) {
     clockMillis += elapsedMillis;
     while (sessions.size() > MAX_SESSION_COUNT
-        || (!sessions.isEmpty() && clockMillis - sessions.firstEntry().getValue().lastUseMillis > RETENTION_MILLIS)) {
+        || (!sessions.isEmpty()
+            && clockMillis - sessions.firstEntry().getValue().lastUseMillis > RETENTION_MILLIS)) {
       sessions.pollFirstEntry();
     }
   }

@@ -1,5 +1,8 @@
 package dev.coppice.server.idshard;
 
+import dev.coppice.protocol.codec.RecordCodec;
+import java.util.List;
+
 /**
  * The one kind of entry in an ID shard's log. The leader has one in flight at a time and builds it
  * from the applied state, so every decision in it holds when it is applied.
@@ -15,5 +18,11 @@ record ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> 
    *
    * @param refusedIds the rest, which a retry of the request may still apply
    */
-  record Admission(String clientId, long sequence, long minOpenSequence, long[] ids, float[] vectors, long[] refusedIds) {}
+  record Admission(
+      String clientId,
+      long sequence,
+      long minOpenSequence,
+      long[] ids,
+      float[] vectors,
+      long[] refusedIds) {}
 }

@@ -1,5 +1,26 @@
 package dev.coppice.server.idshard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.replica.LeaderRole;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The leader role of an ID shard. It commits a batch of intents, has the cells apply them, and then
  * acknowledges. A new leader first resumes the intents that are open.
@@ -45,15 +66,20 @@ public final class ShardLeader implements LeaderRole {
   @Override
   public void handle(Request request) {
     if (!(request.getMessage() instanceof WriteRequest message)) {
-      request.replyError(ErrorCode.INVALID_ARGUMENT, "an ID shard does not handle " + request.getMessage().getClass().getSimpleName());
+      request.replyError(
+          ErrorCode.INVALID_ARGUMENT,
+          "an ID shard does not handle " + request.getMessage().getClass().getSimpleName());
       return;
     }
     int dimension = context.getSettings().dimension();
-    // Only the queue counts: intents that wait for a dead cell must not stop writes to healthy ones.
+    // Only the queue counts: intents that wait for a dead cell must not stop writes to healthy
+    // ones.
     if (waitingWrites.size() >= MAX_WAITING_COUNT
         || waitingRowCount * dimension > MAX_COMPONENTS_IN_PROGRESS
         || (long) openTasks.size() * dimension > 8 * MAX_COMPONENTS_IN_PROGRESS) {
-      request.replyError(ErrorCode.OVERLOADED, "ID shard %d has too many writes in progress".formatted(shard.getShardIndex()));
+      request.replyError(
+          ErrorCode.OVERLOADED,
+          "ID shard %d has too many writes in progress".formatted(shard.getShardIndex()));
       return;
     }
     var write = new PendingWrite(context.scheduler(), message, request);
@@ -119,12 +145,14 @@ public final class ShardLeader implements LeaderRole {
     context.counters().increment(Counter.POINTS_WRITTEN);
     task.waiters.forEach(write -> write.onTaskDone(task));
     if (completedVersions.isEmpty()) {
-      context.scheduler().schedule(
-          COMPLETION_DELAY_NANOS,
-          () -> {
-            isCompletionDue = !completedVersions.isEmpty();
-            scheduleAdmission();
-          });
+      context
+          .scheduler()
+          .schedule(
+              COMPLETION_DELAY_NANOS,
+              () -> {
+                isCompletionDue = !completedVersions.isEmpty();
+                scheduleAdmission();
+              });
     }
     completedVersions.add(task.intent.version());
     if (!waitingWrites.isEmpty()) {
@@ -136,7 +164,10 @@ public final class ShardLeader implements LeaderRole {
     return shard.getSessions().getRefusedIds(message.clientId(), message.sequence()) != null
         || (roundInFlight != null
             && roundInFlight.admissions.stream()
-                .anyMatch(admission -> admission.sequence() == message.sequence() && admission.clientId().equals(message.clientId())));
+                .anyMatch(
+                    admission ->
+                        admission.sequence() == message.sequence()
+                            && admission.clientId().equals(message.clientId())));
   }
 
   private void startTask(Intent intent) {
@@ -171,7 +202,9 @@ public final class ShardLeader implements LeaderRole {
   private void proposeBatch(AdmissionRound round) {
     long elapsedMillis = NANOSECONDS.toMillis(context.nanoTime() - lastBatchNanos);
     lastBatchNanos += MILLISECONDS.toNanos(elapsedMillis);
-    byte[] command = ShardBatch.CODEC.encode(new ShardBatch(elapsedMillis, completedVersions.toLongArray(), round.admissions));
+    byte[] command =
+        ShardBatch.CODEC.encode(
+            new ShardBatch(elapsedMillis, completedVersions.toLongArray(), round.admissions));
     completedVersions.clear();
     isCompletionDue = false;
     roundInFlight = round;

@@ -1,5 +1,29 @@
 package dev.coppice.server.idshard;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.index.PointStore;
+import dev.coppice.index.Row;
+import dev.coppice.index.RowCursor;
+import dev.coppice.index.Snapshot;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ExportReply;
+import dev.coppice.protocol.message.ClientMessage.ExportRequest;
+import dev.coppice.protocol.message.ClientMessage.GetReply;
+import dev.coppice.protocol.message.ClientMessage.GetRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
 /** Serves gets and exports from the local replicas of ID shards. */
 public final class ShardReader {
   private static final long CURSOR_TIMEOUT_NANOS = SECONDS.toNanos(60);
@@ -37,7 +61,8 @@ public final class ShardReader {
         readPage(export.snapshot(), export.cursor(), request);
       }
     } else if (exports.size() >= MAX_CURSOR_COUNT) {
-      request.replyError(ErrorCode.OVERLOADED, "the node already serves %d exports".formatted(exports.size()));
+      request.replyError(
+          ErrorCode.OVERLOADED, "the node already serves %d exports".formatted(exports.size()));
     } else {
       readShard(
           message.shardIndex(),
@@ -71,24 +96,29 @@ public final class ShardReader {
     int dimension = context.getSettings().dimension();
     int maxCount = PointChanges.getMaxCount(4 * context.tuning().chunkBytes(), dimension);
     long nextCursorId = context.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
-    context.workers().submit(
-        Workers.Lane.COPY,
-        () -> {
-          var ids = new LongArrayList();
-          float[] vectors = new float[maxCount * dimension];
-          while (ids.size() < maxCount && cursor.next()) {
-            cursor.copyVector(vectors, ids.size() * dimension);
-            ids.add(cursor.getId());
-          }
-          return new ExportReply(ids.size() < maxCount ? 0 : nextCursorId, ids.toLongArray(), Arrays.copyOf(vectors, ids.size() * dimension));
-        },
-        page -> {
-          if (page.cursorId() == 0) {
-            snapshot.release();
-          } else {
-            exports.put(page.cursorId(), new Export(snapshot, cursor, context.nanoTime()));
-          }
-          request.reply(page);
-        });
+    context
+        .workers()
+        .submit(
+            Workers.Lane.COPY,
+            () -> {
+              var ids = new LongArrayList();
+              float[] vectors = new float[maxCount * dimension];
+              while (ids.size() < maxCount && cursor.next()) {
+                cursor.copyVector(vectors, ids.size() * dimension);
+                ids.add(cursor.getId());
+              }
+              return new ExportReply(
+                  ids.size() < maxCount ? 0 : nextCursorId,
+                  ids.toLongArray(),
+                  Arrays.copyOf(vectors, ids.size() * dimension));
+            },
+            page -> {
+              if (page.cursorId() == 0) {
+                snapshot.release();
+              } else {
+                exports.put(page.cursorId(), new Export(snapshot, cursor, context.nanoTime()));
+              }
+              request.reply(page);
+            });
   }
 }

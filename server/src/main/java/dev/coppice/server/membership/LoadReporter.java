@@ -1,5 +1,35 @@
 package dev.coppice.server.membership;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.status.NodeLoad;
+import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.handoff.CellLeader;
+import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.message.NodeMessage.NodeReport;
+import dev.coppice.server.message.NodeMessage.ReportReply;
+import dev.coppice.server.message.ReplicaReport;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.query.LoadMeter;
+import dev.coppice.server.query.QueryCoordinator;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.replica.StateMachine;
+import dev.coppice.server.runtime.Counters;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
 /** Measures the node's load, reports it to the directory, and merges the map delta in the reply. */
 public final class LoadReporter {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
@@ -12,8 +42,7 @@ public final class LoadReporter {
   private final ReplicaSet replicas;
   private final QueryCoordinator coordinator;
 
-  /** The last value and the last rate of each measured count. */
-  private Map<Object, double[]> rates = new HashMap<>();
+  private final RateTable rates = new RateTable();
 
   private Map<Long, ReplicaReport> lastReports = Map.of();
   private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0);
@@ -22,7 +51,12 @@ public final class LoadReporter {
   private boolean isScheduled;
   private boolean isInFlight;
 
-  public LoadReporter(NodeContext context, NodeStore store, NodeRecord self, ReplicaSet replicas, QueryCoordinator coordinator) {
+  public LoadReporter(
+      NodeContext context,
+      NodeStore store,
+      NodeRecord self,
+      ReplicaSet replicas,
+      QueryCoordinator coordinator) {
     this.context = context;
     this.store = store;
     this.self = self;
@@ -33,8 +67,18 @@ public final class LoadReporter {
 
   public NodeStats getStats() {
     List<NodeStats.Counter> counters =
-        Arrays.stream(Counter.values()).map(counter -> new NodeStats.Counter(counter.name().toLowerCase(Locale.ROOT), context.counters().get(counter))).toList();
-    return new NodeStats(context.nodeId(), context.workers().getProcessCpuNanos(), context.counters().get(Counter.COPIED_BYTES), load, counters);
+        Arrays.stream(Counter.values())
+            .map(
+                counter ->
+                    new NodeStats.Counter(
+                        counter.name().toLowerCase(Locale.ROOT), context.counters().get(counter)))
+            .toList();
+    return new NodeStats(
+        context.nodeId(),
+        context.workers().getProcessCpuNanos(),
+        context.counters().get(Counter.COPIED_BYTES),
+        load,
+        counters);
   }
 
   public void scheduleReport() {
@@ -61,45 +105,50 @@ public final class LoadReporter {
     if (isComplete) {
       nextCompleteNanos = context.nanoTime() + COMPLETE_INTERVAL_NANOS;
     }
-    List<ReplicaReport> changed = reports.values().stream().filter(report -> !report.equals(previous.get(report.groupId()))).toList();
+    List<ReplicaReport> changed =
+        reports.values().stream()
+            .filter(report -> !report.equals(previous.get(report.groupId())))
+            .toList();
     ClusterMap map = context.map();
-    var message = new NodeReport(self, store.getPosition(), load, changed, isComplete, map.getVersion(), map.getUnpublishedFacts());
+    var message =
+        new NodeReport(
+            self,
+            store.getPosition(),
+            load,
+            changed,
+            isComplete,
+            map.getVersion(),
+            map.getUnpublishedFacts());
     isInFlight = true;
-    context.caller().callLeader(
-        Ids.DIRECTORY,
-        () -> message,
-        context.nanoTime() + SECONDS.toNanos(1),
-        outcome -> {
-          isInFlight = false;
-          if (outcome.reply() instanceof ReportReply reply) {
-            map.merge(reply.delta());
-          }
-          if (!(outcome.reply() instanceof ReportReply reply) || reply.needsCompleteReport()) {
-            nextCompleteNanos = 0;
-          }
-        });
+    context
+        .caller()
+        .callLeader(
+            Ids.DIRECTORY,
+            () -> message,
+            context.nanoTime() + SECONDS.toNanos(1),
+            outcome -> {
+              isInFlight = false;
+              if (outcome.reply() instanceof ReportReply reply) {
+                map.merge(reply.delta());
+              }
+              if (!(outcome.reply() instanceof ReportReply reply) || reply.needsCompleteReport()) {
+                nextCompleteNanos = 0;
+              }
+            });
   }
 
   private void measure() {
     double seconds = (context.nanoTime() - lastMeasurementNanos) / 1e9;
     lastMeasurementNanos = context.nanoTime();
-    Map<Object, double[]> previous = rates;
-    rates = new HashMap<>();
-    ToDoubleBiFunction<Object, Long> updateRate =
-        (key, value) -> {
-          double[] last = previous.get(key);
-          double rate = last == null ? 0 : Math.max(0, value - last[0]) / seconds;
-          rates.put(key, new double[] {value, rate});
-          return rate;
-        };
+    rates.startInterval(seconds);
     long pointCount = 0;
     for (Replica replica : replicas.getAll()) {
       if (replica.getMachine() instanceof Cell cell) {
         pointCount += cell.getPoints().getRowCount();
-        updateRate.applyAsDouble(cell.getLoad(), cell.getLoad().getOfferedScanCount());
-        updateRate.applyAsDouble(cell, cell.getLoad().getWriteCount());
+        rates.update(cell.getLoad(), cell.getLoad().getOfferedScanCount());
+        rates.update(cell, cell.getLoad().getWriteCount());
       } else if (replica.getMachine() instanceof IdShard shard) {
-        updateRate.applyAsDouble(shard, shard.getLastVersion());
+        rates.update(shard, shard.getLastVersion());
       }
     }
     Counters counters = context.counters();
@@ -108,19 +157,18 @@ public final class LoadReporter {
     load =
         new NodeLoad(
             coreCount,
-            updateRate.applyAsDouble(context.workers(), context.workers().getProcessCpuNanos()) / 1e9 / coreCount,
-            updateRate.applyAsDouble(Counter.QUERIES, counters.get(Counter.QUERIES)),
-            updateRate.applyAsDouble(Counter.QUERIES_SHED, counters.get(Counter.QUERIES_SHED) + counters.get(Counter.SCANS_SHED)),
-            updateRate.applyAsDouble(Counter.POINTS_WRITTEN, counters.get(Counter.POINTS_WRITTEN)),
+            rates.update(context.workers(), context.workers().getProcessCpuNanos())
+                / 1e9
+                / coreCount,
+            rates.update(Counter.QUERIES, counters.get(Counter.QUERIES)),
+            rates.update(
+                Counter.QUERIES_SHED,
+                counters.get(Counter.QUERIES_SHED) + counters.get(Counter.SCANS_SHED)),
+            rates.update(Counter.POINTS_WRITTEN, counters.get(Counter.POINTS_WRITTEN)),
             latencies[0],
             latencies[1],
             pointCount,
             store.getSegments().getTotalBytes());
-  }
-
-  private double getRate(Object key) {
-    double[] entry = rates.get(key);
-    return entry == null ? 0 : entry[1];
   }
 
   private ReplicaReport describe(Replica replica) {
@@ -129,9 +177,12 @@ public final class LoadReporter {
     double scanRate = 0;
     double scanCores = 0;
     ReplicaReport.LeaderReport leader =
-        replica.getLeaderRole() == null ? null : new ReplicaReport.LeaderReport(replica.getTerm(), replica.isReconfiguring(), 0, 1, 0, 0);
+        replica.getLeaderRole() == null
+            ? null
+            : new ReplicaReport.LeaderReport(
+                replica.getTerm(), replica.isReconfiguring(), 0, 1, 0, 0);
     if (machine instanceof Cell cell) {
-      scanRate = getRate(cell.getLoad());
+      scanRate = rates.getRate(cell.getLoad());
       scanCores = scanRate * (cell.getLoad().getMeanScanNanos() + LoadMeter.OVERHEAD_NANOS) / 1e9;
       if (replica.getLeaderRole() instanceof CellLeader role) {
         leader =
@@ -150,7 +201,7 @@ public final class LoadReporter {
         stores.stream().mapToLong(PointStore::getByteCount).sum(),
         scanRate,
         scanCores,
-        getRate(machine),
+        rates.getRate(machine),
         replica.isServing(),
         leader);
   }

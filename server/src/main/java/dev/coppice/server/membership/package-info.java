@@ -1,4 +1,7 @@
-/** How a node founds or joins a cluster, proves that its disk is current, and reports to the directory. */
+/**
+ * How a node founds or joins a cluster, proves that its disk is current, and reports to the
+ * directory.
+ */
 @NullMarked
 package dev.coppice.server.membership;
 

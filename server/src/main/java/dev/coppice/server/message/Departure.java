@@ -1,7 +1,10 @@
 package dev.coppice.server.message;
 
+import dev.coppice.geometry.Distance;
+
 /** A point left a cell because an upsert gave it a vector in another cell's leaf. */
-public record Departure(long id, long newVersion, float[] oldVector, float[] newVector, long newLeafId) {
+public record Departure(
+    long id, long newVersion, float[] oldVector, float[] newVector, long newLeafId) {
   /** Returns whether both vectors lie in the closed ball. */
   public boolean isInBall(float[] center, double squaredRadius) {
     return Distance.computeSquaredDistance(center, oldVector) <= squaredRadius

@@ -1,5 +1,18 @@
 package dev.coppice.server.message;
 
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.status.NodeLoad;
+import dev.coppice.raft.RaftMessage;
+import dev.coppice.raft.SnapshotMetadata;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The messages that only nodes may send. */
 public sealed interface NodeMessage extends Message {
   /** A request that the leader of a group handles. */
@@ -35,7 +48,9 @@ public sealed interface NodeMessage extends Message {
   record SnapshotRequest(long groupId, long minIndex) implements NodeMessage {}
 
   /** A pinned snapshot. {@code fileSizes} follows the order of {@code image.getFileIds()}. */
-  record SnapshotOffer(long sessionId, SnapshotMetadata metadata, MachineImage image, long[] fileSizes) implements NodeMessage {}
+  record SnapshotOffer(
+      long sessionId, SnapshotMetadata metadata, MachineImage image, long[] fileSizes)
+      implements NodeMessage {}
 
   /** Reads a pinned file from {@code offset}. */
   record ChunkRequest(long sessionId, long fileId, long offset) implements NodeMessage {}
@@ -51,7 +66,8 @@ public sealed interface NodeMessage extends Message {
    *
    * @param lookbackNanos how far before its arrival the request needs departure records
    */
-  record ScanRequest(long label, float[] query, int k, double squaredRadius, long lookbackNanos) implements NodeMessage {}
+  record ScanRequest(long label, float[] query, int k, double squaredRadius, long lookbackNanos)
+      implements NodeMessage {}
 
   /**
    * The result of a linearizable read of a whole cell.
@@ -60,14 +76,21 @@ public sealed interface NodeMessage extends Message {
    * @param departures the recent departures whose two vectors both lie in the ball
    * @param coveredNanos {@code departures} is complete for this long before the reply
    */
-  record ScanReply(long[] leafIds, long[] ids, double[] squaredDistances, List<Departure> departures, long coveredNanos, long vectorsScanned)
+  record ScanReply(
+      long[] leafIds,
+      long[] ids,
+      double[] squaredDistances,
+      List<Departure> departures,
+      long coveredNanos,
+      long vectorsScanned)
       implements NodeMessage {}
 
   /** Succeeds if the group has a leader with a majority. */
   record QuorumProbe(long groupId) implements LeaderRequest {}
 
   /** Applies the changes whose leaves the cell owns. It is safe to repeat. */
-  record CellWrite(long groupId, List<Watermark> watermarks, PointChanges changes) implements LeaderRequest {}
+  record CellWrite(long groupId, List<Watermark> watermarks, PointChanges changes)
+      implements LeaderRequest {}
 
   /** The changes of all leaves except {@code unownedLeafIds} are durable and visible. */
   record CellWriteReply(long[] unownedLeafIds) implements NodeMessage {}
@@ -76,10 +99,13 @@ public sealed interface NodeMessage extends Message {
   record HandoffStage(long groupId, HandoffAttempt attempt) implements LeaderRequest {}
 
   /** Adds chunk number {@code chunkIndex} to the staged points. */
-  record HandoffChunk(long groupId, HandoffAttempt attempt, int chunkIndex, PointChanges changes) implements LeaderRequest {}
+  record HandoffChunk(long groupId, HandoffAttempt attempt, int chunkIndex, PointChanges changes)
+      implements LeaderRequest {}
 
   /** Makes the recipient the owner, provided that it has staged {@code chunkCount} chunks. */
-  record HandoffActivate(long groupId, HandoffAttempt attempt, int chunkCount, LeafTransfer transfer) implements LeaderRequest {}
+  record HandoffActivate(
+      long groupId, HandoffAttempt attempt, int chunkCount, LeafTransfer transfer)
+      implements LeaderRequest {}
 
   /** Asks the donor whether a handoff is still open; the answer is accepted or refused. */
   record HandoffInquiry(long groupId, long handoffId) implements LeaderRequest {}
@@ -109,7 +135,13 @@ public sealed interface NodeMessage extends Message {
    * @param facts what the node knows and the directory has not published
    */
   record NodeReport(
-      NodeRecord node, DiskPosition position, NodeLoad load, List<ReplicaReport> replicas, boolean isComplete, long mapVersion, List<Fact> facts)
+      NodeRecord node,
+      DiskPosition position,
+      NodeLoad load,
+      List<ReplicaReport> replicas,
+      boolean isComplete,
+      long mapVersion,
+      List<Fact> facts)
       implements LeaderRequest {
     @Override
     public long groupId() {

@@ -1,5 +1,10 @@
 package dev.coppice.server.message;
 
+import dev.coppice.index.PointStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Changes to the rows of a cell. A key (id, version) is inserted once and removed once, so applying
  * all insertions before all removals is always right.

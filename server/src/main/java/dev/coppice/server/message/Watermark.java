@@ -1,5 +1,7 @@
 package dev.coppice.server.message;
 
+import java.util.Arrays;
+
 /**
  * A committed fact about one ID shard: every intent up to {@code version} has completed, except
  * {@code openVersions} (sorted).
@@ -16,7 +18,8 @@ public record Watermark(int shardIndex, long version, long[] openVersions) {
   public Watermark merge(Watermark other) {
     Watermark higher = version >= other.version ? this : other;
     Watermark lower = version >= other.version ? other : this;
-    long[] stillOpen = Arrays.stream(higher.openVersions).filter(open -> !lower.isCompleted(open)).toArray();
+    long[] stillOpen =
+        Arrays.stream(higher.openVersions).filter(open -> !lower.isCompleted(open)).toArray();
     return new Watermark(shardIndex, higher.version, stillOpen);
   }
 }

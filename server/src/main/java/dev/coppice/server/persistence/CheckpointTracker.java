@@ -1,5 +1,15 @@
 package dev.coppice.server.persistence;
 
+import dev.coppice.server.storage.DiskSegmentStorage;
+import dev.coppice.server.storage.WriteAheadLog;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+
 /**
  * Decides which WAL files and segment files may go. A checkpoint needs its own record, all later
  * records and the files that it names, until the checkpoint that supersedes it is durable.
@@ -11,7 +21,8 @@ final class CheckpointTracker {
   private final DiskSegmentStorage segments;
 
   /** The newest checkpoint of each subject, oldest first. */
-  private final Long2ObjectLinkedOpenHashMap<Checkpoint> newest = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<Checkpoint> newest =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   /** The sequences of the checkpoints that a recovery may still need. */
   private final LongRBTreeSet neededSequences = new LongRBTreeSet();
@@ -73,7 +84,9 @@ final class CheckpointTracker {
 
   /** Deletes the files that no checkpoint names, which a crash can leave. */
   void deleteOrphanFiles() {
-    Arrays.stream(segments.listFileIds()).filter(fileId -> !fileReferenceCounts.containsKey(fileId)).forEach(segments::unlink);
+    Arrays.stream(segments.listFileIds())
+        .filter(fileId -> !fileReferenceCounts.containsKey(fileId))
+        .forEach(segments::unlink);
   }
 
   long[] getFileIds(long subjectId) {
@@ -82,8 +95,9 @@ final class CheckpointTracker {
   }
 
   /**
-   * Deletes the WAL files that nothing needs, and returns the subjects whose checkpoints keep the WAL
-   * too long. The allowed length grows with the checkpoints, which bounds the cost of rewriting them.
+   * Deletes the WAL files that nothing needs, and returns the subjects whose checkpoints keep the
+   * WAL too long. The allowed length grows with the checkpoints, which bounds the cost of rewriting
+   * them.
    */
   long[] truncateLog(long minWalBytes) {
     if (!neededSequences.isEmpty()) {

@@ -1,6 +1,32 @@
 package dev.coppice.server.persistence;
 
-/** The durable state of a node: its identity, its map and the logs and checkpoints of its replicas. */
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.message.NodeMessage.DiskPosition;
+import dev.coppice.server.persistence.WalRecord.MapChange;
+import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
+import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.persistence.WalRecord.ReplicaRemoval;
+import dev.coppice.server.persistence.WalRecord.WitnessChange;
+import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.server.runtime.Workers;
+import dev.coppice.server.storage.Disk;
+import dev.coppice.server.storage.DiskSegmentStorage;
+import dev.coppice.server.storage.WriteAheadLog;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of a node: its identity, its map and the logs and checkpoints of its replicas.
+ */
 public final class NodeStore {
   /** The subject id of the node's own checkpoint, which no group has. */
   private static final long NODE_SUBJECT = 0;
@@ -13,7 +39,8 @@ public final class NodeStore {
   private final RecoveredState state = new RecoveredState();
   private final long bootSequence;
   private final long bootId;
-  private final Long2ObjectMap<DiskPosition> unsavedPositions = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<DiskPosition> unsavedPositions =
+      new Long2ObjectLinkedOpenHashMap<>();
   private List<ReplicaCheckpoint> recoveredReplicas;
 
   /**
@@ -24,17 +51,26 @@ public final class NodeStore {
   public NodeStore(Disk disk, Scheduler scheduler, Workers workers, NodeTuning tuning) {
     wal =
         WriteAheadLog.open(
-            disk, scheduler, workers, tuning.walFileBytes(), walRecord -> state.replay(walRecord.sequence(), CODEC.decode(walRecord.payload())));
+            disk,
+            scheduler,
+            workers,
+            tuning.walFileBytes(),
+            walRecord -> state.replay(walRecord.sequence(), CODEC.decode(walRecord.payload())));
     bootSequence = wal.getLastSequence();
     bootId = scheduler.getRandom().nextLong();
     segments = new DiskSegmentStorage(disk);
     checkpoints = new CheckpointTracker(wal, segments);
     List<RecoveredState.RecoveredReplica> replicas = state.takeReplicas();
     replicas.sort(Comparator.comparingLong(RecoveredState.RecoveredReplica::sequence));
-    // The old node checkpoint is somewhere in the log, so all of it stays until the new one is durable.
+    // The old node checkpoint is somewhere in the log, so all of it stays until the new one is
+    // durable.
     checkpoints.add(NODE_SUBJECT, 0, 0, new long[0]);
     for (var replica : replicas) {
-      checkpoints.add(replica.checkpoint().groupId(), replica.sequence(), 0, replica.checkpoint().image().getFileIds());
+      checkpoints.add(
+          replica.checkpoint().groupId(),
+          replica.sequence(),
+          0,
+          replica.checkpoint().image().getFileIds());
     }
     checkpoints.deleteOrphanFiles();
     recoveredReplicas = replicas.stream().map(RecoveredState.RecoveredReplica::checkpoint).toList();
@@ -140,7 +176,10 @@ public final class NodeStore {
     }
   }
 
-  /** Shortens the WAL, and passes each group that needs a newer checkpoint to {@code checkpointGroup}. */
+  /**
+   * Shortens the WAL, and passes each group that needs a newer checkpoint to {@code
+   * checkpointGroup}.
+   */
   public void truncateLog(long minWalBytes, LongConsumer checkpointGroup) {
     for (long subjectId : checkpoints.truncateLog(minWalBytes)) {
       if (subjectId == NODE_SUBJECT) {
@@ -154,8 +193,15 @@ public final class NodeStore {
   private void checkpointNode() {
     ClusterMap map = state.map;
     List<ReplicaRemoval> removals =
-        state.removedMemberIds.long2LongEntrySet().stream().map(entry -> new ReplicaRemoval(entry.getLongKey(), entry.getLongValue())).toList();
-    var checkpoint = new NodeCheckpoint(state.nodeId, map == null ? null : map.createDelta(0), removals, List.copyOf(state.witnessedPositions.values()));
+        state.removedMemberIds.long2LongEntrySet().stream()
+            .map(entry -> new ReplicaRemoval(entry.getLongKey(), entry.getLongValue()))
+            .toList();
+    var checkpoint =
+        new NodeCheckpoint(
+            state.nodeId,
+            map == null ? null : map.createDelta(0),
+            removals,
+            List.copyOf(state.witnessedPositions.values()));
     appendCheckpoint(NODE_SUBJECT, checkpoint, new long[0]);
   }
 

@@ -1,8 +1,26 @@
 package dev.coppice.server.persistence;
 
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.raft.PersistentState;
+import dev.coppice.server.message.NodeMessage.DiskPosition;
+import dev.coppice.server.persistence.WalRecord.MapChange;
+import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
+import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.persistence.WalRecord.ReplicaRemoval;
+import dev.coppice.server.persistence.WalRecord.WitnessChange;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The result of replaying the WAL. */
 public final class RecoveredState {
-  private record ReplayedReplica(long sequence, ReplicaCheckpoint checkpoint, PersistentState.Replayer replayer) {}
+  private record ReplayedReplica(
+      long sequence, ReplicaCheckpoint checkpoint, PersistentState.Replayer replayer) {}
 
   /** A replica's last checkpoint, brought up to date, and that checkpoint's WAL sequence. */
   public record RecoveredReplica(long sequence, ReplicaCheckpoint checkpoint) {}
@@ -13,13 +31,17 @@ public final class RecoveredState {
   long nodeId;
   @Nullable ClusterMap map;
 
-  /** Applies one record. One whose checkpoint was deleted is skipped: a later checkpoint covers it. */
+  /**
+   * Applies one record. One whose checkpoint was deleted is skipped: a later checkpoint covers it.
+   */
   void replay(long sequence, WalRecord walRecord) {
     switch (walRecord) {
       case NodeCheckpoint checkpoint -> {
         nodeId = checkpoint.nodeId();
         map = checkpoint.map() == null ? null : ClusterMap.create(checkpoint.map());
-        checkpoint.removals().forEach(removal -> removedMemberIds.put(removal.groupId(), removal.memberId()));
+        checkpoint
+            .removals()
+            .forEach(removal -> removedMemberIds.put(removal.groupId(), removal.memberId()));
         recordPositions(checkpoint.witnessedPositions());
       }
       case MapChange change -> {
@@ -29,7 +51,10 @@ public final class RecoveredState {
       }
       case WitnessChange change -> recordPositions(change.positions());
       case ReplicaCheckpoint checkpoint ->
-          replicas.put(checkpoint.groupId(), new ReplayedReplica(sequence, checkpoint, new PersistentState.Replayer(checkpoint.raft())));
+          replicas.put(
+              checkpoint.groupId(),
+              new ReplayedReplica(
+                  sequence, checkpoint, new PersistentState.Replayer(checkpoint.raft())));
       case ReplicaAppend append -> {
         ReplayedReplica replica = replicas.get(append.groupId());
         if (replica != null) {
@@ -49,7 +74,10 @@ public final class RecoveredState {
     for (ReplayedReplica replica : replicas.values()) {
       ReplicaCheckpoint old = replica.checkpoint();
       recovered.add(
-          new RecoveredReplica(replica.sequence(), new ReplicaCheckpoint(old.groupId(), old.memberId(), replica.replayer().getState(), old.image())));
+          new RecoveredReplica(
+              replica.sequence(),
+              new ReplicaCheckpoint(
+                  old.groupId(), old.memberId(), replica.replayer().getState(), old.image())));
     }
     replicas.clear();
     return recovered;

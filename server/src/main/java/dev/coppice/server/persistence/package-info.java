@@ -1,4 +1,7 @@
-/** What a node keeps in its WAL, and how it recovers from it. The WAL and the immutable segment files are the node's whole durable state. */
+/**
+ * What a node keeps in its WAL, and how it recovers from it. The WAL and the immutable segment
+ * files are the node's whole durable state.
+ */
 @NullMarked
 package dev.coppice.server.persistence;
 

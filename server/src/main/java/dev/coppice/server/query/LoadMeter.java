@@ -1,5 +1,9 @@
 package dev.coppice.server.query;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+
 /** Estimates how long a new scan would wait on this node, and decides what to shed. */
 public final class LoadMeter {
   /** The CPU time of a scan's messages and coordination. */
@@ -12,7 +16,9 @@ public final class LoadMeter {
   /** A burst may queue this much work. */
   private static final double BURST_BACKLOG_NANOS = MILLISECONDS.toNanos(250);
 
-  /** Once the queue has not drained for {@link #STANDING_QUEUE_NANOS}, new queries get this limit. */
+  /**
+   * Once the queue has not drained for {@link #STANDING_QUEUE_NANOS}, new queries get this limit.
+   */
   private static final double OVERLOAD_BACKLOG_NANOS = MILLISECONDS.toNanos(8);
 
   private static final double DRAINED_BACKLOG_NANOS = MILLISECONDS.toNanos(2);
@@ -33,23 +39,31 @@ public final class LoadMeter {
     lastDrainedNanos = windowStartNanos;
   }
 
-  /** Returns the expected wait in microseconds: the present queue, plus what the utilization predicts. */
+  /**
+   * Returns the expected wait in microseconds: the present queue, plus what the utilization
+   * predicts.
+   */
   public int getLoad() {
     long elapsedNanos = scheduler.nanoTime() - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
       double weight = elapsedNanos / (elapsedNanos + 2.0 * WINDOW_NANOS);
-      utilization += weight * (Math.min(MAX_UTILIZATION, windowBusyNanos / elapsedNanos / parallelism) - utilization);
+      utilization +=
+          weight
+              * (Math.min(MAX_UTILIZATION, windowBusyNanos / elapsedNanos / parallelism)
+                  - utilization);
       windowStartNanos += elapsedNanos;
       windowBusyNanos = 0;
     }
-    return (int) (getBacklogNanos() / 1e3 + TYPICAL_SERVICE_MICROS * utilization / (1 - utilization));
+    return (int)
+        (getBacklogNanos() / 1e3 + TYPICAL_SERVICE_MICROS * utilization / (1 - utilization));
   }
 
   /** Returns whether a query that has done no work yet should be refused. */
   boolean shouldShedQuery() {
     double backlogNanos = getBacklogNanos();
     return backlogNanos > BURST_BACKLOG_NANOS
-        || (backlogNanos > OVERLOAD_BACKLOG_NANOS && scheduler.nanoTime() - lastDrainedNanos > STANDING_QUEUE_NANOS);
+        || (backlogNanos > OVERLOAD_BACKLOG_NANOS
+            && scheduler.nanoTime() - lastDrainedNanos > STANDING_QUEUE_NANOS);
   }
 
   /** A scan belongs to a query that was admitted, so it is refused only to bound the queue. */

@@ -1,5 +1,14 @@
 package dev.coppice.server.query;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import org.HdrHistogram.Histogram;
+
 /** Admits queries and measures their latency. */
 public final class QueryCoordinator {
   private final NodeContext context;
@@ -19,7 +28,8 @@ public final class QueryCoordinator {
     if (loadMeter.shouldShedQuery()) {
       context.counters().increment(Counter.QUERIES_SHED);
       scanService.recordShedQuery(context.map().getTree().findLeaf(message.vector()).owner());
-      request.replyError(ErrorCode.OVERLOADED, "the node has more queries than it can serve; retry later");
+      request.replyError(
+          ErrorCode.OVERLOADED, "the node has more queries than it can serve; retry later");
       return;
     }
     long startNanos = context.nanoTime();
@@ -32,9 +42,13 @@ public final class QueryCoordinator {
         });
   }
 
-  /** Returns the 50th and 99th percentile of the latency in milliseconds since the previous call. */
+  /**
+   * Returns the 50th and 99th percentile of the latency in milliseconds since the previous call.
+   */
   public double[] takeLatencyPercentiles() {
-    double[] percentiles = {latencyMicros.getValueAtPercentile(50) / 1e3, latencyMicros.getValueAtPercentile(99) / 1e3};
+    double[] percentiles = {
+      latencyMicros.getValueAtPercentile(50) / 1e3, latencyMicros.getValueAtPercentile(99) / 1e3
+    };
     latencyMicros.reset();
     return percentiles;
   }

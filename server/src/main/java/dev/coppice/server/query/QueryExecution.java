@@ -1,5 +1,38 @@
 package dev.coppice.server.query;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.NeighborCollector;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.ReplicaPreference;
+import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.NodeMessage.ScanReply;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One attempt to answer one query.
  *
@@ -8,7 +41,10 @@ package dev.coppice.server.query;
  * cell's reply was read from. The routing tree only suggests whom to ask.
  */
 final class QueryExecution {
-  /** The reply goes out at this share of the client's timeout, so that a partial result arrives in time. */
+  /**
+   * The reply goes out at this share of the client's timeout, so that a partial result arrives in
+   * time.
+   */
   private static final double REPLY_TIME_SHARE = 0.9;
 
   /** A cell that gives no answer for this long counts as unavailable. */
@@ -59,7 +95,12 @@ final class QueryExecution {
   private boolean isWaiting;
   private boolean isDone;
 
-  private QueryExecution(NodeContext context, SearchRequest message, long deadlineNanos, long slackNanos, Consumer<Message> onReply) {
+  private QueryExecution(
+      NodeContext context,
+      SearchRequest message,
+      long deadlineNanos,
+      long slackNanos,
+      Consumer<Message> onReply) {
     this.context = context;
     this.message = message;
     this.deadlineNanos = deadlineNanos;
@@ -70,8 +111,11 @@ final class QueryExecution {
   }
 
   static void start(NodeContext context, SearchRequest message, Consumer<Message> onReply) {
-    long deadlineNanos = context.nanoTime() + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
-    new QueryExecution(context, message, deadlineNanos, INITIAL_SLACK_NANOS, onReply).scanHomeCell();
+    long deadlineNanos =
+        context.nanoTime()
+            + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
+    new QueryExecution(context, message, deadlineNanos, INITIAL_SLACK_NANOS, onReply)
+        .scanHomeCell();
   }
 
   private void scanHomeCell() {
@@ -83,18 +127,26 @@ final class QueryExecution {
     int scanNumber = ++scanCount;
     read.isInFlight = true;
     inFlightCount++;
-    context.caller().callReplica(
-        label,
-        preference,
-        () -> new ScanRequest(label, message.vector(), message.k(), neighbors.getSquaredRadius(), context.nanoTime() - startNanos + slackNanos),
-        Math.min(deadlineNanos, context.nanoTime() + CELL_TIMEOUT_NANOS),
-        outcome -> {
-          read.isInFlight = false;
-          inFlightCount--;
-          if (!isDone) {
-            recordOutcome(read, scanNumber, outcome);
-          }
-        });
+    context
+        .caller()
+        .callReplica(
+            label,
+            preference,
+            () ->
+                new ScanRequest(
+                    label,
+                    message.vector(),
+                    message.k(),
+                    neighbors.getSquaredRadius(),
+                    context.nanoTime() - startNanos + slackNanos),
+            Math.min(deadlineNanos, context.nanoTime() + CELL_TIMEOUT_NANOS),
+            outcome -> {
+              read.isInFlight = false;
+              inFlightCount--;
+              if (!isDone) {
+                recordOutcome(read, scanNumber, outcome);
+              }
+            });
   }
 
   private void recordOutcome(CellRead read, int scanNumber, GroupCaller.Outcome outcome) {
@@ -107,7 +159,8 @@ final class QueryExecution {
         neighbors.offer(reply.ids()[index], reply.squaredDistances()[index]);
       }
       vectorsScanned += reply.vectorsScanned();
-      hasDepartureGap |= (context.nanoTime() - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
+      hasDepartureGap |=
+          (context.nanoTime() - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
       reply.departures().forEach(this::recordDeparture);
     } else if (outcome.reply() instanceof ErrorReply error) {
       read.failure = error;
@@ -119,7 +172,11 @@ final class QueryExecution {
   }
 
   private void recordDeparture(Departure departure) {
-    if (departures.stream().noneMatch(seen -> seen.departure().id() == departure.id() && seen.departure().newVersion() == departure.newVersion())) {
+    if (departures.stream()
+        .noneMatch(
+            seen ->
+                seen.departure().id() == departure.id()
+                    && seen.departure().newVersion() == departure.newVersion())) {
       departures.add(new SeenDeparture(departure, scanCount));
     }
   }
@@ -146,7 +203,10 @@ final class QueryExecution {
     }
   }
 
-  /** Returns the owners of the leaves that still need a read, with their lower bounds, nearest first. */
+  /**
+   * Returns the owners of the leaves that still need a read, with their lower bounds, nearest
+   * first.
+   */
   private Long2DoubleMap findNeededCells() {
     double squaredRadius = neighbors.getSquaredRadius();
     RoutingTree tree = context.map().getTree();
@@ -164,17 +224,21 @@ final class QueryExecution {
       candidates.sort(Comparator.comparingDouble(Candidate::lowerBound));
     } else {
       double radius = Math.nextUp(Math.sqrt(squaredRadius));
-      candidates.removeIf(candidate -> candidate.lowerBound() > radius || isCovered(candidate.leaf(), 0));
+      candidates.removeIf(
+          candidate -> candidate.lowerBound() > radius || isCovered(candidate.leaf(), 0));
     }
     if (candidates.isEmpty() && departures.isEmpty()) {
       return Long2DoubleMaps.EMPTY_MAP;
     }
     var neededCells = new Long2DoubleLinkedOpenHashMap();
-    candidates.forEach(candidate -> neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound()));
+    candidates.forEach(
+        candidate -> neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound()));
     for (SeenDeparture seen : departures) {
       Departure departure = seen.departure();
-      if (!neighbors.contains(departure.id()) && departure.isInBall(message.vector(), squaredRadius)) {
-        // The insertion preceded the departure, so any scan sent after this record was seen finds it.
+      if (!neighbors.contains(departure.id())
+          && departure.isInBall(message.vector(), squaredRadius)) {
+        // The insertion preceded the departure, so any scan sent after this record was seen finds
+        // it.
         TreeNode leaf = tree.findLeaf(departure.newVector());
         if (!isCovered(leaf, seen.scanCount())) {
           context.counters().increment(Counter.DEPARTURES_FOLLOWED);
@@ -187,12 +251,14 @@ final class QueryExecution {
 
   private boolean isCovered(TreeNode leaf, int afterScanNumber) {
     CellRead read = reads.get(leaf.owner());
-    return read != null && read.scanNumber > afterScanNumber && Arrays.binarySearch(read.leafIds, leaf.id()) >= 0;
+    return read != null
+        && read.scanNumber > afterScanNumber
+        && Arrays.binarySearch(read.leafIds, leaf.id()) >= 0;
   }
 
   /**
-   * A cell that has answered and is needed again does not own what the tree says, or does not own it
-   * yet. Syncs with the node that answered, and returns true if the query waits for that.
+   * A cell that has answered and is needed again does not own what the tree says, or does not own
+   * it yet. Syncs with the node that answered, and returns true if the query waits for that.
    */
   private boolean repairRoutes(LongList labels) {
     for (long label : labels) {
@@ -203,7 +269,9 @@ final class QueryExecution {
         context.counters().increment(Counter.QUERY_STALE_ROUTES);
         long delayNanos = Math.min(MAX_STALE_DELAY_NANOS, MILLISECONDS.toNanos(staleRoundCount++));
         MapSynchronizer synchronizer = context.synchronizer();
-        synchronizer.sync(read.address == null ? synchronizer.chooseAnyAddress() : read.address, () -> context.scheduler().schedule(delayNanos, this::resume));
+        synchronizer.sync(
+            read.address == null ? synchronizer.chooseAnyAddress() : read.address,
+            () -> context.scheduler().schedule(delayNanos, this::resume));
         return true;
       }
     }
@@ -237,7 +305,8 @@ final class QueryExecution {
       return;
     }
     CellRead read = reads.get(missingCells.keySet().iterator().nextLong());
-    ErrorReply failure = read == null || read.failure == null ? createDeadlineError() : read.failure;
+    ErrorReply failure =
+        read == null || read.failure == null ? createDeadlineError() : read.failure;
     if (message.allowPartial() && failure.code() != ErrorCode.OVERLOADED) {
       context.counters().increment(Counter.QUERIES_PARTIAL);
       replyWithNeighbors(missingCells);
@@ -253,7 +322,13 @@ final class QueryExecution {
     }
     context.counters().increment(Counter.QUERY_RESTARTS);
     long newSlackNanos = Math.min(4 * slackNanos, CELL_TIMEOUT_NANOS);
-    context.scheduler().schedule(MILLISECONDS.toNanos(1), () -> new QueryExecution(context, message, deadlineNanos, newSlackNanos, onReply).scanHomeCell());
+    context
+        .scheduler()
+        .schedule(
+            MILLISECONDS.toNanos(1),
+            () ->
+                new QueryExecution(context, message, deadlineNanos, newSlackNanos, onReply)
+                    .scanHomeCell());
   }
 
   private void replyWithNeighbors(Long2DoubleMap missingCells) {
@@ -285,6 +360,8 @@ final class QueryExecution {
   }
 
   private ErrorReply createDeadlineError() {
-    return new ErrorReply(ErrorCode.DEADLINE_EXCEEDED, "the query did not finish within timeout_ms=" + message.timeoutMillis());
+    return new ErrorReply(
+        ErrorCode.DEADLINE_EXCEEDED,
+        "the query did not finish within timeout_ms=" + message.timeoutMillis());
   }
 }

@@ -1,9 +1,26 @@
 package dev.coppice.server.query;
 
-/** One pass over a cell for the queries that were queued together. Only {@link #run} leaves the owner thread. */
+import dev.coppice.index.NeighborCollector;
+import dev.coppice.index.Searcher;
+import dev.coppice.index.Snapshot;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.DepartureLog;
+import dev.coppice.server.message.NodeMessage.ScanReply;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.runtime.Counters;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.Workers;
+import java.util.List;
+
+/**
+ * One pass over a cell for the queries that were queued together. Only {@link #run} leaves the
+ * owner thread.
+ */
 final class ScanPass {
   /** A scan that has passed the read barrier. */
-  record QueuedScan(ScanRequest message, Request request, long arrivalNanos, double estimatedNanos) {}
+  record QueuedScan(
+      ScanRequest message, Request request, long arrivalNanos, double estimatedNanos) {}
 
   final Cell cell;
   final List<QueuedScan> scans;
@@ -45,8 +62,15 @@ final class ScanPass {
       QueuedScan scan = scans.get(index);
       NeighborCollector collector = collectors[index];
       float[] query = scan.message().query();
-      long sinceNanos = Math.max(scan.arrivalNanos() - scan.message().lookbackNanos(), departures.getHorizonNanos());
-      cell.getLoad().recordCompletedScan((double) elapsedNanos / collectors.length, query, collector.getSquaredRadius(), collector.size() > 0);
+      long sinceNanos =
+          Math.max(
+              scan.arrivalNanos() - scan.message().lookbackNanos(), departures.getHorizonNanos());
+      cell.getLoad()
+          .recordCompletedScan(
+              (double) elapsedNanos / collectors.length,
+              query,
+              collector.getSquaredRadius(),
+              collector.size() > 0);
       scan.request()
           .reply(
               new ScanReply(

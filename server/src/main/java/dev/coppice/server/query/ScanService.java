@@ -1,11 +1,34 @@
 package dev.coppice.server.query;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.index.Searcher;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellLoad;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+
 /**
- * Serves scans of the local cells. Scans of one cell that wait together share a pass, so the cost per
- * query falls as the load rises. Cells take turns in the order of their oldest scan.
+ * Serves scans of the local cells. Scans of one cell that wait together share a pass, so the cost
+ * per query falls as the load rises. Cells take turns in the order of their oldest scan.
  */
 public final class ScanService {
-  /** One task holds about this much work, which amortizes a turn's system calls and bounds its delay. */
+  /**
+   * One task holds about this much work, which amortizes a turn's system calls and bounds its
+   * delay.
+   */
   private static final double TASK_NANOS = MILLISECONDS.toNanos(1) / 2.0;
 
   private final NodeContext context;
@@ -34,10 +57,17 @@ public final class ScanService {
     load.recordOfferedScan();
     if (loadMeter.shouldShedScan()) {
       context.counters().increment(Counter.SCANS_SHED);
-      request.replyError(ErrorCode.OVERLOADED, "the scan queue of a node that holds cell %d is full".formatted(message.label()));
+      request.replyError(
+          ErrorCode.OVERLOADED,
+          "the scan queue of a node that holds cell %d is full".formatted(message.label()));
       return;
     }
-    var scan = new ScanPass.QueuedScan(message, request, context.nanoTime(), load.getMeanScanNanos() + LoadMeter.OVERHEAD_NANOS);
+    var scan =
+        new ScanPass.QueuedScan(
+            message,
+            request,
+            context.nanoTime(),
+            load.getMeanScanNanos() + LoadMeter.OVERHEAD_NANOS);
     replica.read(
         request,
         () -> {
@@ -112,7 +142,8 @@ public final class ScanService {
     idleSearchers.push(searcher);
     long nowNanos = context.nanoTime();
     for (ScanPass pass : passes) {
-      double actualNanos = (double) pass.elapsedNanos / pass.scans.size() + LoadMeter.OVERHEAD_NANOS;
+      double actualNanos =
+          (double) pass.elapsedNanos / pass.scans.size() + LoadMeter.OVERHEAD_NANOS;
       for (ScanPass.QueuedScan scan : pass.scans) {
         loadMeter.removeWork(scan.estimatedNanos(), actualNanos);
       }

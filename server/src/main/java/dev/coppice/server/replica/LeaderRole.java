@@ -1,5 +1,7 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.rpc.Request;
+
 /** What a replica does while it leads. One instance lasts for one term. */
 public interface LeaderRole {
   void handle(Request request);

@@ -1,5 +1,10 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.index.PointStore;
+import dev.coppice.index.Snapshot;
+import dev.coppice.server.message.MachineImage;
+import java.util.List;
+
 /** An image of a state machine whose segment files exist until it is closed. */
 final class PinnedImage implements AutoCloseable {
   private final List<Snapshot> snapshots;
@@ -7,7 +12,9 @@ final class PinnedImage implements AutoCloseable {
 
   PinnedImage(StateMachine machine) {
     snapshots = machine.getStores().stream().map(PointStore::acquireSnapshot).toList();
-    image = new MachineImage(machine.saveMetadata(), snapshots.stream().map(Snapshot::createManifest).toList());
+    image =
+        new MachineImage(
+            machine.saveMetadata(), snapshots.stream().map(Snapshot::createManifest).toList());
   }
 
   MachineImage getImage() {

@@ -1,5 +1,14 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.raft.Entry;
+import dev.coppice.raft.RaftNode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
 /** A leader's proposals, from their submission until they may be acknowledged. */
 final class ProposalQueue {
   private record Waiting(byte[] command, Consumer<Message> onReply) {}
@@ -8,7 +17,9 @@ final class ProposalQueue {
 
   private record Applied(long index, Runnable onReportable, Runnable onFailure) {}
 
-  private static final ErrorReply TERM_ENDED = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the entry was acknowledged");
+  private static final ErrorReply TERM_ENDED =
+      new ErrorReply(
+          ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the entry was acknowledged");
 
   private final RaftNode raft;
 
@@ -37,7 +48,8 @@ final class ProposalQueue {
   void submitWaiting() {
     while (canSubmit()) {
       Waiting proposal = waiting.remove();
-      submitted.add(new Submitted(raft.getTerm(), raft.propose(proposal.command()), proposal.onReply()));
+      submitted.add(
+          new Submitted(raft.getTerm(), raft.propose(proposal.command()), proposal.onReply()));
     }
   }
 
@@ -45,7 +57,11 @@ final class ProposalQueue {
     Submitted first = submitted.peek();
     if (first != null && first.index() == entry.index() && first.term() == entry.term()) {
       submitted.remove();
-      applied.add(new Applied(entry.index(), () -> first.onReply().accept(reply), () -> first.onReply().accept(TERM_ENDED)));
+      applied.add(
+          new Applied(
+              entry.index(),
+              () -> first.onReply().accept(reply),
+              () -> first.onReply().accept(TERM_ENDED)));
     }
   }
 

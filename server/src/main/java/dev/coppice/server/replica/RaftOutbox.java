@@ -1,5 +1,17 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.raft.Entry;
+import dev.coppice.raft.RaftMessage;
+import dev.coppice.server.message.NodeMessage.RaftBatch;
+import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Sends the Raft messages of one turn as one message per node, whatever their groups. */
 final class RaftOutbox {
   /** Keeps a batch of large appends well below the frame limit. */
@@ -7,7 +19,8 @@ final class RaftOutbox {
 
   private final NodeContext context;
   private final NodeStore store;
-  private final Long2ObjectMap<List<RaftPacket>> packetsByNodeId = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<List<RaftPacket>> packetsByNodeId =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   RaftOutbox(NodeContext context, NodeStore store) {
     this.context = context;
@@ -18,7 +31,9 @@ final class RaftOutbox {
     if (packetsByNodeId.isEmpty()) {
       context.scheduler().defer(this::sendAll);
     }
-    packetsByNodeId.computeIfAbsent(Ids.getNodeId(packet.toMemberId()), (long _) -> new ArrayList<>()).add(packet);
+    packetsByNodeId
+        .computeIfAbsent(Ids.getNodeId(packet.toMemberId()), (long _) -> new ArrayList<>())
+        .add(packet);
   }
 
   private void sendAll() {
@@ -29,7 +44,8 @@ final class RaftOutbox {
       for (int end = 1; end <= packets.size(); end++) {
         byteCount += getPayloadBytes(packets.get(end - 1).message());
         if (end == packets.size() || byteCount >= MAX_BATCH_BYTES) {
-          context.sendToNode(entry.getLongKey(), new RaftBatch(store.getPosition(), packets.subList(start, end)));
+          context.sendToNode(
+              entry.getLongKey(), new RaftBatch(store.getPosition(), packets.subList(start, end)));
           start = end;
           byteCount = 0;
         }

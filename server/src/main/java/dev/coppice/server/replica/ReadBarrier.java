@@ -1,5 +1,14 @@
 package dev.coppice.server.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.raft.RaftNode;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
 /** Holds reads until a lease or a ReadIndex round shows that the local state is current. */
 final class ReadBarrier {
   /** Long enough for an election, so that a failover fails no read. */
@@ -78,7 +87,9 @@ final class ReadBarrier {
   private void expireWaiters() {
     isCheckScheduled = false;
     long nowNanos = context.nanoTime();
-    while (!waiters.isEmpty() && nowNanos - waiters.element().startNanos() > (isOutageKnown ? KNOWN_OUTAGE_TIMEOUT_NANOS : TIMEOUT_NANOS)) {
+    while (!waiters.isEmpty()
+        && nowNanos - waiters.element().startNanos()
+            > (isOutageKnown ? KNOWN_OUTAGE_TIMEOUT_NANOS : TIMEOUT_NANOS)) {
       isOutageKnown = true;
       context.counters().increment(Counter.READS_UNAVAILABLE);
       waiters.remove().onDone().accept(false);

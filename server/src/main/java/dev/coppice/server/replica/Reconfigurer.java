@@ -1,5 +1,21 @@
 package dev.coppice.server.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.raft.Configuration;
+import dev.coppice.raft.RaftNode;
+import dev.coppice.server.message.Operation.Reconfigure;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
 /** Moves a group's membership to a target, one safe change at a time, on the leader. */
 final class Reconfigurer {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -32,7 +48,9 @@ final class Reconfigurer {
     if (isCancelled) {
       return;
     }
-    if (target.voterNodeIds().length == 0 || scheduler.nanoTime() > deadlineNanos || takeStep(replica.getRaft())) {
+    if (target.voterNodeIds().length == 0
+        || scheduler.nanoTime() > deadlineNanos
+        || takeStep(replica.getRaft())) {
       onDone.run();
     } else {
       scheduler.schedule(POLL_INTERVAL_NANOS, this::poll);
@@ -65,16 +83,20 @@ final class Reconfigurer {
         Arrays.stream(current.voters())
             .filter(voter -> !isTargetVoter(voter))
             .boxed()
-            .min(Comparator.comparing((Long voter) -> voter == raft.getMemberId()).thenComparing(voter -> isResponsive(raft, voter)));
+            .min(
+                Comparator.comparing((Long voter) -> voter == raft.getMemberId())
+                    .thenComparing(voter -> isResponsive(raft, voter)));
     if (surplusVoter.isPresent() && surplusVoter.get() != raft.getMemberId()) {
       removeVoter(raft, current, surplusVoter.get());
       return false;
     }
     long preferredLeader = target.leaderNodeId();
-    if (surplusVoter.isEmpty() && (preferredLeader == 0 || preferredLeader == Ids.getNodeId(raft.getMemberId()))) {
+    if (surplusVoter.isEmpty()
+        && (preferredLeader == 0 || preferredLeader == Ids.getNodeId(raft.getMemberId()))) {
       return true;
     }
-    boolean isTransferring = transferLeadership(replica, voter -> Ids.getNodeId(voter) == preferredLeader);
+    boolean isTransferring =
+        transferLeadership(replica, voter -> Ids.getNodeId(voter) == preferredLeader);
     if (!isTransferring && surplusVoter.isPresent()) {
       transferLeadership(replica, this::isTargetVoter);
     }
@@ -86,7 +108,11 @@ final class Reconfigurer {
     RaftNode raft = replica.getRaft();
     Optional<Long> successor =
         Arrays.stream(raft.getConfiguration().voters())
-            .filter(voter -> voter != raft.getMemberId() && isEligible.test(voter) && raft.isResponsive(voter))
+            .filter(
+                voter ->
+                    voter != raft.getMemberId()
+                        && isEligible.test(voter)
+                        && raft.isResponsive(voter))
             .boxed()
             .max(Comparator.comparingLong(raft::getMatchIndex));
     successor.ifPresent(voter -> replica.updateRaft(node -> node.transferLeadership(voter)));
@@ -95,8 +121,10 @@ final class Reconfigurer {
 
   private void removeVoter(RaftNode raft, Configuration current, long voter) {
     long[] voters = remove(current.voters(), voter);
-    if (Arrays.stream(voters).filter(member -> isResponsive(raft, member)).count() > voters.length / 2) {
-      propose(voters, isTargetMember(voter) ? append(current.learners(), voter) : current.learners());
+    if (Arrays.stream(voters).filter(member -> isResponsive(raft, member)).count()
+        > voters.length / 2) {
+      propose(
+          voters, isTargetMember(voter) ? append(current.learners(), voter) : current.learners());
     }
   }
 
@@ -104,10 +132,13 @@ final class Reconfigurer {
   private long[] getTargetLearners(Configuration current) {
     var memberNodeIds = new LongOpenHashSet(Ids.getNodeIds(current.getMembers()));
     LongStream newMembers =
-        LongStream.concat(Arrays.stream(target.voterNodeIds()), Arrays.stream(target.learnerNodeIds()))
+        LongStream.concat(
+                Arrays.stream(target.voterNodeIds()), Arrays.stream(target.learnerNodeIds()))
             .filter(memberNodeIds::add)
             .map(nodeId -> Ids.createMemberId(nodeId, current.version() + 1));
-    return LongStream.concat(Arrays.stream(current.learners()).filter(this::isTargetMember), newMembers).toArray();
+    return LongStream.concat(
+            Arrays.stream(current.learners()).filter(this::isTargetMember), newMembers)
+        .toArray();
   }
 
   private void propose(long[] voters, long[] learners) {
@@ -123,7 +154,8 @@ final class Reconfigurer {
   }
 
   private boolean isTargetMember(long memberId) {
-    return isTargetVoter(memberId) || LongArrayList.wrap(target.learnerNodeIds()).contains(Ids.getNodeId(memberId));
+    return isTargetVoter(memberId)
+        || LongArrayList.wrap(target.learnerNodeIds()).contains(Ids.getNodeId(memberId));
   }
 
   private static long[] append(long[] memberIds, long memberId) {

@@ -1,6 +1,40 @@
 package dev.coppice.server.replica;
 
-/** One member of one group: joins a Raft node to the WAL, the network, the clock and a state machine. */
+import static dev.coppice.server.runtime.Invariants.checkState;
+
+import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.raft.Configuration;
+import dev.coppice.raft.Entry;
+import dev.coppice.raft.HardState;
+import dev.coppice.raft.PersistentState;
+import dev.coppice.raft.RaftHost;
+import dev.coppice.raft.RaftMessage;
+import dev.coppice.raft.RaftNode;
+import dev.coppice.raft.RaftOptions;
+import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of one group: joins a Raft node to the WAL, the network, the clock and a state
+ * machine.
+ */
 public final class Replica {
   private final ReplicaSet owner;
   private final NodeContext context;
@@ -18,14 +52,21 @@ public final class Replica {
   private boolean isFlushScheduled;
   private boolean isClosed;
 
-  Replica(ReplicaSet owner, long groupId, long memberId, PersistentState state, StateMachine machine) {
+  Replica(
+      ReplicaSet owner, long groupId, long memberId, PersistentState state, StateMachine machine) {
     this.owner = owner;
     this.context = owner.context;
     this.groupId = groupId;
     this.machine = machine;
     boolean isLeaseEnabled = Ids.isCell(groupId) && context.getSettings().isLeaseEnabled();
     RaftOptions options = context.tuning().raft();
-    raft = new RaftNode(memberId, state, options.withLeases(isLeaseEnabled, options.leaseDurationNanos()), new Host(), context.scheduler().getRandom());
+    raft =
+        new RaftNode(
+            memberId,
+            state,
+            options.withLeases(isLeaseEnabled, options.leaseDurationNanos()),
+            new Host(),
+            context.scheduler().getRandom());
     readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
     proposals = new ProposalQueue(raft);
     publishPlacement(state.snapshot().configuration());
@@ -51,9 +92,13 @@ public final class Replica {
     return isClosed;
   }
 
-  /** Returns whether the replica has the group's state, so that a read would not wait for a copy. */
+  /**
+   * Returns whether the replica has the group's state, so that a read would not wait for a copy.
+   */
   public boolean isServing() {
-    return !isClosed && snapshotFetch == null && raft.getAppliedConfiguration().contains(raft.getMemberId());
+    return !isClosed
+        && snapshotFetch == null
+        && raft.getAppliedConfiguration().contains(raft.getMemberId());
   }
 
   public boolean isReconfiguring() {
@@ -74,7 +119,10 @@ public final class Replica {
     scheduleFlush();
   }
 
-  /** Runs {@code task} once all that this leader has applied may be acknowledged, unless its term ends. */
+  /**
+   * Runs {@code task} once all that this leader has applied may be acknowledged, unless its term
+   * ends.
+   */
   public void whenReportable(Runnable task) {
     proposals.whenReportable(task);
     scheduleFlush();
@@ -97,7 +145,9 @@ public final class Replica {
           } else if (isClosed) {
             request.reply(owner.createRedirect(groupId));
           } else {
-            request.replyError(ErrorCode.UNAVAILABLE, Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered");
+            request.replyError(
+                ErrorCode.UNAVAILABLE,
+                Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered");
           }
         });
   }
@@ -109,7 +159,8 @@ public final class Replica {
       probeLeader();
       request.reply(owner.createRedirect(groupId));
     } else if (request.getMessage() instanceof QuorumProbe) {
-      readBarrier.awaitReadIndex(isReady -> request.reply(isReady ? new OkReply() : owner.createRedirect(groupId)));
+      readBarrier.awaitReadIndex(
+          isReady -> request.reply(isReady ? new OkReply() : owner.createRedirect(groupId)));
     } else if (request.getMessage() instanceof OperationOrder(Reconfigure target)) {
       reconfigure(target);
     } else {
@@ -142,7 +193,9 @@ public final class Replica {
   void tick() {
     if (leaderRole != null) {
       leaderRole.tick();
-    } else if (raft.getLeaderId() == 0 || machine.hasUnfinishedWork() || owner.isNodeDown(getLeaderNodeId())) {
+    } else if (raft.getLeaderId() == 0
+        || machine.hasUnfinishedWork()
+        || owner.isNodeDown(getLeaderNodeId())) {
       probeLeader();
     }
   }
@@ -151,7 +204,9 @@ public final class Replica {
   long checkpoint() {
     try (var pinned = new PinnedImage(machine)) {
       context.counters().increment(Counter.CHECKPOINTS);
-      return owner.store.checkpointReplica(new ReplicaCheckpoint(groupId, raft.getMemberId(), raft.getPersistentState(), pinned.getImage()));
+      return owner.store.checkpointReplica(
+          new ReplicaCheckpoint(
+              groupId, raft.getMemberId(), raft.getPersistentState(), pinned.getImage()));
     }
   }
 
@@ -277,13 +332,25 @@ public final class Replica {
   }
 
   private void notifyWhenDurable(long sequence) {
-    owner.store.getWal().whenDurable(sequence, () -> context.scheduler().defer(() -> updateRaft(node -> node.onDurable(sequence))));
+    owner
+        .store
+        .getWal()
+        .whenDurable(
+            sequence,
+            () -> context.scheduler().defer(() -> updateRaft(node -> node.onDurable(sequence))));
   }
 
   private void publishPlacement(Configuration configuration) {
     if (configuration.version() > 0) {
-      context.map().learn(
-          List.of(new Placement(groupId, configuration.version(), Ids.getNodeIds(configuration.voters()), Ids.getNodeIds(configuration.learners()))));
+      context
+          .map()
+          .learn(
+              List.of(
+                  new Placement(
+                      groupId,
+                      configuration.version(),
+                      Ids.getNodeIds(configuration.voters()),
+                      Ids.getNodeIds(configuration.learners()))));
     }
   }
 

@@ -1,5 +1,37 @@
 package dev.coppice.server.replica;
 
+import static dev.coppice.server.runtime.Invariants.checkState;
+
+import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.index.PointStore;
+import dev.coppice.index.StoreManifest;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.raft.Configuration;
+import dev.coppice.raft.PersistentState;
+import dev.coppice.raft.RaftNode;
+import dev.coppice.server.message.MachineImage;
+import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** The replicas of a node: creates, finds and removes them, and delivers their Raft messages. */
 public final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
@@ -26,12 +58,16 @@ public final class ReplicaSet {
     this.structureListener = structureListener;
   }
 
-  /** Verifies the files of the replicas that the WAL held, starts them all, then runs {@code onDone}. */
+  /**
+   * Verifies the files of the replicas that the WAL held, starts them all, then runs {@code
+   * onDone}.
+   */
   public void recover(List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
     recoverNext(checkpoints.iterator(), new ArrayList<>(), onDone);
   }
 
-  private void recoverNext(Iterator<ReplicaCheckpoint> checkpoints, List<Runnable> starters, Runnable onDone) {
+  private void recoverNext(
+      Iterator<ReplicaCheckpoint> checkpoints, List<Runnable> starters, Runnable onDone) {
     if (!checkpoints.hasNext()) {
       starters.forEach(Runnable::run);
       onDone.run();
@@ -43,7 +79,15 @@ public final class ReplicaSet {
         groupId,
         checkpoint.image(),
         stores -> {
-          starters.add(() -> startReplica(groupId, checkpoint.memberId(), checkpoint.raft(), checkpoint.image().metadata(), stores).probeLeader());
+          starters.add(
+              () ->
+                  startReplica(
+                          groupId,
+                          checkpoint.memberId(),
+                          checkpoint.raft(),
+                          checkpoint.image().metadata(),
+                          stores)
+                      .probeLeader());
           recoverNext(checkpoints, starters, onDone);
         },
         () -> {
@@ -66,7 +110,8 @@ public final class ReplicaSet {
 
   public RedirectReply createRedirect(long groupId) {
     Replica replica = replicas.get(groupId);
-    return new RedirectReply(replica == null ? 0 : replica.getLeaderNodeId(), context.map().getPlacement(groupId));
+    return new RedirectReply(
+        replica == null ? 0 : replica.getLeaderNodeId(), context.map().getPlacement(groupId));
   }
 
   public void handleLeaderRequest(long groupId, Request request) {
@@ -81,13 +126,18 @@ public final class ReplicaSet {
   /** Starts this node's replica of a group that has its first placement, unless it has had one. */
   public void bootstrap(Placement placement) {
     long memberId = Ids.createMemberId(context.nodeId(), 0);
-    long[] voters = Arrays.stream(placement.voterNodeIds()).map(nodeId -> Ids.createMemberId(nodeId, 0)).toArray();
+    long[] voters =
+        Arrays.stream(placement.voterNodeIds())
+            .map(nodeId -> Ids.createMemberId(nodeId, 0))
+            .toArray();
     if (placement.version() != 1 || replicas.containsKey(placement.groupId())) {
       return;
     }
     var configuration = new Configuration(1, voters, new long[0]);
     if (configuration.isVoter(memberId)) {
-      Replica replica = createReplica(placement.groupId(), memberId, PersistentState.createBootstrap(configuration));
+      Replica replica =
+          createReplica(
+              placement.groupId(), memberId, PersistentState.createBootstrap(configuration));
       if (replica != null && voters[0] == memberId) {
         replica.updateRaft(RaftNode::campaign);
       }
@@ -139,17 +189,22 @@ public final class ReplicaSet {
       }
     }
     if (!store.getWal().isStalled()) {
-      store.truncateLog(context.tuning().minWalBytes(), groupId -> replicas.get(groupId).checkpoint());
+      store.truncateLog(
+          context.tuning().minWalBytes(), groupId -> replicas.get(groupId).checkpoint());
     }
   }
 
-  /** Stops serving reads and gives leadership away. Returns true once no other voter could take more. */
+  /**
+   * Stops serving reads and gives leadership away. Returns true once no other voter could take
+   * more.
+   */
   public boolean handOverLeadership() {
     isStopping = true;
     boolean isDone = true;
     for (Replica replica : replicas.values()) {
       RaftNode raft = replica.getRaft();
-      if (raft.isLeader() && (!raft.isReadyLeader() || Reconfigurer.transferLeadership(replica, _ -> true))) {
+      if (raft.isLeader()
+          && (!raft.isReadyLeader() || Reconfigurer.transferLeadership(replica, _ -> true))) {
         isDone = false;
       }
     }
@@ -186,40 +241,56 @@ public final class ReplicaSet {
   /** Stops the node, with its files untouched, if a corrupt replica is the group's only copy. */
   void checkRepairable(long groupId, Configuration configuration) {
     context.counters().increment(Counter.CORRUPT_SEGMENTS);
-    checkState(configuration.voters().length != 1, "a segment file is corrupt and no other replica exists; restore an export (groupId)", groupId);
-    LOGGER.error("A segment file of {} is corrupt. The replica is dropped, and a peer replaces it.", Ids.formatGroup(groupId));
+    checkState(
+        configuration.voters().length != 1,
+        "a segment file is corrupt and no other replica exists; restore an export (groupId)",
+        groupId);
+    LOGGER.error(
+        "A segment file of {} is corrupt. The replica is dropped, and a peer replaces it.",
+        Ids.formatGroup(groupId));
   }
 
   /** Verifies and opens the stores of {@code image} off the owner thread. */
-  void openStores(long groupId, MachineImage image, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
+  void openStores(
+      long groupId, MachineImage image, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
     int dimension = context.getSettings().dimension();
     var stores = new ArrayList<PointStore>();
-    context.workers().submit(
-        Workers.Lane.COPY,
-        () -> {
-          try {
-            for (StoreManifest manifest : image.stores()) {
-              stores.add(PointStore.open(dimension, Ids.isCell(groupId), context.catalog(), context.tuning().store(), manifest));
-            }
-            return true;
-          } catch (CorruptSegmentException e) {
-            LOGGER.error("Cannot open a store of {}: {}", Ids.formatGroup(groupId), e.getMessage());
-            return false;
-          }
-        },
-        isOpened -> {
-          if (isOpened) {
-            onOpened.accept(stores);
-          } else {
-            stores.forEach(PointStore::close);
-            onCorrupt.run();
-          }
-        });
+    context
+        .workers()
+        .submit(
+            Workers.Lane.COPY,
+            () -> {
+              try {
+                for (StoreManifest manifest : image.stores()) {
+                  stores.add(
+                      PointStore.open(
+                          dimension,
+                          Ids.isCell(groupId),
+                          context.catalog(),
+                          context.tuning().store(),
+                          manifest));
+                }
+                return true;
+              } catch (CorruptSegmentException e) {
+                LOGGER.error(
+                    "Cannot open a store of {}: {}", Ids.formatGroup(groupId), e.getMessage());
+                return false;
+              }
+            },
+            isOpened -> {
+              if (isOpened) {
+                onOpened.accept(stores);
+              } else {
+                stores.forEach(PointStore::close);
+                onCorrupt.run();
+              }
+            });
   }
 
   private @Nullable Replica createReplica(long groupId, long memberId, PersistentState state) {
     Placement placement = context.map().getPlacement(groupId);
-    if (store.isRemoved(groupId, memberId) || (placement != null && isExcluded(placement, memberId))) {
+    if (store.isRemoved(groupId, memberId)
+        || (placement != null && isExcluded(placement, memberId))) {
       return null;
     }
     Replica replica = startReplica(groupId, memberId, state, new byte[0], List.of());
@@ -227,16 +298,27 @@ public final class ReplicaSet {
     return replica;
   }
 
-  private Replica startReplica(long groupId, long memberId, PersistentState state, byte[] metadata, List<PointStore> stores) {
-    var replica = new Replica(this, groupId, memberId, state, factory.createMachine(groupId, metadata, stores));
+  private Replica startReplica(
+      long groupId,
+      long memberId,
+      PersistentState state,
+      byte[] metadata,
+      List<PointStore> stores) {
+    var replica =
+        new Replica(
+            this, groupId, memberId, state, factory.createMachine(groupId, metadata, stores));
     replicas.put(groupId, replica);
     replica.updateRaft(_ -> {});
     onStoresChanged(replica);
     return replica;
   }
 
-  /** A member's incarnation is the configuration version that added it, so older placements say nothing. */
+  /**
+   * A member's incarnation is the configuration version that added it, so older placements say
+   * nothing.
+   */
   private boolean isExcluded(Placement placement, long memberId) {
-    return placement.version() >= Ids.getIncarnation(memberId) && !placement.hasNode(context.nodeId());
+    return placement.version() >= Ids.getIncarnation(memberId)
+        && !placement.hasNode(context.nodeId());
   }
 }

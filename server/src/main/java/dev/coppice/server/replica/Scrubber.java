@@ -1,6 +1,14 @@
 package dev.coppice.server.replica;
 
-/** Verifies the checksums of segment files, one file per interval, and drops a replica that has a corrupt one. */
+import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Verifies the checksums of segment files, one file per interval, and drops a replica that has a
+ * corrupt one.
+ */
 public final class Scrubber {
   private final ReplicaSet replicas;
   private final NodeContext context;
@@ -9,26 +17,31 @@ public final class Scrubber {
   public Scrubber(ReplicaSet replicas) {
     this.replicas = replicas;
     this.context = replicas.context;
-    context.scheduler().scheduleRepeating(context.tuning().scrubIntervalNanos(), this::verifyNextFile);
+    context
+        .scheduler()
+        .scheduleRepeating(context.tuning().scrubIntervalNanos(), this::verifyNextFile);
   }
 
   void verifyFiles(long[] fileIds) {
     for (long fileId : fileIds) {
-      context.workers().submit(
-          Workers.Lane.BACKGROUND,
-          () -> isIntact(fileId),
-          isIntact -> {
-            if (!isIntact) {
-              removeUsers(fileId);
-            }
-          });
+      context
+          .workers()
+          .submit(
+              Workers.Lane.BACKGROUND,
+              () -> isIntact(fileId),
+              isIntact -> {
+                if (!isIntact) {
+                  removeUsers(fileId);
+                }
+              });
     }
   }
 
   private void verifyNextFile() {
     if (remainingFileIds.isEmpty()) {
       for (Replica replica : replicas.getAll()) {
-        remainingFileIds.addAll(LongArrayList.wrap(replicas.store.getCheckpointFileIds(replica.getGroupId())));
+        remainingFileIds.addAll(
+            LongArrayList.wrap(replicas.store.getCheckpointFileIds(replica.getGroupId())));
       }
     }
     if (!remainingFileIds.isEmpty()) {

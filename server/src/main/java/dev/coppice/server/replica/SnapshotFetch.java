@@ -1,8 +1,39 @@
 package dev.coppice.server.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.message.MachineImage;
+import dev.coppice.server.message.NodeMessage.ChunkReply;
+import dev.coppice.server.message.NodeMessage.ChunkRequest;
+import dev.coppice.server.message.NodeMessage.SnapshotOffer;
+import dev.coppice.server.message.NodeMessage.SnapshotRelease;
+import dev.coppice.server.message.NodeMessage.SnapshotRequest;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import dev.coppice.server.storage.DiskSegmentStorage;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Pulls one snapshot from the least loaded replica that has it, file by file. The files are served as
- * they arrive; no index is rebuilt. On any failure the fetch ends, and Raft asks for another.
+ * Pulls one snapshot from the least loaded replica that has it, file by file. The files are served
+ * as they arrive; no index is rebuilt. On any failure the fetch ends, and Raft asks for another.
  */
 final class SnapshotFetch {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFetch.class);
@@ -42,10 +73,16 @@ final class SnapshotFetch {
     }
     nodeIds.remove(context.nodeId());
     var addresses = new ArrayList<String>();
-    nodeIds.longStream().mapToObj(context.map()::getAddress).filter(Objects::nonNull).forEach(addresses::add);
+    nodeIds
+        .longStream()
+        .mapToObj(context.map()::getAddress)
+        .filter(Objects::nonNull)
+        .forEach(addresses::add);
     Collections.shuffle(addresses, context.scheduler().getRandom());
     long nowNanos = context.nanoTime();
-    addresses.sort(Comparator.comparingDouble(address -> context.rpc().getPeer(address).estimateWaitMicros(nowNanos)));
+    addresses.sort(
+        Comparator.comparingDouble(
+            address -> context.rpc().getPeer(address).estimateWaitMicros(nowNanos)));
     return addresses;
   }
 
@@ -55,18 +92,20 @@ final class SnapshotFetch {
       return;
     }
     String source = sources.next();
-    context.rpc().call(
-        source,
-        new SnapshotRequest(replica.getGroupId(), minIndex),
-        CALL_TIMEOUT_NANOS,
-        roundCount,
-        reply -> {
-          if (reply instanceof SnapshotOffer offer) {
-            new Download(source, offer).fetchNextFile();
-          } else {
-            requestOffer(sources);
-          }
-        });
+    context
+        .rpc()
+        .call(
+            source,
+            new SnapshotRequest(replica.getGroupId(), minIndex),
+            CALL_TIMEOUT_NANOS,
+            roundCount,
+            reply -> {
+              if (reply instanceof SnapshotOffer offer) {
+                new Download(source, offer).fetchNextFile();
+              } else {
+                requestOffer(sources);
+              }
+            });
   }
 
   private final class Download {
@@ -88,24 +127,28 @@ final class SnapshotFetch {
         openStores();
       } else {
         receivedBytes = 0;
-        runFileOperation(replicas.store.getSegments()::createIncoming, this::fetchNextChunk, () -> {});
+        runFileOperation(
+            replicas.store.getSegments()::createIncoming, this::fetchNextChunk, () -> {});
       }
     }
 
     private void fetchNextChunk(DiskSegmentStorage.Incoming file) {
-      context.rpc().call(
-          source,
-          new ChunkRequest(offer.sessionId(), sourceFileIds[localFileIds.size()], receivedBytes),
-          CALL_TIMEOUT_NANOS,
-          4,
-          reply -> {
-            if (reply instanceof ChunkReply chunk && !replica.isClosed()) {
-              storeChunk(file, chunk.bytes());
-            } else {
-              file.abort();
-              fail(false);
-            }
-          });
+      context
+          .rpc()
+          .call(
+              source,
+              new ChunkRequest(
+                  offer.sessionId(), sourceFileIds[localFileIds.size()], receivedBytes),
+              CALL_TIMEOUT_NANOS,
+              4,
+              reply -> {
+                if (reply instanceof ChunkReply chunk && !replica.isClosed()) {
+                  storeChunk(file, chunk.bytes());
+                } else {
+                  file.abort();
+                  fail(false);
+                }
+              });
     }
 
     /** Writes several chunks per background task, because each task may queue behind a build. */
@@ -135,24 +178,30 @@ final class SnapshotFetch {
           file::abort);
     }
 
-    private <T> void runFileOperation(Supplier<T> operation, Consumer<T> onSuccess, Runnable onFailure) {
-      context.workers().submit(
-          Workers.Lane.COPY,
-          () -> {
-            try {
-              return Optional.of(operation.get());
-            } catch (UncheckedIOException e) {
-              LOGGER.warn("Cannot store a snapshot of {}: {}", Ids.formatGroup(replica.getGroupId()), e.getMessage());
-              return Optional.<T>empty();
-            }
-          },
-          result ->
-              result.ifPresentOrElse(
-                  onSuccess,
-                  () -> {
-                    onFailure.run();
-                    fail(false);
-                  }));
+    private <T> void runFileOperation(
+        Supplier<T> operation, Consumer<T> onSuccess, Runnable onFailure) {
+      context
+          .workers()
+          .submit(
+              Workers.Lane.COPY,
+              () -> {
+                try {
+                  return Optional.of(operation.get());
+                } catch (UncheckedIOException e) {
+                  LOGGER.warn(
+                      "Cannot store a snapshot of {}: {}",
+                      Ids.formatGroup(replica.getGroupId()),
+                      e.getMessage());
+                  return Optional.<T>empty();
+                }
+              },
+              result ->
+                  result.ifPresentOrElse(
+                      onSuccess,
+                      () -> {
+                        onFailure.run();
+                        fail(false);
+                      }));
     }
 
     private void openStores() {

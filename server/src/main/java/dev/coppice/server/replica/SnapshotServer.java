@@ -1,5 +1,24 @@
 package dev.coppice.server.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.index.StoreManifest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.NodeMessage.ChunkReply;
+import dev.coppice.server.message.NodeMessage.ChunkRequest;
+import dev.coppice.server.message.NodeMessage.SnapshotOffer;
+import dev.coppice.server.message.NodeMessage.SnapshotRelease;
+import dev.coppice.server.message.NodeMessage.SnapshotRequest;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+
 /** Serves snapshots to new and lagging replicas, within this node's copy budget. */
 public final class SnapshotServer {
   private static final int MAX_SESSION_COUNT = 3;
@@ -41,14 +60,23 @@ public final class SnapshotServer {
     var session = new Session(new PinnedImage(replica.getMachine()), context.nanoTime());
     if (session.fileIds.length > 0 && sessions.size() >= MAX_SESSION_COUNT) {
       session.pinned.close();
-      request.replyError(ErrorCode.OVERLOADED, "the node already serves %d snapshots".formatted(sessions.size()));
+      request.replyError(
+          ErrorCode.OVERLOADED, "the node already serves %d snapshots".formatted(sessions.size()));
       return;
     }
     long sessionId = context.scheduler().getRandom().nextLong();
-    long[] fileSizes = Arrays.stream(session.fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray();
-    request.reply(new SnapshotOffer(sessionId, replica.getRaft().getPersistentState().snapshot(), session.pinned.getImage(), fileSizes));
+    long[] fileSizes =
+        Arrays.stream(session.fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray();
+    request.reply(
+        new SnapshotOffer(
+            sessionId,
+            replica.getRaft().getPersistentState().snapshot(),
+            session.pinned.getImage(),
+            fileSizes));
     for (StoreManifest store : session.pinned.getImage().stores()) {
-      context.counters().add(Counter.COPIED_BYTES, (long) Float.BYTES * store.bufferedVectors().length);
+      context
+          .counters()
+          .add(Counter.COPIED_BYTES, (long) Float.BYTES * store.bufferedVectors().length);
     }
     if (session.fileIds.length == 0) {
       session.pinned.close();
@@ -93,7 +121,8 @@ public final class SnapshotServer {
     session.lastUseNanos = context.nanoTime();
     MemorySegment file = mapFile(message.fileId());
     long byteCount = Math.min(context.tuning().chunkBytes(), file.byteSize() - message.offset());
-    request.reply(new ChunkReply(file.asSlice(message.offset(), byteCount).toArray(ValueLayout.JAVA_BYTE)));
+    request.reply(
+        new ChunkReply(file.asSlice(message.offset(), byteCount).toArray(ValueLayout.JAVA_BYTE)));
     context.counters().add(Counter.COPIED_BYTES, byteCount);
     context.counters().add(Counter.COPY_NANOS, context.nanoTime() - session.lastUseNanos);
   }

@@ -1,5 +1,9 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.index.PointStore;
+import dev.coppice.protocol.message.Message;
+import java.util.List;
+
 /** The replicated state of a group. What {@link #apply} decides depends on the log alone. */
 public interface StateMachine {
   /** Applies a committed command, and returns the reply for its proposer. */

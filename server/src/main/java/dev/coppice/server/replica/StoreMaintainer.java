@@ -1,5 +1,24 @@
 package dev.coppice.server.replica;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.index.MaintenanceTask;
+import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Runs the flushes and merges of the replicas' stores, and checkpoints the replicas afterwards. */
 final class StoreMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreMaintainer.class);
@@ -10,7 +29,10 @@ final class StoreMaintainer {
 
   private final NodeContext context;
 
-  /** The replicas that may need work, in the order of their turns, with the time of their last write. */
+  /**
+   * The replicas that may need work, in the order of their turns, with the time of their last
+   * write.
+   */
   private final Map<Replica, Long> lastWriteNanos = new LinkedHashMap<>();
 
   private final Set<Replica> checkpointsDue = new HashSet<>();
@@ -30,12 +52,14 @@ final class StoreMaintainer {
   private void schedulePoll() {
     if (!isPollScheduled && !lastWriteNanos.isEmpty()) {
       isPollScheduled = true;
-      context.scheduler().schedule(
-          POLL_INTERVAL_NANOS,
-          () -> {
-            isPollScheduled = false;
-            startTasks();
-          });
+      context
+          .scheduler()
+          .schedule(
+              POLL_INTERVAL_NANOS,
+              () -> {
+                isPollScheduled = false;
+                startTasks();
+              });
     }
   }
 
@@ -66,42 +90,51 @@ final class StoreMaintainer {
 
   private void runTask(Replica replica, PointStore store, MaintenanceTask task, long writeNanos) {
     runningCount++;
-    context.workers().submit(
-        Workers.Lane.BACKGROUND,
-        () -> {
-          try {
-            task.run();
-            return true;
-          } catch (UncheckedIOException e) {
-            LOGGER.warn("Cannot write a segment of {}: {}", Ids.formatGroup(replica.getGroupId()), e.getMessage());
-            return false;
-          }
-        },
-        isWritten -> {
-          runningCount--;
-          store.finishMaintenance(task);
-          context.counters().increment(isWritten ? Counter.MAINTENANCE_TASKS : Counter.MAINTENANCE_FAILURES);
-          if (isWritten) {
-            scheduleCheckpoint(replica);
-          } else {
-            pausedUntilNanos = context.nanoTime() + FAILURE_BACKOFF_NANOS;
-          }
-          lastWriteNanos.putIfAbsent(replica, writeNanos);
-          startTasks();
-        });
+    context
+        .workers()
+        .submit(
+            Workers.Lane.BACKGROUND,
+            () -> {
+              try {
+                task.run();
+                return true;
+              } catch (UncheckedIOException e) {
+                LOGGER.warn(
+                    "Cannot write a segment of {}: {}",
+                    Ids.formatGroup(replica.getGroupId()),
+                    e.getMessage());
+                return false;
+              }
+            },
+            isWritten -> {
+              runningCount--;
+              store.finishMaintenance(task);
+              context
+                  .counters()
+                  .increment(isWritten ? Counter.MAINTENANCE_TASKS : Counter.MAINTENANCE_FAILURES);
+              if (isWritten) {
+                scheduleCheckpoint(replica);
+              } else {
+                pausedUntilNanos = context.nanoTime() + FAILURE_BACKOFF_NANOS;
+              }
+              lastWriteNanos.putIfAbsent(replica, writeNanos);
+              startTasks();
+            });
   }
 
   /** A checkpoint frees the files that a merge replaced, and spares a restart the replay. */
   private void scheduleCheckpoint(Replica replica) {
     if (checkpointsDue.add(replica)) {
-      context.scheduler().schedule(
-          CHECKPOINT_DELAY_NANOS,
-          () -> {
-            checkpointsDue.remove(replica);
-            if (!replica.isClosed()) {
-              replica.checkpoint();
-            }
-          });
+      context
+          .scheduler()
+          .schedule(
+              CHECKPOINT_DELAY_NANOS,
+              () -> {
+                checkpointsDue.remove(replica);
+                if (!replica.isClosed()) {
+                  replica.checkpoint();
+                }
+              });
     }
   }
 }

@@ -1,6 +1,8 @@
 package dev.coppice.server.runtime;
 
-/** A node's monotonic counters, on the owner thread. Simulations read them to show their coverage. */
+/**
+ * A node's monotonic counters, on the owner thread. Simulations read them to show their coverage.
+ */
 public final class Counters {
   /** What is counted. */
   public enum Counter {

@@ -1,5 +1,15 @@
 package dev.coppice.server.runtime;
 
+import dev.coppice.index.PointStore;
+import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Scheduler;
+
 /** The services of a node that has joined a cluster. All of them belong to the owner thread. */
 public record NodeContext(
     long nodeId,
@@ -25,7 +35,9 @@ public record NodeContext(
     return new PointStore(getSettings().dimension(), isSearchable, catalog, tuning.store());
   }
 
-  /** Sends a one-way message, or drops it and refreshes the map if the node's address is unknown. */
+  /**
+   * Sends a one-way message, or drops it and refreshes the map if the node's address is unknown.
+   */
   public void sendToNode(long toNodeId, Message message) {
     String address = map.getAddress(toNodeId);
     if (address != null) {

@@ -1,5 +1,10 @@
 package dev.coppice.server.runtime;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.index.StoreOptions;
+import dev.coppice.raft.RaftOptions;
+
 /**
  * The sizes and intervals of a node. Production uses the defaults; the simulator shrinks them so
  * that a small run reaches flushes, snapshots and log truncation.
@@ -8,8 +13,20 @@ package dev.coppice.server.runtime;
  * @param minWalBytes the WAL size above which old checkpoints are rewritten
  * @param chunkBytes the size of one message of a snapshot, a handoff or a batch of writes
  */
-public record NodeTuning(RaftOptions raft, StoreOptions store, long walFileBytes, long minWalBytes, int chunkBytes, long scrubIntervalNanos) {
+public record NodeTuning(
+    RaftOptions raft,
+    StoreOptions store,
+    long walFileBytes,
+    long minWalBytes,
+    int chunkBytes,
+    long scrubIntervalNanos) {
   public static NodeTuning createDefault() {
-    return new NodeTuning(RaftOptions.createDefault(), StoreOptions.DEFAULT, 32 << 20, 96 << 20, 512 << 10, SECONDS.toNanos(30));
+    return new NodeTuning(
+        RaftOptions.createDefault(),
+        StoreOptions.DEFAULT,
+        32 << 20,
+        96 << 20,
+        512 << 10,
+        SECONDS.toNanos(30));
   }
 }

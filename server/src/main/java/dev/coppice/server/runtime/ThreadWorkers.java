@@ -23,6 +23,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService scanPool;
   private final ExecutorService logThread;
   private final ExecutorService backgroundPool;
+  private final ExecutorService copyPool;
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
   private volatile boolean isClosed;
@@ -38,6 +39,8 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     scanPool =
         Executors.newFixedThreadPool(getParallelism(Lane.SCAN), createThreadFactory("scan-"));
     logThread = Executors.newSingleThreadExecutor(createThreadFactory("log-"));
+    copyPool =
+        Executors.newFixedThreadPool(getParallelism(Lane.COPY), createThreadFactory("copy-"));
     ThreadFactory backgroundThreads = createThreadFactory("background-");
     backgroundPool =
         Executors.newFixedThreadPool(
@@ -68,6 +71,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
           case SCAN -> scanPool;
           case LOG -> logThread;
           case BACKGROUND -> backgroundPool;
+          case COPY -> copyPool;
         };
     executeUnlessClosed(
         pool,
@@ -103,6 +107,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     return switch (lane) {
       case SCAN -> Math.max(1, coreCount - 1);
       case LOG -> 1;
+      case COPY -> 2;
       // At least two, so that file I/O does not wait behind a build.
       case BACKGROUND -> Math.max(2, coreCount);
     };
@@ -127,6 +132,6 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    List.of(scanPool, logThread, backgroundPool).forEach(ExecutorService::close);
+    List.of(scanPool, logThread, backgroundPool, copyPool).forEach(ExecutorService::close);
   }
 }

@@ -1,7 +1,5 @@
-package dev.coppice.client.core;
+package dev.coppice.client;
 
-import dev.coppice.client.WriteException;
-import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;

@@ -1,4 +1,4 @@
-package dev.coppice.client.core;
+package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 

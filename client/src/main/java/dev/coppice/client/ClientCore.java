@@ -1,15 +1,11 @@
-package dev.coppice.client.core;
+package dev.coppice.client;
 
-import dev.coppice.client.ClientStats;
-import dev.coppice.client.Query;
-import dev.coppice.client.SearchResult;
-import dev.coppice.client.WriteIdentity;
-import dev.coppice.protocol.cluster.ClusterMap;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.GetReply;
 import dev.coppice.protocol.message.ClientMessage.GetRequest;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.ReplicaPreference;
@@ -70,7 +66,7 @@ public final class ClientCore {
         caller.getHedgeCount());
   }
 
-  public AdminSender getAdmin() {
+  AdminSender getAdmin() {
     return adminSender;
   }
 

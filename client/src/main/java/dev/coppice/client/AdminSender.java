@@ -1,11 +1,10 @@
-package dev.coppice.client.core;
+package dev.coppice.client;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
-import dev.coppice.protocol.cluster.ClusterMap;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -19,6 +18,7 @@ import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.NoReply;
@@ -32,9 +32,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the requests of operators and tools. */
-public final class AdminSender {
+final class AdminSender {
   /** One page of an export, with the node that holds the cursor for the next one. */
-  public record ExportPage(ExportReply reply, String address) {}
+  record ExportPage(ExportReply reply, String address) {}
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -55,7 +55,7 @@ public final class AdminSender {
     this.timeoutNanos = timeoutNanos;
   }
 
-  public CompletableFuture<ClusterStatus> getStatus() {
+  CompletableFuture<ClusterStatus> getStatus() {
     var future = new CompletableFuture<ClusterStatus>();
     callAnyNode(
         new StatusRequest(),
@@ -64,7 +64,7 @@ public final class AdminSender {
     return future;
   }
 
-  public CompletableFuture<NodeStats> getNodeStats(String address) {
+  CompletableFuture<NodeStats> getNodeStats(String address) {
     var future = new CompletableFuture<NodeStats>();
     rpc.call(
         address,
@@ -75,7 +75,7 @@ public final class AdminSender {
     return future;
   }
 
-  public CompletableFuture<@Nullable Void> setDraining(String address, boolean isDraining) {
+  CompletableFuture<@Nullable Void> setDraining(String address, boolean isDraining) {
     var future = new CompletableFuture<@Nullable Void>();
     callAnyNode(
         new DrainRequest(address, isDraining),
@@ -85,19 +85,19 @@ public final class AdminSender {
   }
 
   /** Brings the cached map up to date with some node. */
-  public CompletableFuture<@Nullable Void> syncMap() {
+  CompletableFuture<@Nullable Void> syncMap() {
     var future = new CompletableFuture<@Nullable Void>();
     synchronizer.sync(synchronizer.chooseAnyAddress(), () -> future.complete(null));
     return future;
   }
 
   /** Returns whether the cached tree is a single leaf, which a bulk import can still divide. */
-  public boolean isUndivided() {
+  boolean isUndivided() {
     return getRoot().isLeaf();
   }
 
   /** Grafts {@code plan} at the root. It has no effect if the root has been divided. */
-  public CompletableFuture<@Nullable Void> partition(BulkPlan plan) {
+  CompletableFuture<@Nullable Void> partition(BulkPlan plan) {
     var future = new CompletableFuture<@Nullable Void>();
     long label = getRoot().owner();
     caller.callLeader(
@@ -109,8 +109,7 @@ public final class AdminSender {
   }
 
   /** Reads the page of an ID shard after {@code previous}, or the first page of a new snapshot. */
-  public CompletableFuture<ExportPage> readExportPage(
-      int shardIndex, @Nullable ExportPage previous) {
+  CompletableFuture<ExportPage> readExportPage(int shardIndex, @Nullable ExportPage previous) {
     var future = new CompletableFuture<ExportPage>();
     BiConsumer<Message, @Nullable String> onReply =
         (reply, address) ->

@@ -1,14 +1,12 @@
-package dev.coppice.client.core;
+package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.coppice.client.Query;
-import dev.coppice.client.SearchResult;
-import dev.coppice.protocol.cluster.ClusterMap;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.ReplicaPreference;

@@ -1,14 +1,14 @@
-package dev.coppice.client.core;
+package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.coppice.protocol.cluster.ClusterMap;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.List;
