@@ -31,6 +31,9 @@ import java.util.random.RandomGenerator;
 
 /** Turns an order of the planner into the {@code Begin} entry of a handoff, or declines it. */
 final class OperationStarter {
+  /** Bounds the CPU time of a plan, which competes with queries. */
+  private static final int MAX_SAMPLE_COMPONENTS = 1 << 20;
+
   private final NodeContext context;
   private final Replica replica;
   private final Cell cell;
@@ -141,9 +144,12 @@ final class OperationStarter {
     context
         .workers()
         .submit(
-            Workers.Lane.BACKGROUND,
+            Workers.Lane.COPY,
             () -> {
-              float[] points = snapshot.sampleVectors(CellSample.MAX_POINT_COUNT, random);
+              float[] points =
+                  snapshot.sampleVectors(
+                      Math.min(CellSample.MAX_POINT_COUNT, MAX_SAMPLE_COMPONENTS / dimension),
+                      random);
               return plan.apply(
                   new CellSample(
                       dimension,

@@ -2,7 +2,6 @@ package dev.coppice.server.idshard;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Ids;
@@ -63,6 +62,12 @@ final class AdmissionRound {
 
   /** Admits or answers {@code write}, and returns true; or returns false if it must wait. */
   boolean offer(PendingWrite write) {
+    write.dropOutdatedRoutes(context.map());
+    write.probedLabels.removeIf(
+        (long label) -> checkCell(write, label) != CellWriter.Health.PROBING);
+    if (!write.probedLabels.isEmpty()) {
+      return false;
+    }
     WriteRequest message = write.message;
     if (!requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
@@ -140,11 +145,10 @@ final class AdmissionRound {
               .formatted(Long.toUnsignedString(id));
       return CellWriter.Health.UNAVAILABLE;
     }
-    RoutingTree tree = context.map().getTree();
     if (message.vectors().length > 0) {
-      TreeNode leaf = tree.findLeaf(message.vectors(), row * dimension);
+      TreeNode leaf = write.findNewLeaf(context.map(), row);
       newLeaves.put(id, leaf);
-      CellWriter.Health health = checkCell(write, leaf.owner());
+      CellWriter.Health health = checkOwner(write, leaf);
       if (health != CellWriter.Health.AVAILABLE) {
         return health;
       }
@@ -152,11 +156,25 @@ final class AdmissionRound {
     Row old = shard.getRows().find(id);
     return old == null
         ? CellWriter.Health.AVAILABLE
-        : checkCell(write, tree.findLeaf(old.vector()).owner());
+        : checkOwner(write, context.map().getTree().findLeaf(old.vector()));
+  }
+
+  private CellWriter.Health checkOwner(PendingWrite write, TreeNode leaf) {
+    CellWriter.Health health = checkCell(write, leaf.owner());
+    if (health == CellWriter.Health.PROBING) {
+      write.probedLabels.add(leaf.owner());
+    }
+    return health;
   }
 
   private CellWriter.Health checkCell(PendingWrite write, long label) {
+    if (write.availableLabels.contains(label)) {
+      return CellWriter.Health.AVAILABLE;
+    }
     CellWriter.Health health = cellWriter.checkHealth(label, leader);
+    if (health == CellWriter.Health.AVAILABLE) {
+      write.availableLabels.add(label);
+    }
     if (health == CellWriter.Health.UNAVAILABLE && write.refusalReason.isEmpty()) {
       write.refusalReason =
           Ids.formatGroup(label) + " is unavailable: no majority of its replicas answered";

@@ -2,14 +2,18 @@ package dev.coppice.server.idshard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A write request at a shard's leader, from its arrival until its reply. */
 final class PendingWrite {
@@ -24,6 +28,20 @@ final class PendingWrite {
   /** The ids whose intents the cells have not applied yet. */
   private final LongSet openIds = new LongOpenHashSet();
 
+  /**
+   * The cells whose probes the request waits for. Its rows are not examined again until they end.
+   */
+  final LongSet probedLabels = new LongOpenHashSet(2);
+
+  /** The cells that have shown a majority while the request waited. */
+  final LongSet availableLabels = new LongOpenHashSet(2);
+
+  /**
+   * The leaf of each row's vector in the tree at {@code treeChangeCount}, or null if not routed.
+   */
+  private final @Nullable TreeNode[] newLeaves;
+
+  private long treeChangeCount;
   private final Request request;
   private final Scheduler.Timer timer;
   String refusalReason = "";
@@ -37,6 +55,7 @@ final class PendingWrite {
   PendingWrite(Scheduler scheduler, WriteRequest message, Request request) {
     this.message = message;
     this.request = request;
+    newLeaves = new @Nullable TreeNode[message.ids().length];
     timer =
         scheduler.schedule(
             (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis())),
@@ -45,6 +64,23 @@ final class PendingWrite {
 
   boolean isAnswered() {
     return isAnswered;
+  }
+
+  void dropOutdatedRoutes(ClusterMap map) {
+    if (treeChangeCount != map.getTreeChangeCount()) {
+      treeChangeCount = map.getTreeChangeCount();
+      Arrays.fill(newLeaves, null);
+      probedLabels.clear();
+    }
+  }
+
+  TreeNode findNewLeaf(ClusterMap map, int row) {
+    TreeNode leaf = newLeaves[row];
+    if (leaf == null) {
+      leaf = map.getTree().findLeaf(message.vectors(), row * map.getSettings().dimension());
+      newLeaves[row] = leaf;
+    }
+    return leaf;
   }
 
   void waitFor(IntentTask task) {

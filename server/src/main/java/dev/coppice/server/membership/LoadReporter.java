@@ -68,6 +68,7 @@ public final class LoadReporter {
   public NodeStats getStats() {
     List<NodeStats.Counter> counters =
         Arrays.stream(Counter.values())
+            .filter(counter -> counter != Counter.COPIED_BYTES)
             .map(
                 counter ->
                     new NodeStats.Counter(

@@ -5,6 +5,7 @@ import dev.coppice.server.storage.WriteAheadLog;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -77,7 +78,8 @@ final class CheckpointTracker {
   void releaseFile(long fileId) {
     if (fileReferenceCounts.containsKey(fileId)) {
       releasedFileIds.add(fileId);
-    } else {
+    } else if (LongArrayList.wrap(segments.listFileIds()).contains(fileId)) {
+      // A failed open releases its files twice: through the stores that did open, and by id.
       segments.unlink(fileId);
     }
   }

@@ -13,7 +13,7 @@ public final class ProcessPriority {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProcessPriority.class);
 
   /** Against a busy thread of normal priority this gets about a tenth of a core. */
-  private static final int LOW_PRIORITY_NICE_VALUE = 10;
+  private static final int LOW_PRIORITY_NICE_VALUE = 4;
 
   private ProcessPriority() {}
 

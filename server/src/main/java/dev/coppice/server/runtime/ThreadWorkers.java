@@ -107,7 +107,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     return switch (lane) {
       case SCAN -> Math.max(1, coreCount - 1);
       case LOG -> 1;
-      case COPY -> 2;
+      case COPY -> 4;
       // At least two, so that file I/O does not wait behind a build.
       case BACKGROUND -> Math.max(2, coreCount);
     };

@@ -11,9 +11,9 @@ public interface Workers {
     SCAN,
     /** WAL writes and fsync, in order, on one thread. */
     LOG,
-    /** Segment builds, split planning and file I/O, at a lower priority than queries. */
+    /** Segment builds and scrubbing, at a lower priority than queries. */
     BACKGROUND,
-    /** Short reads and writes of copies and exports, which must not queue behind a build. */
+    /** Split planning, copies and exports, which must not queue behind a build. */
     COPY
   }
 
