@@ -1,0 +1,19 @@
+# Departure horizon
+
+This was decided by reasoning. The alternatives were not built or measured.
+
+**Problem.** While a point moves between cells, a query can scan the new cell before the insertion and the old cell after
+the removal, and miss the point.
+
+The initial design stored departure records in the replicated state, kept them for longer than the maximum query deadline
+and moved them with their leaves. That deadline is 60 s, so 5,000 moving writes/s retain 300,000 records of two vectors
+each. By estimate, checking them all would cost as much as a cell scan. Snapshots and handoffs would also carry them.
+
+**Choice, a deviation from that design.** Only a removal after the query's start matters. Each replica keeps records in
+memory, stamped with its own clock, and searches back only as far as the query's age plus an allowance for transit. It
+keeps 5 s or 20,000 records. The *horizon* is the time since which the records are complete; eviction, a restart, a snapshot
+or a change of ownership advances it. A query with several scans that is older than a horizon restarts, with a larger
+allowance. A move within one cell needs no record, because a scan reads the cell atomically.
+
+**Costs.** Queries in flight across a handoff run twice. A query that always outlasts the horizon fails at its deadline.
+Comparing durations across nodes assumes clock rates within 5%.
