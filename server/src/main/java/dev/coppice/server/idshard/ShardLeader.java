@@ -8,6 +8,7 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardLeader implements LeaderRole {
   /** Completions wait this long for a batch that would be proposed anyway. */
-  private static final long COMPLETION_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long COMPLETION_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   private static final int MAX_WAITING_COUNT = 4096;
 
@@ -46,6 +47,7 @@ public final class ShardLeader implements LeaderRole {
   private final Long2ObjectMap<IntentTask> openTasks = new Long2ObjectOpenHashMap<>();
   private final LongArrayList completedVersions = new LongArrayList();
   private @Nullable AdmissionRound roundInFlight;
+  private Scheduler.@Nullable Timer completionTimer;
   private long waitingRowCount;
   private long lastBatchNanos;
   private boolean isAdmissionScheduled;
@@ -145,14 +147,15 @@ public final class ShardLeader implements LeaderRole {
     context.counters().increment(Counter.POINTS_WRITTEN);
     task.waiters.forEach(write -> write.onTaskDone(task));
     if (completedVersions.isEmpty()) {
-      context
-          .scheduler()
-          .schedule(
-              COMPLETION_DELAY_NANOS,
-              () -> {
-                isCompletionDue = !completedVersions.isEmpty();
-                scheduleAdmission();
-              });
+      completionTimer =
+          context
+              .scheduler()
+              .schedule(
+                  COMPLETION_DELAY_NANOS,
+                  () -> {
+                    isCompletionDue = true;
+                    scheduleAdmission();
+                  });
     }
     completedVersions.add(task.intent.version());
     if (!waitingWrites.isEmpty()) {
@@ -207,6 +210,9 @@ public final class ShardLeader implements LeaderRole {
             new ShardBatch(elapsedMillis, completedVersions.toLongArray(), round.admissions));
     completedVersions.clear();
     isCompletionDue = false;
+    if (completionTimer != null) {
+      completionTimer.cancel();
+    }
     roundInFlight = round;
     replica.propose(
         command,

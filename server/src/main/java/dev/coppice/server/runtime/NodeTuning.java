@@ -1,5 +1,6 @@
 package dev.coppice.server.runtime;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.StoreOptions;
@@ -22,7 +23,8 @@ public record NodeTuning(
     long scrubIntervalNanos) {
   public static NodeTuning createDefault() {
     return new NodeTuning(
-        RaftOptions.createDefault(),
+        RaftOptions.createDefault()
+            .withElectionTimeout(MILLISECONDS.toNanos(400), MILLISECONDS.toNanos(600)),
         StoreOptions.DEFAULT,
         32 << 20,
         96 << 20,
