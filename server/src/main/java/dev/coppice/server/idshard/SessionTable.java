@@ -2,6 +2,7 @@ package dev.coppice.server.idshard;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import dev.coppice.protocol.message.Limits;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,9 @@ final class SessionTable {
    * Far longer than the longest request timeout, so that a forgotten request is no longer retried.
    */
   private static final long RETENTION_MILLIS = MINUTES.toMillis(30);
+
+  /** The retention above {@link #MAX_SESSION_COUNT} sessions: twice the longest request timeout. */
+  private static final long MIN_RETENTION_MILLIS = 2L * Limits.MAX_TIMEOUT_MILLIS;
 
   private static final int MAX_SESSION_COUNT = 20_000;
 
@@ -107,9 +111,9 @@ final class SessionTable {
 
   void advanceClock(long elapsedMillis) {
     clockMillis += elapsedMillis;
-    while (sessions.size() > MAX_SESSION_COUNT
-        || (!sessions.isEmpty()
-            && clockMillis - sessions.firstEntry().getValue().lastUseMillis > RETENTION_MILLIS)) {
+    while (!sessions.isEmpty()
+        && clockMillis - sessions.firstEntry().getValue().lastUseMillis
+            > (sessions.size() > MAX_SESSION_COUNT ? MIN_RETENTION_MILLIS : RETENTION_MILLIS)) {
       sessions.pollFirstEntry();
     }
   }

@@ -16,7 +16,9 @@ import java.util.stream.LongStream;
 
 /**
  * Detects a disk that holds less than the node once announced, such as an old copy. Peers remember
- * the WAL position in each Raft message; a restarted node asks them before it votes or answers.
+ * the WAL position in each Raft message; a restarted node asks them before it votes or answers. A
+ * witness that was silent then refuses every later message of that run, so the node can never form
+ * a majority with it.
  */
 public final class RollbackDetector {
   private static final long SILENT_PEER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
@@ -55,11 +57,12 @@ public final class RollbackDetector {
    */
   public boolean witness(DiskPosition position) {
     DiskPosition known = store.getWitnessedPosition(position.nodeId());
-    if (position.durableSequence() >= known.durableSequence()) {
-      store.witness(position);
-    } else if (position.bootId() != known.bootId()) {
+    if (position.bootId() != known.bootId() && position.bootSequence() < known.durableSequence()) {
       context.sendToNode(position.nodeId(), new WitnessReport(known));
       return false;
+    }
+    if (position.durableSequence() >= known.durableSequence()) {
+      store.witness(position);
     }
     return true;
   }

@@ -26,8 +26,10 @@ public sealed interface NodeMessage extends Message {
   /** The seed's identity, and its map unless it has no cluster yet. */
   record JoinReply(NodeRecord node, @Nullable MapDelta map) implements NodeMessage {}
 
-  /** How far a node's WAL was durable during the run that {@code bootId} names. */
-  record DiskPosition(long nodeId, long bootId, long durableSequence) {}
+  /**
+   * How far a node's WAL was durable at the start of the run that {@code bootId} names, and since.
+   */
+  record DiskPosition(long nodeId, long bootId, long bootSequence, long durableSequence) {}
 
   /** Asks for the highest {@link DiskPosition} that the receiver has seen from a node. */
   record WitnessRequest(long nodeId) implements NodeMessage {}

@@ -1,5 +1,6 @@
 package dev.coppice.server.persistence;
 
+import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import dev.coppice.server.storage.WriteAheadLog;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -20,6 +21,7 @@ final class CheckpointTracker {
 
   private final WriteAheadLog wal;
   private final DiskSegmentStorage segments;
+  private final Workers workers;
 
   /** The newest checkpoint of each subject, oldest first. */
   private final Long2ObjectLinkedOpenHashMap<Checkpoint> newest =
@@ -33,9 +35,11 @@ final class CheckpointTracker {
   /** Files that no store uses any more and that a checkpoint still names. */
   private final LongSet releasedFileIds = new LongOpenHashSet();
 
+  private final LongSet unlinkingFileIds = new LongOpenHashSet();
   private long checkpointBytes;
 
-  CheckpointTracker(WriteAheadLog wal, DiskSegmentStorage segments) {
+  CheckpointTracker(WriteAheadLog wal, DiskSegmentStorage segments, Workers workers) {
+    this.workers = workers;
     this.wal = wal;
     this.segments = segments;
     segments.setDeletionListener(this::releaseFile);
@@ -67,7 +71,7 @@ final class CheckpointTracker {
             if (fileReferenceCounts.addTo(fileId, -1) == 1) {
               fileReferenceCounts.remove(fileId);
               if (releasedFileIds.remove(fileId)) {
-                segments.unlink(fileId);
+                unlink(fileId);
               }
             }
           }
@@ -78,9 +82,23 @@ final class CheckpointTracker {
   void releaseFile(long fileId) {
     if (fileReferenceCounts.containsKey(fileId)) {
       releasedFileIds.add(fileId);
-    } else if (LongArrayList.wrap(segments.listFileIds()).contains(fileId)) {
-      // A failed open releases its files twice: through the stores that did open, and by id.
-      segments.unlink(fileId);
+    } else {
+      unlink(fileId);
+    }
+  }
+
+  /** Deleting a file can wait for the file system's journal, so it leaves the owner thread. */
+  private void unlink(long fileId) {
+    // A failed open releases its files twice: through the stores that did open, and by id.
+    if (LongArrayList.wrap(segments.listFileIds()).contains(fileId)
+        && unlinkingFileIds.add(fileId)) {
+      workers.submit(
+          Workers.Lane.BACKGROUND,
+          () -> {
+            segments.unlink(fileId);
+            return true;
+          },
+          _ -> unlinkingFileIds.remove(fileId));
     }
   }
 

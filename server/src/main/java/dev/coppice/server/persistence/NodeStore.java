@@ -59,7 +59,7 @@ public final class NodeStore {
     bootSequence = wal.getLastSequence();
     bootId = scheduler.getRandom().nextLong();
     segments = new DiskSegmentStorage(disk);
-    checkpoints = new CheckpointTracker(wal, segments);
+    checkpoints = new CheckpointTracker(wal, segments, workers);
     List<RecoveredState.RecoveredReplica> replicas = state.takeReplicas();
     replicas.sort(Comparator.comparingLong(RecoveredState.RecoveredReplica::sequence));
     // The old node checkpoint is somewhere in the log, so all of it stays until the new one is
@@ -102,11 +102,11 @@ public final class NodeStore {
 
   /** Returns the position of the disk when this run started. */
   public DiskPosition getBootPosition() {
-    return new DiskPosition(state.nodeId, bootId, bootSequence);
+    return new DiskPosition(state.nodeId, bootId, bootSequence, bootSequence);
   }
 
   public DiskPosition getPosition() {
-    return new DiskPosition(state.nodeId, bootId, wal.getDurableSequence());
+    return new DiskPosition(state.nodeId, bootId, bootSequence, wal.getDurableSequence());
   }
 
   /** Returns the replicas that the WAL held, once. */
@@ -158,7 +158,7 @@ public final class NodeStore {
   }
 
   public DiskPosition getWitnessedPosition(long nodeId) {
-    return state.witnessedPositions.getOrDefault(nodeId, new DiskPosition(nodeId, 0, 0));
+    return state.witnessedPositions.getOrDefault(nodeId, new DiskPosition(nodeId, 0, 0, 0));
   }
 
   /** Remembers a position that is at least as high as the last one of that node. */
