@@ -19,6 +19,8 @@ final class FaultInjector {
   private enum Fault {
     KILL,
     POWER_LOSS,
+    CLUSTER_POWER_LOSS,
+    CRASH_IN_DISK_OPERATION,
     PAUSE,
     PARTITION,
     ONE_WAY_PARTITION,
@@ -92,6 +94,17 @@ final class FaultInjector {
         "%s address=%s durationNanos=%d".formatted(fault, machine.getAddress(), durationNanos));
     switch (fault) {
       case KILL, POWER_LOSS -> machine.crash(durationNanos, fault == Fault.POWER_LOSS);
+      case CLUSTER_POWER_LOSS -> {
+        enabledFaults.remove(fault);
+        machines.stream()
+            .filter(SimulatedMachine::isRunning)
+            .forEach(
+                running ->
+                    running.crash(
+                        events.drawDuration(50, MAX_FAULT_MILLIS), /* isPowerLoss= */ true));
+      }
+      case CRASH_IN_DISK_OPERATION ->
+          machine.crashDuringDiskOperation(durationNanos / 2, durationNanos / 2);
       case PAUSE -> machine.pause(durationNanos);
       case CONNECTION_RESET -> network.closeConnections(machine.getAddress());
       case PARTITION, ONE_WAY_PARTITION ->

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An address and a disk, on which successive processes run the production {@link Node}. */
 final class SimulatedMachine {
+  private static final int MEAN_OPERATIONS_BEFORE_CRASH = 10;
+
   private final EventQueue events;
   private final SimulatedNetwork network;
   private final NodeConfig config;
@@ -35,7 +37,7 @@ final class SimulatedMachine {
   }
 
   boolean isReady() {
-    return node != null && node.isReady();
+    return isRunning() && node != null && node.isReady();
   }
 
   void pause(long durationNanos) {
@@ -60,6 +62,24 @@ final class SimulatedMachine {
       network.closeConnections(getAddress());
     }
     events.schedule(downtimeNanos, () -> process = startProcess());
+  }
+
+  /**
+   * Crashes before a random disk operation within {@code windowNanos}. That interrupts a task, for
+   * example between a write and its fsync; the rest of the task affects a discarded disk.
+   */
+  void crashDuringDiskOperation(long windowNanos, long downtimeNanos) {
+    long deadlineNanos = events.getNowNanos() + windowNanos;
+    disk.setOperationListener(
+        () -> {
+          if (isRunning()
+              && events.getNowNanos() < deadlineNanos
+              && events.getRandom().nextInt(MEAN_OPERATIONS_BEFORE_CRASH) == 0) {
+            coverage.increment("disk_operations_interrupted");
+            disk = disk.copy();
+            crash(downtimeNanos, /* isPowerLoss= */ events.getRandom().nextInt(4) > 0);
+          }
+        });
   }
 
   /** Gives the next process {@code newDisk}, as it would be after a power loss. */

@@ -116,6 +116,9 @@ final class SimulatedNetwork {
 
     @Override
     public void send(Envelope envelope) {
+      if (!owner.process.isAlive()) {
+        return;
+      }
       byte[] frame = CODEC.encode(envelope);
       transmit(
           owner.address,
@@ -123,7 +126,7 @@ final class SimulatedNetwork {
           () -> {
             Endpoint peer = endpoints.get(peerAddress);
             if (peer != null && peer.process.isAlive()) {
-              peer.receive(new InboundConnection(this), frame);
+              peer.receive(new InboundConnection(peer, this), frame);
             } else {
               reportDisconnect();
             }
@@ -142,17 +145,22 @@ final class SimulatedNetwork {
   }
 
   private final class InboundConnection implements Connection {
+    private final Endpoint owner;
     private final OutboundConnection remoteEnd;
 
-    InboundConnection(OutboundConnection remoteEnd) {
+    InboundConnection(Endpoint owner, OutboundConnection remoteEnd) {
+      this.owner = owner;
       this.remoteEnd = remoteEnd;
     }
 
     @Override
     public void send(Envelope envelope) {
+      if (!owner.process.isAlive()) {
+        return;
+      }
       byte[] frame = CODEC.encode(envelope);
       Endpoint peer = remoteEnd.owner;
-      transmit(remoteEnd.peerAddress, peer.address, () -> peer.receive(remoteEnd, frame));
+      transmit(owner.address, peer.address, () -> peer.receive(remoteEnd, frame));
     }
 
     @Override
