@@ -52,3 +52,10 @@ Sockets, TLS, HTTP, races between real threads, full or corrupt disks, drains, a
 and load-based rebalancing under real load. Clocks drift by at most 0.05%. Each read is checked
 against the writes, not against other reads, and a write with an unknown outcome stays a possible
 state for the rest of the run.
+
+## Results
+
+With all faults, seeds 2000 to 2999 passed in about 6 minutes on 8 shared cores: 1.15 million exact
+searches, 1.43 million gets, 4.15 million acknowledged point writes, 26,000 faults, 29,100 begun
+handoffs and 92,553 installed snapshots. With rebalancing but no faults, no request failed in 16
+seeds. The simulation has found no bug in the system so far.
