@@ -69,7 +69,8 @@
         <executions>
           <execution>
             <goals><goal>select-jdk-toolchain</goal></goals>
-            <configuration><version>[25,26)</version></configuration>
+            <!-- Select the toolchain even if Maven runs on JDK 25: otherwise the formatter uses the java on PATH. -->
+            <configuration><version>[25,26)</version><useJdk>Never</useJdk></configuration>
           </execution>
         </executions>
       </plugin>
