@@ -1,5 +1,7 @@
 package dev.coppice.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -30,6 +32,7 @@ import dev.coppice.server.message.NodeMessage.WitnessReport;
 import dev.coppice.server.message.NodeMessage.WitnessRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
@@ -103,6 +106,16 @@ public final class Node {
       throw createNotReadyError().toException();
     }
     return services.reporter.getStats();
+  }
+
+  /** Returns the context of a node that is ready, for inspection on its owner thread. */
+  public NodeContext getContext() {
+    return requireNonNull(context, "the node is not ready");
+  }
+
+  /** Returns the replicas of a node that is ready, for inspection on its owner thread. */
+  public List<Replica> getReplicas() {
+    return requireNonNull(services, "the node is not ready").replicas.getAll();
   }
 
   /** Stops serving reads and gives leadership away. Call it again until it returns true. */
