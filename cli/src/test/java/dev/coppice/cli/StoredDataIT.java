@@ -1,0 +1,129 @@
+package dev.coppice.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.cli.format.Json;
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.SearchResult.Neighbor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens what each earlier release stored. tools/release_fixture.py writes the fixtures, which must
+ * never be changed or written again.
+ */
+@Timeout(300)
+class StoredDataIT {
+  private static final int DIMENSION = 8;
+  private static final int K = 20;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private TestCluster cluster;
+
+  static List<Path> listReleases() throws IOException {
+    try (Stream<Path> releases = Files.list(Path.of("src/test/releases").toAbsolutePath())) {
+      return releases.sorted().toList();
+    }
+  }
+
+  @BeforeEach
+  void createCluster() {
+    cluster = new TestCluster(directory);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.stop();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleases")
+  void dataDirectoryOpensAndAcceptsWrites(Path release) throws Exception {
+    Map<Long, float[]> points = readExpectedPoints(release);
+    PathUtils.copyDirectory(release.resolve("node"), directory.resolve("node-0"));
+    cluster.start("--nodes", 1, "--base-port", 13990, "--dimension", DIMENSION);
+    assertClusterHolds(points);
+
+    // The next recovery reads records of both releases.
+    List<Long> ids = List.copyOf(points.keySet());
+    try (CoppiceClient client = cluster.connect()) {
+      assertThat(client.getStatus().cells()).hasSizeGreaterThan(1);
+      for (int index = 0; index < 100; index += 2) {
+        client.delete(ids.get(index));
+        points.put(ids.get(index + 1), points.remove(ids.get(index)));
+        client.upsert(ids.get(index + 1), points.get(ids.get(index + 1)));
+      }
+    }
+    cluster.killNodes(0);
+    cluster.start();
+    assertClusterHolds(points);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleases")
+  void exportImports(Path release) throws Exception {
+    cluster.create(1, "--dimension", DIMENSION, "--id-shards", 1);
+    cluster.run("import", release.resolve("export.npy")).checkSuccess();
+    assertClusterHolds(readExpectedPoints(release));
+  }
+
+  /** Checks the ID shards through an export, and the cells through searches. */
+  private void assertClusterHolds(Map<Long, float[]> points) throws Exception {
+    Path export = directory.resolve("export.jsonl");
+    cluster.run("export", export).checkSuccess();
+    assertThat(readPoints(export)).containsExactlyInAnyOrderEntriesOf(points);
+    try (CoppiceClient client = cluster.connect()) {
+      float[] origin = new float[DIMENSION];
+      assertThat(client.search(origin, 2 * points.size())).isEqualTo(sortPoints(points, origin));
+      for (float[] query : points.values()) {
+        assertThat(client.search(query, K)).isEqualTo(sortPoints(points, query).subList(0, K));
+      }
+    }
+  }
+
+  private static List<Neighbor> sortPoints(Map<Long, float[]> points, float[] query) {
+    return points.entrySet().stream()
+        .map(point -> new Neighbor(point.getKey(), computeSquaredDistance(point.getValue(), query)))
+        .sorted(
+            Comparator.comparingDouble(Neighbor::squaredDistance)
+                .thenComparing(Neighbor::id, Long::compareUnsigned))
+        .toList();
+  }
+
+  private static double computeSquaredDistance(float[] first, float[] second) {
+    return IntStream.range(0, DIMENSION)
+        .mapToDouble(index -> (double) first[index] - second[index])
+        .reduce(0, (sum, difference) -> sum + difference * difference);
+  }
+
+  private static Map<Long, float[]> readExpectedPoints(Path release) throws IOException {
+    return readPoints(release.resolve("expected.jsonl"));
+  }
+
+  private static Map<Long, float[]> readPoints(Path file) throws IOException {
+    record Point(String id, float[] vector) {}
+    var points = new HashMap<Long, float[]>();
+    for (String line : Files.readAllLines(file)) {
+      Point point = Json.MAPPER.readValue(line, Point.class);
+      assertThat(points.put(Long.parseUnsignedLong(point.id()), point.vector())).as(line).isNull();
+    }
+    return points;
+  }
+}
