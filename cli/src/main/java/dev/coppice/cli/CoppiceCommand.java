@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       WorkloadCommand.class,
       BenchCommand.class,
       BenchMergeCommand.class,
+      ChaosCommand.class,
       HelpCommand.class
     })
 public final class CoppiceCommand {

@@ -111,8 +111,18 @@ public final class LocalCluster implements Closeable {
   public int start() throws IOException, InterruptedException {
     ClientOptions clientOptions = createClientOptions();
     int startedCount = spawnStoppedNodes(nodes).size();
-    awaitServing(clientOptions);
+    awaitServing(
+        clientOptions, BASE_START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size())));
     return startedCount;
+  }
+
+  /**
+   * Waits until all nodes are members, every group has its voters among them and searches succeed.
+   *
+   * @throws IOException if a node is not running or the cluster does not serve in time
+   */
+  public void awaitServing(Duration timeout) throws IOException, InterruptedException {
+    awaitServing(createClientOptions(), timeout);
   }
 
   /** Starts one node unless it is running, and returns without waiting for it. */
@@ -165,8 +175,8 @@ public final class LocalCluster implements Closeable {
     return stoppedNodes;
   }
 
-  private void awaitServing(ClientOptions clientOptions) throws IOException, InterruptedException {
-    Duration timeout = BASE_START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size()));
+  private void awaitServing(ClientOptions clientOptions, Duration timeout)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     List<String> addresses = nodes.stream().map(LocalNode::getAddress).toList();
     try (var probe = new ReadinessProbe(clientOptions, addresses)) {

@@ -33,6 +33,8 @@ public final class LocalNode {
   /** The same process, if this object started it. */
   private @Nullable Process child;
 
+  private @Nullable Path hostsFile;
+
   LocalNode(
       Path clusterDirectory, LocalClusterOptions options, int index, boolean isDetached, long pid) {
     this.options = options;
@@ -84,12 +86,25 @@ public final class LocalNode {
 
   /** Sends SIGSTOP. */
   public void pause() throws IOException, InterruptedException {
-    sendSignal("STOP");
+    runOnProcess("kill -s STOP");
   }
 
   /** Sends SIGCONT. */
   public void resume() throws IOException, InterruptedException {
-    sendSignal("CONT");
+    runOnProcess("kill -s CONT");
+  }
+
+  /**
+   * Makes every write of the running process to a file fail, its log included, or ends that. The
+   * file size limit does this without privileges.
+   */
+  public void setDiskFull(boolean isFull) throws IOException, InterruptedException {
+    runOnProcess(isFull ? "prlimit --fsize=0: --pid" : "prlimit --fsize=unlimited: --pid");
+  }
+
+  /** Makes processes that start later resolve host names with {@code file} alone. */
+  public synchronized void setHostsFile(Path file) {
+    hostsFile = file.toAbsolutePath();
   }
 
   /** Returns the last lines of the log. */
@@ -126,8 +141,13 @@ public final class LocalNode {
   }
 
   synchronized void spawn() throws IOException {
+    var builder = new ProcessBuilder(createCommand());
+    if (hostsFile != null) {
+      String option = " \"-Djdk.net.hosts.file=%s\"".formatted(hostsFile);
+      builder.environment().merge("JDK_JAVA_OPTIONS", option, String::concat);
+    }
     child =
-        new ProcessBuilder(createCommand())
+        builder
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()))
             .start();
@@ -197,19 +217,21 @@ public final class LocalNode {
     return command;
   }
 
-  private void sendSignal(String signal) throws IOException, InterruptedException {
+  /** Runs a shell command with the pid as its last argument, unless the process has exited. */
+  private void runOnProcess(String command) throws IOException, InterruptedException {
     Optional<ProcessHandle> process = findProcess();
     if (process.isEmpty()) {
       return;
     }
     // The shell's built-in kill exists even where the procps package does not.
     int exitCode =
-        new ProcessBuilder("sh", "-c", "kill -s %s %d".formatted(signal, process.get().pid()))
+        new ProcessBuilder("sh", "-c", command + " " + process.get().pid())
             .redirectError(Redirect.DISCARD)
             .start()
             .waitFor();
     if (exitCode != 0 && isRunning()) {
-      throw new IOException("cannot send SIG%s to pid=%d".formatted(signal, getPid()));
+      throw new IOException(
+          "'%s %d' failed with exit code %d".formatted(command, getPid(), exitCode));
     }
   }
 }

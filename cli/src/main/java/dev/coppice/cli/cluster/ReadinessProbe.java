@@ -61,10 +61,17 @@ final class ReadinessProbe implements AutoCloseable {
     }
     long upCount = status.nodes().stream().filter(node -> node.state() == NodeState.UP).count();
     long voterCount = Math.min(REPLICATION_FACTOR, upCount);
-    if (Stream.of(status.cells(), status.idShards(), List.of(status.directory()))
-        .flatMap(List::stream)
-        .anyMatch(group -> group.voters().size() < voterCount)) {
+    List<ClusterStatus.GroupStatus> groups =
+        Stream.of(status.cells(), status.idShards(), List.of(status.directory()))
+            .flatMap(List::stream)
+            .toList();
+    if (groups.stream().anyMatch(group -> group.voters().size() < voterCount)) {
       return Optional.of("a group has fewer than %d voters".formatted(voterCount));
+    }
+    // A replaced node has the address of its successor, but is not in the list of nodes.
+    if (groups.stream().mapToInt(group -> group.voters().size() + group.readReplicas().size()).sum()
+        > status.nodes().stream().mapToInt(NodeStatus::replicaCount).sum()) {
+      return Optional.of("a group has a member on a node that has lost its data");
     }
     connection.search(new float[status.settings().dimension()], 1);
     return Optional.empty();

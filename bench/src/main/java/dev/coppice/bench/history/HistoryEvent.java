@@ -1,0 +1,119 @@
+package dev.coppice.bench.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.coppice.client.Query;
+import dev.coppice.client.SearchResult;
+import dev.coppice.client.SearchResult.Neighbor;
+import dev.coppice.client.WriteException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One finished request or fault. Its interval, on the clock of its history, starts before the
+ * request was sent and ends after the reply arrived.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = HistoryEvent.WriteRequest.class, name = "write"),
+  @JsonSubTypes.Type(value = HistoryEvent.Get.class, name = "get"),
+  @JsonSubTypes.Type(value = HistoryEvent.Search.class, name = "search"),
+  @JsonSubTypes.Type(value = HistoryEvent.Export.class, name = "export"),
+  @JsonSubTypes.Type(value = HistoryEvent.FailedRead.class, name = "failed_read"),
+  @JsonSubTypes.Type(value = HistoryEvent.Fault.class, name = "fault"),
+  @JsonSubTypes.Type(value = HistoryEvent.ClusterFailure.class, name = "cluster_failure")
+})
+public sealed interface HistoryEvent {
+  long startNanos();
+
+  long endNanos();
+
+  /**
+   * An upsert of distinct ids, or a delete if {@code vectors} is empty. Ids in neither {@code
+   * refusedIds} nor {@code unknownIds} were acknowledged.
+   *
+   * @param client identifies, within the history, the client session that sent the request
+   * @param error empty if every id was acknowledged
+   */
+  record WriteRequest(
+      long startNanos,
+      long endNanos,
+      int client,
+      long[] ids,
+      float[] vectors,
+      long[] refusedIds,
+      long[] unknownIds,
+      String error)
+      implements HistoryEvent {
+    /** Returns the event of a write of the Java client that ended with {@code failure}, if any. */
+    public static WriteRequest create(
+        long startNanos,
+        long endNanos,
+        int client,
+        long[] ids,
+        float[] vectors,
+        @Nullable Throwable failure) {
+      long[] refusedIds = {};
+      long[] unknownIds = failure == null ? new long[0] : ids;
+      if (failure instanceof WriteException exception) {
+        refusedIds = exception.getRefusedIds();
+        unknownIds = exception.getUnknownIds();
+      }
+      String error = failure == null ? "" : String.valueOf(failure.getMessage());
+      return new WriteRequest(
+          startNanos, endNanos, client, ids, vectors, refusedIds, unknownIds, error);
+    }
+  }
+
+  /** A read of one id. {@code vector} is empty if the id was absent. */
+  record Get(long startNanos, long endNanos, long id, float[] vector) implements HistoryEvent {}
+
+  /**
+   * A search and its result.
+   *
+   * @param partial whether the result was flagged as partial
+   * @param exactWithinDistance of a partial result, the distance below which no point is missing
+   */
+  record Search(
+      long startNanos,
+      long endNanos,
+      float[] vector,
+      int k,
+      boolean allowPartial,
+      long[] ids,
+      double[] squaredDistances,
+      boolean partial,
+      double exactWithinDistance)
+      implements HistoryEvent {
+    public static Search create(long startNanos, long endNanos, Query query, SearchResult result) {
+      return new Search(
+          startNanos,
+          endNanos,
+          query.vector(),
+          query.k(),
+          query.allowPartial(),
+          result.neighbors().stream().mapToLong(Neighbor::id).toArray(),
+          result.neighbors().stream().mapToDouble(Neighbor::squaredDistance).toArray(),
+          result instanceof SearchResult.Partial,
+          result instanceof SearchResult.Partial partial ? partial.exactWithinDistance() : 0);
+    }
+  }
+
+  /** All points of the cluster. */
+  record Export(long startNanos, long endNanos, long[] ids, float[] vectors)
+      implements HistoryEvent {}
+
+  /** A get or search that ended with an error. */
+  record FailedRead(long startNanos, long endNanos, String error) implements HistoryEvent {}
+
+  /**
+   * An injected fault. It ends when the cluster has its full redundancy again.
+   *
+   * @param nodes the names of the nodes that the fault impairs
+   */
+  record Fault(long startNanos, long endNanos, String kind, List<String> nodes)
+      implements HistoryEvent {}
+
+  /** A failure that no fault explains: a node exited, or the cluster did not recover. */
+  record ClusterFailure(long startNanos, long endNanos, String reason) implements HistoryEvent {}
+}

@@ -1,0 +1,136 @@
+package dev.coppice.cli.chaos;
+
+import dev.coppice.cli.chaos.ProxyNetwork.Link;
+import dev.coppice.cli.cluster.LocalCluster;
+import dev.coppice.cli.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.apache.commons.io.file.PathUtils;
+
+/** Starts faults on the processes, disks and links of a cluster. */
+final class FaultInjector {
+  private static final Duration OLD_DISK_AGE = Duration.ofSeconds(2);
+
+  /** Ends one fault. */
+  interface Repair {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final LocalCluster cluster;
+  private final ProxyNetwork network;
+  private final RandomGenerator random;
+
+  FaultInjector(ProxiedCluster proxied, RandomGenerator random) {
+    cluster = proxied.cluster();
+    network = proxied.network();
+    this.random = random;
+  }
+
+  /** Starts a fault on {@code nodes}, which is one node unless the scope is the cluster. */
+  Repair startFault(FaultKind kind, List<Integer> nodes) throws IOException, InterruptedException {
+    int index = nodes.getFirst();
+    LocalNode node = cluster.getNode(index);
+    Repair restart =
+        () -> {
+          for (int stoppedIndex : nodes) {
+            cluster.startNode(stoppedIndex);
+          }
+        };
+    List<Integer> others = getOtherNodes(nodes);
+    return switch (kind) {
+      case KILL, KILL_ALL -> {
+        for (int killedIndex : nodes) {
+          cluster.getNode(killedIndex).kill();
+        }
+        yield restart;
+      }
+      case STOP -> {
+        node.stop();
+        yield restart;
+      }
+      case PAUSE -> {
+        node.pause();
+        yield node::resume;
+      }
+      case ISOLATE -> {
+        if (random.nextBoolean()) {
+          others.add(cluster.getNodes().size());
+        }
+        yield blockLinks(nodes, others, true);
+      }
+      case ONE_WAY ->
+          random.nextBoolean()
+              ? blockLinks(nodes, others, false)
+              : blockLinks(others, nodes, false);
+      case PARTIAL_PARTITION -> {
+        Collections.shuffle(others, random);
+        yield blockLinks(nodes, others.subList(0, random.nextInt(1, others.size())), true);
+      }
+      case PARTITION -> blockLinks(nodes, others, true);
+      case FULL_DISK -> {
+        node.setDiskFull(true);
+        yield () -> node.setDiskFull(false);
+      }
+      case EMPTY_DISK -> {
+        node.kill();
+        PathUtils.deleteDirectory(node.getDataDirectory());
+        yield restart;
+      }
+      case OLD_DISK -> {
+        rollBackDisk(node);
+        yield restart;
+      }
+      case TORN_WAL -> {
+        node.kill();
+        DiskDamage.tearWal(node.getDataDirectory(), random);
+        yield restart;
+      }
+      case CORRUPT_SEGMENT -> {
+        node.kill();
+        DiskDamage.corruptSegment(node.getDataDirectory(), random);
+        yield restart;
+      }
+    };
+  }
+
+  /** Copies the files of the paused node, lets it run on, kills it and restores the copy. */
+  private static void rollBackDisk(LocalNode node) throws IOException, InterruptedException {
+    Path directory = node.getDataDirectory();
+    Path copy = directory.resolveSibling(directory.getFileName() + ".old");
+    node.pause();
+    PathUtils.copyDirectory(directory, copy);
+    node.resume();
+    Thread.sleep(OLD_DISK_AGE);
+    node.kill();
+    PathUtils.deleteDirectory(directory);
+    Files.move(copy, directory);
+  }
+
+  private Repair blockLinks(List<Integer> sources, List<Integer> targets, boolean isSymmetric) {
+    var links = new ArrayList<Link>();
+    for (int source : sources) {
+      for (int target : targets) {
+        links.add(new Link(source, target));
+        if (isSymmetric) {
+          links.add(new Link(target, source));
+        }
+      }
+    }
+    network.blockLinks(links);
+    boolean isDelayedDataLost = random.nextBoolean();
+    return () -> network.unblockLinks(links, isDelayedDataLost);
+  }
+
+  private List<Integer> getOtherNodes(List<Integer> nodes) {
+    var others = new ArrayList<>(IntStream.range(0, cluster.getNodes().size()).boxed().toList());
+    others.removeAll(nodes);
+    return others;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.coppice.cli.chaos;
+
+/** The faults that {@link FaultInjector} causes. */
+public enum FaultKind {
+  /** SIGKILL, and a restart. */
+  KILL(Scope.NODE),
+  /** SIGTERM, and a restart. */
+  STOP(Scope.NODE),
+  /** SIGSTOP, and SIGCONT. */
+  PAUSE(Scope.NODE),
+  /** No traffic between the node and the other nodes, and sometimes the clients. */
+  ISOLATE(Scope.NODE),
+  /** The node only sends to the other nodes, or only receives from them. */
+  ONE_WAY(Scope.NODE),
+  /** No traffic between the node and some of the other nodes. */
+  PARTIAL_PARTITION(Scope.NODE),
+  /** Every write to a file fails. */
+  FULL_DISK(Scope.NODE),
+  /** A restart without files. */
+  EMPTY_DISK(Scope.DATA),
+  /** A restart from a copy of the files that is some seconds old. */
+  OLD_DISK(Scope.DATA),
+  /** A restart after the last bytes of the WAL were replaced with garbage. */
+  TORN_WAL(Scope.DATA),
+  /** A restart after a bit of a segment file was inverted. */
+  CORRUPT_SEGMENT(Scope.DATA),
+  /** Two sets of nodes that cannot reach each other. */
+  PARTITION(Scope.CLUSTER),
+  /** SIGKILL for all nodes, and a restart. */
+  KILL_ALL(Scope.CLUSTER);
+
+  /** What a fault affects, which limits the faults that may accompany it. */
+  enum Scope {
+    /** One node, which keeps its data. */
+    NODE,
+    /** One node, which loses data. The promises cover one such fault at a time. */
+    DATA,
+    CLUSTER
+  }
+
+  private final Scope scope;
+
+  FaultKind(Scope scope) {
+    this.scope = scope;
+  }
+
+  Scope getScope() {
+    return scope;
+  }
+}

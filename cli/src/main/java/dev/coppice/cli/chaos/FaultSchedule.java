@@ -1,0 +1,64 @@
+package dev.coppice.cli.chaos;
+
+import dev.coppice.cli.chaos.FaultKind.Scope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Draws rounds of faults. Every kind leads a round once before any does again. Most rounds impair
+ * one node, so that no request may fail; the others impair enough to stop some groups.
+ */
+final class FaultSchedule {
+  private static final int MIN_DURATION_MILLIS = 200;
+  private static final int MAX_DURATION_MILLIS = 7000;
+
+  /** A fault that lasts for {@code duration} before the next step of its round. */
+  record Step(FaultKind kind, List<Integer> nodes, Duration duration) {}
+
+  private final List<FaultKind> kinds;
+  private final int nodeCount;
+  private final RandomGenerator random;
+  private final List<FaultKind> remainingKinds = new ArrayList<>();
+
+  FaultSchedule(List<FaultKind> kinds, int nodeCount, RandomGenerator random) {
+    this.kinds = kinds;
+    this.nodeCount = nodeCount;
+    this.random = random;
+  }
+
+  /** Returns faults on distinct nodes that start one after the other and end together. */
+  List<Step> drawRound() {
+    if (remainingKinds.isEmpty()) {
+      remainingKinds.addAll(kinds);
+      Collections.shuffle(remainingKinds, random);
+    }
+    FaultKind kind = remainingKinds.removeLast();
+    var nodes = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
+    Collections.shuffle(nodes, random);
+    int impairedCount =
+        switch (kind) {
+          case KILL_ALL -> nodeCount;
+          case PARTITION -> Math.max(1, nodeCount / 2);
+          default -> 1;
+        };
+    var steps = new ArrayList<Step>();
+    steps.add(new Step(kind, nodes.subList(0, impairedCount), drawDuration()));
+    List<FaultKind> extraKinds =
+        kinds.stream().filter(other -> other.getScope() == Scope.NODE).toList();
+    if (kind.getScope() != Scope.CLUSTER && !extraKinds.isEmpty() && random.nextInt(3) == 0) {
+      for (int node : nodes.subList(1, random.nextInt(2, 4))) {
+        FaultKind extraKind = extraKinds.get(random.nextInt(extraKinds.size()));
+        steps.add(new Step(extraKind, List.of(node), drawDuration()));
+      }
+    }
+    return steps;
+  }
+
+  private Duration drawDuration() {
+    return Duration.ofMillis(random.nextInt(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS));
+  }
+}
