@@ -139,6 +139,7 @@ public final class Node {
   }
 
   private void recover(ClusterMap map) {
+    map.setLocalNode(self);
     var synchronizer = new MapSynchronizer(rpc, map, config.seeds());
     var newContext =
         new NodeContext(

@@ -58,6 +58,7 @@ public final class ClusterMap {
   private final Map<Key, Long> publishedVersions = new HashMap<>();
   private final NavigableMap<Long, Set<Key>> keysByPublishedVersion = new TreeMap<>();
   private Consumer<List<Fact>> changeListener = _ -> {};
+  private @Nullable NodeRecord localNode;
   private long version;
   private long treeChangeCount;
 
@@ -112,7 +113,18 @@ public final class ClusterMap {
   /** Returns the node's address, or null if the node is unknown or has been replaced. */
   public @Nullable String getAddress(long nodeId) {
     NodeRecord node = nodes.get(nodeId);
-    return node == null || node.state() == NodeState.REPLACED ? null : node.address();
+    if (node == null || node.state() == NodeState.REPLACED) {
+      return null;
+    }
+    return localNode != null && localNode.nodeId() == nodeId ? localNode.address() : node.address();
+  }
+
+  /**
+   * Names the node that holds this map. After a restart at another address it must reach its own
+   * replicas, which may include the directory leader, before the directory can record the change.
+   */
+  public void setLocalNode(NodeRecord localNode) {
+    this.localNode = localNode;
   }
 
   public @Nullable Placement getPlacement(long groupId) {

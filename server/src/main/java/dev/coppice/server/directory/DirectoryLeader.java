@@ -1,7 +1,6 @@
 package dev.coppice.server.directory;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.protocol.cluster.Fact;
@@ -27,7 +26,6 @@ import dev.coppice.server.message.NodeMessage.ReportReply;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -48,14 +46,13 @@ import org.slf4j.LoggerFactory;
 public final class DirectoryLeader implements LeaderRole {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryLeader.class);
   private static final long PLAN_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
-  private static final long DOWN_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final int LABEL_BLOCK_SIZE = 1024;
 
   private final NodeContext context;
   private final Replica replica;
   private final Directory directory;
   private final Planner planner;
-  private final Long2LongOpenHashMap lastReportNanos = new Long2LongOpenHashMap();
+  private final FailureDetector failureDetector;
   private final Set<Long> completelyReportedNodeIds = new HashSet<>();
   private final List<Fact> pendingFacts = new ArrayList<>();
   private final List<ClusterStatus.Event> pendingEvents = new ArrayList<>();
@@ -73,7 +70,7 @@ public final class DirectoryLeader implements LeaderRole {
     this.replica = replica;
     directory = (Directory) replica.getMachine();
     planner = new Planner(context.getSettings(), options, context.scheduler().getRandom());
-    lastReportNanos.defaultReturnValue(context.nanoTime());
+    failureDetector = new FailureDetector(context.nanoTime());
     directory.map.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
     drainingNodeIds = new LongLinkedOpenHashSet(directory.drainingNodeIds);
     nextLabel = directory.labelLimit;
@@ -113,7 +110,7 @@ public final class DirectoryLeader implements LeaderRole {
       }
     }
     register(report.node());
-    lastReportNanos.put(nodeId, context.nanoTime());
+    failureDetector.recordReport(nodeId);
     planner.recordReport(
         nodeId, report.load(), report.replicas(), report.isComplete(), context.nanoTime());
     if (report.isComplete()) {
@@ -200,9 +197,10 @@ public final class DirectoryLeader implements LeaderRole {
     }
     context.scheduler().schedule(PLAN_INTERVAL_NANOS, this::plan);
     long nowNanos = context.nanoTime();
+    failureDetector.advanceClock(nowNanos);
     for (NodeRecord node : List.copyOf(nodes.values())) {
       boolean isLive = node.state() == NodeState.UP || node.state() == NodeState.DRAINING;
-      if (isLive && nowNanos - lastReportNanos.get(node.nodeId()) > DOWN_TIMEOUT_NANOS) {
+      if (isLive && failureDetector.isSilent(node.nodeId())) {
         updateNode(node.withState(NodeState.DOWN));
       }
     }

@@ -1,5 +1,6 @@
 package dev.coppice.server.directory;
 
+import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -11,6 +12,7 @@ import dev.coppice.server.balancer.GroupLoad;
 import dev.coppice.server.balancer.Planner;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -76,9 +78,7 @@ public final class StatusBuilder {
     }
     nodes.sort(Comparator.comparing(ClusterStatus.NodeStatus::address));
     LongStream labels =
-        LongStream.concat(
-            map.getTree().getNodes().stream().mapToLong(TreeNode::owner),
-            groups.keySet().longStream());
+        LongStream.concat(listOwnersDepthFirst(map.getTree()), groups.keySet().longStream());
     return new ClusterStatus(
         map.getSettings(),
         planner != null,
@@ -97,6 +97,25 @@ public final class StatusBuilder {
                 Ids.DIRECTORY, 0, 0, null, List.of(), List.of(), 0, 0, 0)),
         events,
         totals);
+  }
+
+  /** Returns the owner of each leaf in an order that keeps the leaves of a subtree adjacent. */
+  private static LongStream listOwnersDepthFirst(RoutingTree tree) {
+    LongStream.Builder owners = LongStream.builder();
+    var stack = LongArrayList.of(TreeNode.ROOT_ID);
+    while (!stack.isEmpty()) {
+      TreeNode node = tree.getNode(stack.popLong());
+      if (node == null) {
+        continue;
+      }
+      if (node.isLeaf()) {
+        owners.add(node.owner());
+      }
+      for (int index = node.getChildCount() - 1; index >= 0; index--) {
+        stack.push(node.firstChildId() + index);
+      }
+    }
+    return owners.build();
   }
 
   private static List<String> getAddresses(ClusterMap map, long[] nodeIds) {
