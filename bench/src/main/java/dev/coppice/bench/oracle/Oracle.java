@@ -86,7 +86,7 @@ public final class Oracle {
           !defects.containsKey(answerIndex) && index < answer.ids().length;
           index++) {
         if (history.containsId(answer.ids()[index])
-            && !isPossibleNeighbor(answer, index, history)) {
+            && !Neighbors.isPossibleState(answer, index, history)) {
           defects.put(
               answerIndex, answer.describeNeighbor(index) + " is not a possible state of that id");
         }
@@ -128,18 +128,6 @@ public final class Oracle {
           .ifPresent(defect -> defects.put(answerIndex, defect));
     }
     return defects;
-  }
-
-  private static boolean isPossibleNeighbor(Answer answer, int index, WriteHistory history) {
-    return history
-        .getPossibleStates(answer.ids()[index], answer.startNanos(), answer.endNanos())
-        .stream()
-        .map(Write::vector)
-        .anyMatch(
-            vector ->
-                vector != null
-                    && BallScanner.computeSquaredDistance(answer.query(), vector)
-                        == answer.squaredDistances()[index]);
   }
 
   private static boolean isRequired(Answer answer, long id, WriteHistory history) {
