@@ -50,11 +50,11 @@ final class Durability {
     return durableIndex;
   }
 
-  void send(long toMemberId, RaftMessage message) {
+  void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
     if (isBarrierUnsubmitted || barrierSequence != 0) {
       heldMessages.add(new HeldMessage(toMemberId, message));
     } else {
-      host.send(toMemberId, message);
+      host.send(toMemberId, message, isDeferrable);
     }
   }
 
@@ -76,8 +76,10 @@ final class Durability {
     return isBarrierUnsubmitted || submittedIndex < log.getLastIndex();
   }
 
-  void submit(HardState hardState) {
-    onSubmitted(host.persist(hardState, log.getEntries(submittedIndex + 1, Long.MAX_VALUE)));
+  /** Persists the changes. No quorum waits for the entries of a learner. */
+  void submit(HardState hardState, boolean isLearner) {
+    List<Entry> entries = log.getEntries(submittedIndex + 1, log.getLastIndex(), Long.MAX_VALUE);
+    onSubmitted(host.persist(hardState, entries, isLearner && !isBarrierUnsubmitted));
   }
 
   /** Records that the record with {@code sequence} completes the current state. */
@@ -96,7 +98,7 @@ final class Durability {
     }
     if (sequence >= barrierSequence && !isBarrierUnsubmitted) {
       barrierSequence = 0;
-      heldMessages.forEach(held -> host.send(held.toMemberId(), held.message()));
+      heldMessages.forEach(held -> host.send(held.toMemberId(), held.message(), false));
       heldMessages.clear();
     }
   }

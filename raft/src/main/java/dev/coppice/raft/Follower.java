@@ -21,6 +21,7 @@ final class Follower {
 
   private long reportedMatchIndex;
   private boolean isResponseDue;
+  private boolean isResponseUrgent;
   private long leaderCompactedIndex;
 
   /** The minimum index of a required snapshot that the host has not been told of, or 0. */
@@ -60,8 +61,9 @@ final class Follower {
     acceptedSequence = Math.max(acceptedSequence, request.sequence());
     receivedIndex = Math.max(receivedIndex, lastIndex);
     leaderCompactedIndex = request.compactedIndex();
+    isResponseUrgent |= request.isUrgent();
     isResponseDue |=
-        request.isUrgent() || request.entries().isEmpty() || lastIndex <= reportedMatchIndex;
+        request.entries().isEmpty() || lastIndex <= reportedMatchIndex || replica.isLearner();
     onLeaderCommit(request.commitIndex());
   }
 
@@ -89,7 +91,7 @@ final class Follower {
     replica.leaseHorizon.onHistoryLost(nowNanos);
     replica.durability.requireBarrier();
     unreportedSnapshotIndex = 0;
-    isResponseDue = true;
+    isResponseUrgent = true;
   }
 
   /** Returns the minimum index of a required snapshot once per rejected append, otherwise 0. */
@@ -107,18 +109,22 @@ final class Follower {
   /** Sends at most one response for everything since the previous flush, and compacts the log. */
   void poll() {
     long matchIndex = Math.min(receivedIndex, replica.durability.getDurableIndex());
+    boolean isLearner = replica.isLearner();
+    boolean hasNewMatch = matchIndex > reportedMatchIndex;
     if (sourceId != 0
         && term == replica.getTerm()
-        && (isResponseDue || matchIndex > reportedMatchIndex)) {
+        && (isResponseDue || isResponseUrgent || hasNewMatch)) {
       replica.send(
           sourceId,
           new AppendResponse(
-              term, acceptedSequence, receivedIndex, matchIndex, replica.appliedIndex));
+              term, acceptedSequence, receivedIndex, matchIndex, replica.appliedIndex),
+          !isResponseUrgent && (isLearner || !hasNewMatch));
       reportedMatchIndex = matchIndex;
     }
     isResponseDue = false;
+    isResponseUrgent = false;
     // A voter keeps what the leader keeps, because it may have to serve the same members.
-    boolean isLearner = replica.getConfiguration().isLearner(replica.memberId);
+
     log.compact(
         replica.appliedIndex,
         isLearner ? replica.appliedIndex : leaderCompactedIndex,

@@ -20,6 +20,11 @@ final class Leader {
   /** The target of the running leadership transfer, or 0. */
   private long transfereeId;
 
+  /**
+   * Proposals stop once the target has acknowledged this sequence, which shows that it is alive.
+   */
+  private long transferSequence;
+
   private long transferDeadlineNanos;
   private boolean isTransferSent;
 
@@ -34,7 +39,7 @@ final class Leader {
   }
 
   boolean isReady() {
-    return replica.appliedIndex >= termStartIndex && transfereeId == 0;
+    return replica.appliedIndex >= termStartIndex && !isTransfereeConfirmed();
   }
 
   long getReportableIndex() {
@@ -67,6 +72,7 @@ final class Leader {
 
   boolean proposeConfiguration(Configuration proposed, long nowNanos) {
     if (!isReady()
+        || transfereeId != 0
         || replica.log.getConfigurationIndex() > replica.appliedIndex
         || !isSafeChange(proposed, nowNanos)) {
       return false;
@@ -83,6 +89,7 @@ final class Leader {
         && replica.getConfiguration().isVoter(memberId)
         && isResponsive(memberId, nowNanos)) {
       transfereeId = memberId;
+      transferSequence = replication.startConfirmation(false);
       transferDeadlineNanos = nowNanos + replica.options.maxElectionTimeoutNanos();
       isTransferSent = false;
     }
@@ -106,7 +113,7 @@ final class Leader {
   void onPing(long memberId, long nowNanos) {
     Progress progress = replication.findProgress(memberId);
     if (progress != null) {
-      progress.requestConfirmation();
+      progress.requestConfirmation(false);
     }
     replication.verifyQuorum(nowNanos);
   }
@@ -147,6 +154,11 @@ final class Leader {
     replica.scheduleTick(replication.getQuorumDeadlineNanos());
   }
 
+  private boolean isTransfereeConfirmed() {
+    Progress progress = transfereeId == 0 ? null : replication.findProgress(transfereeId);
+    return progress != null && progress.getAcknowledgedSequence() >= transferSequence;
+  }
+
   private void pollTransfer(long nowNanos) {
     if (transfereeId == 0) {
       return;
@@ -159,6 +171,7 @@ final class Leader {
     // Waiting for the reportable index lets the host acknowledge every write that it proposed.
     long lastIndex = replica.log.getLastIndex();
     if (!isTransferSent
+        && isTransfereeConfirmed()
         && getMatchIndex(transfereeId) == lastIndex
         && getReportableIndex() == lastIndex) {
       replica.counters.increment(Event.TRANSFER_SENT);

@@ -111,15 +111,15 @@ final class Progress {
   }
 
   /** Makes the next poll send an append, and repeat it until the member has answered. */
-  void requestConfirmation() {
-    isSendForced = true;
+  void requestConfirmation(boolean isDeferrable) {
+    isSendForced |= !isDeferrable;
     isConfirmationRequested = true;
   }
 
   void requestConfirmationIfIdle(long nowNanos) {
     if (awaitingSinceNanos == NO_DEADLINE
         && nowNanos >= lastResponseNanos + options.minElectionTimeoutNanos()) {
-      requestConfirmation();
+      requestConfirmation(false);
     }
   }
 
@@ -175,10 +175,10 @@ final class Progress {
   /**
    * Sends whatever is due.
    *
-   * @param isCoalesced whether to send at most once per coalescing interval
+   * @param intervalNanos the minimum time between appends that nothing forces
    * @param isLeaseHolder whether reporting waits for the member's applied index
    */
-  void poll(long nowNanos, boolean isCoalesced, boolean isLeaseHolder) {
+  void poll(long nowNanos, long intervalNanos, boolean isLeaseHolder) {
     if (nextIndex <= log.getCompactedIndex()) {
       nextIndex = log.getCompactedIndex() + 1;
       isSendForced |= !isSearching;
@@ -197,10 +197,14 @@ final class Progress {
         !isSearching
             && isResponsive(nowNanos)
             && sentCommitIndex < Math.min(replica.getCommitIndex(), nextIndex - 1);
-    if (isSendForced || hasEntries || hasCommit) {
-      // A commit index that nothing waits for is delayed, so that the next entry can carry it.
-      boolean isImmediate = isSendForced || (!isCoalesced && (hasEntries || isLeaseHolder));
-      long dueNanos = lastSendNanos + options.coalescingIntervalNanos();
+    boolean isImmediate = isSendForced || isConfirmationRequested;
+    if (isImmediate || hasEntries || hasCommit) {
+      // A commit index that nothing waits for is delayed, so that the next entry can carry it. It
+      // must still arrive before the member pings for it.
+      boolean isAwaited =
+          hasEntries || isLeaseHolder || sentCommitIndex < log.getConfigurationIndex();
+      long dueNanos =
+          lastSendNanos + (isAwaited ? intervalNanos : replica.getRetryIntervalNanos() / 2);
       if (isImmediate || nowNanos >= dueNanos) {
         do {
           sendAppend(nowNanos, isLeaseHolder);
@@ -220,8 +224,16 @@ final class Progress {
         || acknowledgedSequence < requiredSequence;
   }
 
+  /** A learner gets only committed entries, so that one append makes it apply them. */
+  private long getSendableIndex() {
+    boolean isVoter =
+        replica.getConfiguration().isVoter(memberId)
+            || replica.getCommittedConfiguration().isVoter(memberId);
+    return isVoter ? log.getLastIndex() : replica.getCommitIndex();
+  }
+
   private boolean canSendEntries(long nowNanos) {
-    return nextIndex <= log.getLastIndex()
+    return nextIndex <= getSendableIndex()
         && !isSearching
         && isResponsive(nowNanos)
         && log.getSizeBytes(matchIndex, nextIndex - 1) < options.maxInflightBytes();
@@ -230,13 +242,16 @@ final class Progress {
   private void sendAppend(long nowNanos, boolean isLeaseHolder) {
     long previousIndex = nextIndex - 1;
     List<Entry> entries =
-        canSendEntries(nowNanos) ? log.getEntries(nextIndex, options.maxAppendBytes()) : List.of();
+        canSendEntries(nowNanos)
+            ? log.getEntries(nextIndex, getSendableIndex(), options.maxAppendBytes())
+            : List.of();
     nextIndex += entries.size();
     long commitIndex = Math.min(replica.getCommitIndex(), nextIndex - 1);
     sentSequence = sequenceGenerator.getAsLong();
     if (isConfirmationRequested) {
       requiredSequence = sentSequence;
     }
+    boolean isUrgent = isSendForced || (isLeaseHolder && commitIndex > sentCommitIndex);
     replica.send(
         memberId,
         new AppendRequest(
@@ -248,7 +263,8 @@ final class Progress {
             commitIndex,
             log.getCompactedIndex(),
             replica.leaseHorizon.getRemainingNanos(nowNanos),
-            isSendForced || (isLeaseHolder && commitIndex > sentCommitIndex)));
+            isUrgent),
+        !isUrgent && entries.isEmpty());
     sentCommitIndex = commitIndex;
     isSendForced = false;
     isConfirmationRequested = false;

@@ -14,16 +14,23 @@ public interface RaftHost {
   /** Returns a monotonic time, which must keep advancing while the process is paused. */
   long nanoTime();
 
-  /** Sends a message, which may be lost, duplicated or reordered. */
-  void send(long toMemberId, RaftMessage message);
+  /**
+   * Sends a message, which may be lost, duplicated or reordered.
+   *
+   * @param isDeferrable no read or write waits for the message, so the host may hold it for other
+   *     traffic, for up to a sixteenth of the election timeout
+   */
+  void send(long toMemberId, RaftMessage message, boolean isDeferrable);
 
   /**
    * Appends a record to the write-ahead log; the host later calls {@link RaftNode#onDurable}.
    *
    * @param entries consecutive entries, possibly none, that replace the log from their first index
+   * @param isDeferrable no read or write waits for the record, so the host may hold it for another
+   *     record's sync
    * @return a positive sequence, greater than all those that this node has seen before
    */
-  long persist(HardState hardState, List<Entry> entries);
+  long persist(HardState hardState, List<Entry> entries, boolean isDeferrable);
 
   /** Applies a committed entry. {@link RaftNode#getAppliedIndex} already includes it. */
   void apply(Entry entry);

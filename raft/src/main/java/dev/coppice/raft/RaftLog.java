@@ -49,10 +49,10 @@ final class RaftLog {
     return slots.get(toOffset(index)).entry();
   }
 
-  /** Returns the entries from {@code firstIndex} that fit in {@code maxBytes}, at least one. */
-  List<Entry> getEntries(long firstIndex, long maxBytes) {
+  /** Returns the first entries of the closed range that fit in {@code maxBytes}, at least one. */
+  List<Entry> getEntries(long firstIndex, long lastIndex, long maxBytes) {
     List<Entry> entries = new ArrayList<>();
-    for (long index = firstIndex; index <= getLastIndex(); index++) {
+    for (long index = firstIndex; index <= lastIndex; index++) {
       if (index > firstIndex && getSizeBytes(firstIndex - 1, index) > maxBytes) {
         break;
       }

@@ -8,12 +8,12 @@ public sealed interface RaftMessage {
   long term();
 
   /**
-   * Replicates entries. Without entries it is a probe, which is answered at once.
+   * Replicates entries. Without entries it is answered without waiting for the disk.
    *
    * @param sequence increases with every append of this leader; responses echo it
    * @param compactedIndex the leader has no entries up to this index
    * @param leaseHorizonNanos the time until all leases that the leader knows of have expired
-   * @param isUrgent whether to respond before the entries are durable, as well as afterwards
+   * @param isUrgent whether to respond at once, as well as when the entries are durable
    */
   record AppendRequest(
       long term,
@@ -58,8 +58,13 @@ public sealed interface RaftMessage {
   /** Makes the target of a leadership transfer start an election without a pre-vote. */
   record TimeoutNow(long term) implements RaftMessage {}
 
-  /** Asks the leader for a read index, and optionally for a lease. */
-  record ReadRequest(long term, ReadContext context, long appliedIndex) implements RaftMessage {}
+  /**
+   * Asks the leader for a read index, and optionally for a lease.
+   *
+   * @param isDeferrable the request renews a lease long before its expiry, and no read waits for it
+   */
+  record ReadRequest(long term, ReadContext context, long appliedIndex, boolean isDeferrable)
+      implements RaftMessage {}
 
   /** Carries a commit index that was confirmed after the request arrived. Valid in any term. */
   record ReadResponse(long term, ReadContext context, long readIndex, boolean isLeaseGranted)

@@ -117,8 +117,9 @@ public final class RaftNode {
   }
 
   /**
-   * Starts a transfer to a responsive voter; does nothing otherwise. Proposals stop until the
-   * transfer ends. If it times out, {@link #isReadyLeader} becomes true again without a callback.
+   * Starts a transfer to a responsive voter; does nothing otherwise. Proposals stop from the
+   * target's next response until the transfer ends. If it times out, {@link #isReadyLeader} becomes
+   * true again without a callback.
    */
   public void transferLeadership(long memberId) {
     Leader leader = roles.getLeader();
@@ -179,9 +180,13 @@ public final class RaftNode {
     return !roles.isRemoved() && roles.reads.hasLease(host.nanoTime());
   }
 
-  /** Acquires a lease, or renews it if that is due. Intended to be called on every read. */
-  public void requestLease() {
-    roles.reads.requestLease(host.nanoTime());
+  /**
+   * Acquires a lease, or renews it if that is due. Intended to be called on every read.
+   *
+   * @return whether the call needs a {@link #flush}
+   */
+  public boolean requestLease() {
+    return roles.reads.requestLease(host.nanoTime());
   }
 
   /**
@@ -222,7 +227,7 @@ public final class RaftNode {
     return new PersistentState(
         replica.getHardState(),
         new SnapshotMetadata(index, replica.log.getTerm(index), getAppliedConfiguration()),
-        replica.log.getEntries(index + 1, Long.MAX_VALUE));
+        replica.log.getEntries(index + 1, getLastIndex(), Long.MAX_VALUE));
   }
 
   public long getMemberId() {
@@ -316,7 +321,7 @@ public final class RaftNode {
     if (!roles.isRemoved()) {
       roles.poll(host.nanoTime());
       if (replica.durability.hasUnsubmittedState()) {
-        replica.durability.submit(replica.getHardState());
+        replica.durability.submit(replica.getHardState(), replica.isLearner());
       }
     }
     notifyLeaderChange();

@@ -1,6 +1,7 @@
 package dev.coppice.raft;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Timeouts and limits. The lease settings must be equal on all members of a group.
@@ -8,7 +9,8 @@ import java.time.Duration;
  * @param minElectionTimeoutNanos lower bound of the randomized election timeout
  * @param maxElectionTimeoutNanos exclusive upper bound of the randomized election timeout
  * @param maxProbeIntervalNanos limit of the exponential backoff towards a silent member
- * @param coalescingIntervalNanos how long appends to learners and commit notifications may wait
+ * @param intervalPerLearnerNanos with many learners, appends to them are this far apart for each
+ *     learner, which bounds the share of the leader's CPU that they take
  * @param isLeaseEnabled whether read leases are granted, and therefore waited for
  * @param leaseDurationNanos lifetime of a lease; it is renewed after a quarter of this time
  * @param maxAppendBytes size limit of one append message, which always holds at least one entry
@@ -21,7 +23,7 @@ public record RaftOptions(
     long minElectionTimeoutNanos,
     long maxElectionTimeoutNanos,
     long maxProbeIntervalNanos,
-    long coalescingIntervalNanos,
+    long intervalPerLearnerNanos,
     boolean isLeaseEnabled,
     long leaseDurationNanos,
     long maxAppendBytes,
@@ -34,7 +36,7 @@ public record RaftOptions(
     requireAtLeast("minElectionTimeoutNanos", minElectionTimeoutNanos, 1_000_000);
     requireAtLeast("maxElectionTimeoutNanos", maxElectionTimeoutNanos, minElectionTimeoutNanos + 1);
     requireAtLeast("maxProbeIntervalNanos", maxProbeIntervalNanos, minElectionTimeoutNanos);
-    requireAtLeast("coalescingIntervalNanos", coalescingIntervalNanos, 1);
+    requireAtLeast("intervalPerLearnerNanos", intervalPerLearnerNanos, 1);
     requireAtLeast("leaseDurationNanos", leaseDurationNanos, 1_000_000);
     requireAtLeast("maxAppendBytes", maxAppendBytes, 1);
     requireAtLeast("maxInflightBytes", maxInflightBytes, maxAppendBytes);
@@ -48,7 +50,7 @@ public record RaftOptions(
         Duration.ofMillis(250).toNanos(),
         Duration.ofMillis(400).toNanos(),
         Duration.ofSeconds(2).toNanos(),
-        Duration.ofMillis(3).toNanos(),
+        TimeUnit.MICROSECONDS.toNanos(300),
         true,
         Duration.ofSeconds(1).toNanos(),
         1 << 20,
@@ -63,7 +65,7 @@ public record RaftOptions(
         minNanos,
         maxNanos,
         Math.max(maxProbeIntervalNanos, minNanos),
-        coalescingIntervalNanos,
+        intervalPerLearnerNanos,
         isLeaseEnabled,
         leaseDurationNanos,
         maxAppendBytes,
@@ -78,7 +80,7 @@ public record RaftOptions(
         minElectionTimeoutNanos,
         maxElectionTimeoutNanos,
         maxProbeIntervalNanos,
-        coalescingIntervalNanos,
+        intervalPerLearnerNanos,
         isEnabled,
         durationNanos,
         maxAppendBytes,
@@ -94,7 +96,7 @@ public record RaftOptions(
         minElectionTimeoutNanos,
         maxElectionTimeoutNanos,
         maxProbeIntervalNanos,
-        coalescingIntervalNanos,
+        intervalPerLearnerNanos,
         isLeaseEnabled,
         leaseDurationNanos,
         appendBytes,

@@ -42,7 +42,7 @@ final class ReadConfirmer {
         new PendingRequest(
             memberId,
             request,
-            replication.startConfirmation(),
+            replication.startConfirmation(request.isDeferrable()),
             replica.leaseHorizon.computeExpiryNanos(nowNanos)));
   }
 
@@ -70,7 +70,7 @@ final class ReadConfirmer {
     Progress progress = replication.findProgress(pending.memberId());
     if (progress != null) {
       progress.expediteEntries(readIndex, nowNanos);
-      replica.send(pending.memberId(), response);
+      replica.send(pending.memberId(), response, pending.request().isDeferrable());
     } else if (pending.memberId() == replica.memberId) {
       localReads.onResponse(response);
     }

@@ -64,10 +64,14 @@ final class ReadTracker {
     return nowNanos < leaseExpiryNanos;
   }
 
-  void requestLease(long nowNanos) {
-    if (replica.options.isLeaseEnabled() && nowNanos >= leaseRenewalNanos) {
-      leaseDemandExpiryNanos = nowNanos + replica.options.leaseDurationNanos();
+  /** Returns whether the call created demand for a lease. */
+  boolean requestLease(long nowNanos) {
+    if (!replica.options.isLeaseEnabled() || nowNanos < leaseRenewalNanos) {
+      return false;
     }
+    boolean isNewDemand = nowNanos >= leaseDemandExpiryNanos;
+    leaseDemandExpiryNanos = nowNanos + replica.options.leaseDurationNanos();
+    return isNewDemand;
   }
 
   boolean hasDemand(long nowNanos) {
@@ -94,11 +98,14 @@ final class ReadTracker {
       if (isRetryDue) {
         replica.counters.increment(Event.READ_RETRIED);
       }
+      boolean isDeferrable =
+          confirmedReadId == lastReadId
+              && hasLease(nowNanos + replica.options.leaseDurationNanos() / 2);
       requestedReadId = lastReadId;
       lastRequestNanos = nowNanos;
       lastLeaseRequestNanos = isLeaseDue ? nowNanos : lastLeaseRequestNanos;
       ReadContext context = new ReadContext(sessionId, lastReadId, nowNanos, isLeaseDue);
-      request = new ReadRequest(requestTerm, context, replica.appliedIndex);
+      request = new ReadRequest(requestTerm, context, replica.appliedIndex, isDeferrable);
     }
     if (confirmedReadId < requestedReadId) {
       replica.scheduleTick(lastRequestNanos + retryNanos);

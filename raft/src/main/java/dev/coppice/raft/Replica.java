@@ -62,6 +62,10 @@ final class Replica {
     return log.getConfiguration();
   }
 
+  boolean isLearner() {
+    return getConfiguration().isLearner(memberId);
+  }
+
   Configuration getAppliedConfiguration() {
     return log.getConfigurationAt(appliedIndex);
   }
@@ -125,7 +129,11 @@ final class Replica {
   }
 
   void send(long toMemberId, RaftMessage message) {
-    durability.send(toMemberId, message);
+    send(toMemberId, message, false);
+  }
+
+  void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
+    durability.send(toMemberId, message, isDeferrable);
   }
 
   void sendToVoters(RaftMessage message) {

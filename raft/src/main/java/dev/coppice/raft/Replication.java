@@ -40,10 +40,10 @@ final class Replication {
   }
 
   /** Starts a confirmation round, and returns the sequence that a quorum has to acknowledge. */
-  long startConfirmation() {
+  long startConfirmation(boolean isDeferrable) {
     for (Progress progress : progressByMemberId.values()) {
       if (replica.getConfiguration().isVoter(progress.memberId)) {
-        progress.requestConfirmation();
+        progress.requestConfirmation(isDeferrable);
       }
     }
     return lastSequence + 1;
@@ -75,11 +75,15 @@ final class Replication {
 
   void sendAppends(long nowNanos, LeaseTable leases) {
     Configuration configuration = replica.getConfiguration();
-    boolean hasManyLearners = configuration.learners().length > MAX_IMMEDIATE_LEARNERS;
+    int learnerCount = configuration.learners().length;
+    long learnerIntervalNanos =
+        learnerCount > MAX_IMMEDIATE_LEARNERS
+            ? learnerCount * replica.options.intervalPerLearnerNanos()
+            : 0;
     for (Progress progress : progressByMemberId.values()) {
       progress.poll(
           nowNanos,
-          hasManyLearners && !configuration.isVoter(progress.memberId),
+          configuration.isVoter(progress.memberId) ? 0 : learnerIntervalNanos,
           leases.isHolder(progress.memberId, nowNanos));
     }
   }

@@ -113,7 +113,7 @@ final class Roles {
       }
       leader.poll(nowNanos);
     } else if (request != null) {
-      replica.send(replica.leaderId, request);
+      replica.send(replica.leaderId, request, request.isDeferrable());
     }
   }
 

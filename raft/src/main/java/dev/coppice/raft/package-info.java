@@ -9,6 +9,8 @@
  *   <li>There are no heartbeats. A leader sends only while a member lacks something or a read is
  *       pending, and an election timer runs only while its member has demand for a leader. An idle
  *       group has no timer, so its leader may have failed unnoticed.
+ *   <li>Messages and records that no read or write waits for are marked as deferrable, so that the
+ *       host can batch them. Learners receive only committed entries.
  *   <li>Snapshots travel outside Raft. The core only tells the host that it needs one.
  *   <li>Any member can hold a read lease. Leases delay neither elections nor commitment, only the
  *       reportable index, up to which the host acknowledges writes. They assume that clock rates

@@ -4,6 +4,7 @@ import static dev.coppice.raft.Scheduler.MILLISECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.raft.RaftCounters.Event;
 import org.junit.jupiter.api.Test;
 
 /** Failure detection, elections and transfers in a simulated group. Durations are virtual. */
@@ -91,11 +92,21 @@ final class ElectionTest {
   }
 
   @Test
-  void transferToUnreachableVoterTimesOut() {
+  void transferToUnreachableVoterNeverStopsProposals() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
     group.partition(2);
     group.getMember(1).submit(node -> node.transferLeadership(2));
-    assertThat(group.getNode(1).isReadyLeader()).isFalse();
+    assertThat(group.scheduler.runUntil(() -> !group.getNode(1).isReadyLeader(), SECOND)).isFalse();
+    assertThat(group.getCount(Event.TRANSFER_TIMED_OUT)).isEqualTo(1);
+    assertThat(group.getNode(1).isResponsive(2)).isFalse();
+  }
+
+  @Test
+  void transferTimesOutIfTheTargetFailsAfterItsResponse() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    group.getMember(1).submit(node -> node.transferLeadership(2));
+    group.waitUntil("the end of proposals", () -> !group.getNode(1).isReadyLeader());
+    group.getMember(2).crash();
     group.waitUntilIdle();
     assertThat(group.getNode(1).isReadyLeader()).isTrue();
   }

@@ -197,12 +197,12 @@ final class RaftNodeTest {
     }
 
     @Override
-    public void send(long toMemberId, RaftMessage message) {
+    public void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
       messages.add(message);
     }
 
     @Override
-    public long persist(HardState hardState, List<Entry> entries) {
+    public long persist(HardState hardState, List<Entry> entries, boolean isDeferrable) {
       return ++lastSequence;
     }
 

@@ -128,7 +128,7 @@ final class ReadTest {
   @Test
   void leaderBoundsItsReadQueue() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
-    ReadRequest request = new ReadRequest(0, new ReadContext(0, 1, 0, false), 0);
+    ReadRequest request = new ReadRequest(0, new ReadContext(0, 1, 0, false), 0, false);
     for (int i = 0; i < 20_000; i++) {
       group.getMember(1).submit(node -> node.step(2, request));
     }

@@ -26,6 +26,10 @@ final class SimulatedGroup {
   final RandomGenerator random;
   final RaftOptions options;
   final SimulatedNetwork network;
+
+  /** The messages that were not deferrable. */
+  long urgentMessageCount;
+
   long snapshotDurationNanos = 20 * MILLISECOND;
 
   private final List<SimulatedMember> members = new ArrayList<>();
@@ -94,7 +98,8 @@ final class SimulatedGroup {
         .max(Comparator.comparingLong(member -> member.node.getTerm()));
   }
 
-  void send(long fromId, long toId, RaftMessage message) {
+  void send(long fromId, long toId, RaftMessage message, boolean isDeferrable) {
+    urgentMessageCount += isDeferrable ? 0 : 1;
     require(fromId != toId, "memberId=%d sent %s to itself", fromId, message);
     if (message instanceof AppendRequest request) {
       checker.checkLogMatching(request);

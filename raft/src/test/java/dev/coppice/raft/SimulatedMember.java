@@ -149,12 +149,12 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
-  public void send(long toMemberId, RaftMessage message) {
-    group.send(memberId, toMemberId, message);
+  public void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
+    group.send(memberId, toMemberId, message, isDeferrable);
   }
 
   @Override
-  public long persist(HardState hardState, List<Entry> entries) {
+  public long persist(HardState hardState, List<Entry> entries, boolean isDeferrable) {
     return disk.appendRecord(hardState, entries);
   }
 

@@ -87,7 +87,7 @@ final class NodeServices implements GroupFactory {
     this.rollbackDetector = rollbackDetector;
     this.plannerOptions = plannerOptions;
     replicas = new ReplicaSet(context, store, this);
-    cellWriter = new CellWriter(context);
+    cellWriter = new CellWriter(context, replicas.getContacts());
     var loadMeter =
         new LoadMeter(context.scheduler(), context.workers().getParallelism(Workers.Lane.SCAN));
     scanService = new ScanService(context, replicas, loadMeter);

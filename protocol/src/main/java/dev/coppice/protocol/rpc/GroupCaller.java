@@ -70,6 +70,13 @@ public final class GroupCaller {
     new ReplicaCall(this, groupId, preference, createRequest, deadlineNanos, onDone).start();
   }
 
+  /** Returns the error for a group that seems to lack a majority. */
+  public static ErrorReply createUnavailableError(long groupId) {
+    return new ErrorReply(
+        ErrorCode.UNAVAILABLE,
+        Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered");
+  }
+
   public long getHedgeCount() {
     return hedgeCount;
   }
@@ -103,11 +110,10 @@ public final class GroupCaller {
     if (rejection != null) {
       return rejection;
     }
-    String group = Ids.formatGroup(groupId);
     return isUnreachable
-        ? new ErrorReply(
-            ErrorCode.UNAVAILABLE, group + " is unavailable: no majority of its replicas answered")
+        ? createUnavailableError(groupId)
         : new ErrorReply(
-            ErrorCode.DEADLINE_EXCEEDED, group + " did not answer before the deadline");
+            ErrorCode.DEADLINE_EXCEEDED,
+            Ids.formatGroup(groupId) + " did not answer before the deadline");
   }
 }

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
@@ -176,8 +176,7 @@ final class AdmissionRound {
       write.availableLabels.add(label);
     }
     if (health == CellWriter.Health.UNAVAILABLE && write.refusalReason.isEmpty()) {
-      write.refusalReason =
-          Ids.formatGroup(label) + " is unavailable: no majority of its replicas answered";
+      write.refusalReason = GroupCaller.createUnavailableError(label).message();
     }
     return health;
   }

@@ -12,6 +12,7 @@ import dev.coppice.server.message.NodeMessage.CellWriteReply;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.Watermark;
+import dev.coppice.server.replica.PeerContacts;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -42,7 +43,7 @@ public final class CellWriter {
   private static final long REROUTE_DELAY_NANOS = MILLISECONDS.toNanos(3);
   private static final int MAX_CALLS_PER_CELL = 2;
 
-  /** How long an answer shows that a cell has a majority. */
+  /** How long an answer, or contact with most of its nodes, shows that a cell has a majority. */
   private static final long AVAILABLE_NANOS = MILLISECONDS.toNanos(400);
 
   /** A probe outlasts an election, so that a failover refuses no write. */
@@ -59,13 +60,24 @@ public final class CellWriter {
     boolean isProbing;
     long availableUntilNanos;
     long unavailableUntilNanos;
+
+    /** The time of the first write since the cell's last answer, or 0. */
+    long awaitingSinceNanos;
+
+    /** Returns whether the last probe failed, or a write is overdue. */
+    boolean isSuspected(long nowNanos) {
+      return unavailableUntilNanos != 0
+          || (awaitingSinceNanos != 0 && nowNanos - awaitingSinceNanos > AVAILABLE_NANOS);
+    }
   }
 
   private final NodeContext context;
+  private final PeerContacts contacts;
   private final int maxChangeCount;
   private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>();
 
-  public CellWriter(NodeContext context) {
+  public CellWriter(NodeContext context, PeerContacts contacts) {
+    this.contacts = contacts;
     this.context = context;
     maxChangeCount =
         PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
@@ -77,7 +89,9 @@ public final class CellWriter {
   Health checkHealth(long label, ShardLeader leader) {
     Destination destination = getDestination(label);
     long nowNanos = context.nanoTime();
-    if (nowNanos < destination.availableUntilNanos) {
+    if (nowNanos < destination.availableUntilNanos
+        || (!destination.isSuspected(nowNanos)
+            && contacts.hasActiveMajority(label, AVAILABLE_NANOS))) {
       return Health.AVAILABLE;
     }
     if (!destination.isProbing) {
@@ -172,6 +186,9 @@ public final class CellWriter {
     maxRemovedVersions.forEach((shard, version) -> watermarks.add(shard.createWatermark(version)));
     var request = new CellWrite(label, watermarks, changes);
     destination.callCount++;
+    if (destination.awaitingSinceNanos == 0) {
+      destination.awaitingSinceNanos = context.nanoTime();
+    }
     context
         .caller()
         .callLeader(
@@ -191,6 +208,7 @@ public final class CellWriter {
     List<IntentTask> failedTasks = tasks;
     if (outcome.reply() instanceof CellWriteReply reply) {
       markAvailable(destination);
+      destination.awaitingSinceNanos = 0;
       var unownedLeafIds = new LongOpenHashSet(reply.unownedLeafIds());
       failedTasks = new ArrayList<>();
       for (IntentTask task : tasks) {

@@ -129,8 +129,10 @@ public final class NodeStore {
     wal.whenDurable(wal.getLastSequence(), task);
   }
 
-  public long append(ReplicaAppend append) {
-    return wal.append(CODEC.encode(append));
+  /** Appends a record. A deferrable one may wait for the sync of another. */
+  public long append(ReplicaAppend append, boolean isDeferrable) {
+    byte[] payload = CODEC.encode(append);
+    return isDeferrable ? wal.appendLazily(payload) : wal.append(payload);
   }
 
   public long checkpointReplica(ReplicaCheckpoint checkpoint) {

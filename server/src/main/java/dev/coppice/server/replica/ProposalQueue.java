@@ -1,8 +1,11 @@
 package dev.coppice.server.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.RaftNode;
 import java.util.ArrayDeque;
@@ -13,7 +16,7 @@ import java.util.function.Consumer;
 final class ProposalQueue {
   private record Waiting(byte[] command, Consumer<Message> onReply) {}
 
-  private record Submitted(long term, long index, Consumer<Message> onReply) {}
+  private record Submitted(long term, long index, long timeNanos, Consumer<Message> onReply) {}
 
   private record Applied(long index, Runnable onReportable, Runnable onFailure) {}
 
@@ -21,6 +24,9 @@ final class ProposalQueue {
       new ErrorReply(
           ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the entry was acknowledged");
 
+  private static final long COMMIT_STALL_NANOS = SECONDS.toNanos(3);
+
+  private final Scheduler scheduler;
   private final RaftNode raft;
 
   /** Proposals wait here until the end of the turn, and during a leadership transfer. */
@@ -29,7 +35,8 @@ final class ProposalQueue {
   private final Deque<Submitted> submitted = new ArrayDeque<>();
   private final Deque<Applied> applied = new ArrayDeque<>();
 
-  ProposalQueue(RaftNode raft) {
+  ProposalQueue(Scheduler scheduler, RaftNode raft) {
+    this.scheduler = scheduler;
     this.raft = raft;
   }
 
@@ -41,6 +48,12 @@ final class ProposalQueue {
     applied.add(new Applied(raft.getAppliedIndex(), task, () -> {}));
   }
 
+  /** Returns whether a proposal is long overdue, as when the disks of a majority are full. */
+  boolean isCommitStalled() {
+    Submitted first = submitted.peek();
+    return first != null && scheduler.nanoTime() - first.timeNanos() > COMMIT_STALL_NANOS;
+  }
+
   boolean canSubmit() {
     return !waiting.isEmpty() && raft.isReadyLeader();
   }
@@ -49,7 +62,11 @@ final class ProposalQueue {
     while (canSubmit()) {
       Waiting proposal = waiting.remove();
       submitted.add(
-          new Submitted(raft.getTerm(), raft.propose(proposal.command()), proposal.onReply()));
+          new Submitted(
+              raft.getTerm(),
+              raft.propose(proposal.command()),
+              scheduler.nanoTime(),
+              proposal.onReply()));
     }
   }
 

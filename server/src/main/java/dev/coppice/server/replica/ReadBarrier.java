@@ -38,17 +38,26 @@ final class ReadBarrier {
   }
 
   void await(Consumer<Boolean> onDone) {
-    if (isLeaseEnabled && !isClosed) {
-      raft.requestLease();
-      scheduleFlush.run();
-      // The read takes effect now, so the lease need not outlast the scan that follows.
-      if (raft.hasReadLease()) {
-        context.counters().increment(Counter.LEASE_READS);
-        onDone.accept(true);
-        return;
-      }
+    if (tryReadUnderLease()) {
+      onDone.accept(true);
+    } else {
+      awaitReadIndex(onDone);
     }
-    awaitReadIndex(onDone);
+  }
+
+  boolean tryReadUnderLease() {
+    if (!isLeaseEnabled || isClosed) {
+      return false;
+    }
+    if (raft.requestLease()) {
+      scheduleFlush.run();
+    }
+    // The read takes effect now, so the lease need not outlast the scan that follows.
+    if (!raft.hasReadLease()) {
+      return false;
+    }
+    context.counters().increment(Counter.LEASE_READS);
+    return true;
   }
 
   void awaitReadIndex(Consumer<Boolean> onDone) {

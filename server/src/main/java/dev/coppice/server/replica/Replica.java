@@ -6,8 +6,9 @@ import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
-import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.raft.Configuration;
@@ -68,7 +69,7 @@ public final class Replica {
             new Host(),
             context.scheduler().getRandom());
     readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
-    proposals = new ProposalQueue(raft);
+    proposals = new ProposalQueue(context.scheduler(), raft);
     publishPlacement(state.snapshot().configuration());
   }
 
@@ -136,6 +137,11 @@ public final class Replica {
     readBarrier.await(onDone);
   }
 
+  /** Returns true if a lease lets a read take effect now. Otherwise call {@link #read}. */
+  public boolean tryReadUnderLease() {
+    return readBarrier.tryReadUnderLease();
+  }
+
   /** As {@link #read}, but answers {@code request} itself if the read fails. */
   public void read(Request request, Runnable onReady) {
     read(
@@ -145,9 +151,7 @@ public final class Replica {
           } else if (isClosed) {
             request.reply(owner.createRedirect(groupId));
           } else {
-            request.replyError(
-                ErrorCode.UNAVAILABLE,
-                Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered");
+            request.reply(GroupCaller.createUnavailableError(groupId));
           }
         });
   }
@@ -155,13 +159,17 @@ public final class Replica {
   /** Passes a request to the leader role, or redirects it and makes sure that a leader exists. */
   void handleLeaderRequest(Request request) {
     LeaderRole role = leaderRole;
-    if (role == null || !raft.isReadyLeader()) {
-      probeLeader();
-      request.reply(owner.createRedirect(groupId));
-    } else if (request.getMessage() instanceof QuorumProbe) {
+    Message message = request.getMessage();
+    if (role != null && message instanceof QuorumProbe && !proposals.isCommitStalled()) {
       readBarrier.awaitReadIndex(
           isReady -> request.reply(isReady ? new OkReply() : owner.createRedirect(groupId)));
-    } else if (request.getMessage() instanceof OperationOrder(Reconfigure target)) {
+    } else if (role == null
+        || !raft.isReadyLeader()
+        || (proposals.isCommitStalled()
+            && (message instanceof QuorumProbe || message instanceof WriteRequest))) {
+      probeLeader();
+      request.reply(owner.createRedirect(groupId));
+    } else if (message instanceof OperationOrder(Reconfigure target)) {
       reconfigure(target);
     } else {
       role.handle(request);
@@ -313,13 +321,17 @@ public final class Replica {
 
   private void armTimer() {
     long deadlineNanos = raft.getNextDeadlineNanos();
-    if (deadlineNanos >= timerDeadlineNanos) {
+    if (deadlineNanos >= timerDeadlineNanos && deadlineNanos != Long.MAX_VALUE) {
       return;
     }
     if (timer != null) {
       timer.cancel();
+      timer = null;
     }
     timerDeadlineNanos = deadlineNanos;
+    if (deadlineNanos == Long.MAX_VALUE) {
+      return;
+    }
     timer =
         context
             .scheduler()
@@ -327,17 +339,12 @@ public final class Replica {
                 Math.max(0, deadlineNanos - context.nanoTime()),
                 () -> {
                   timerDeadlineNanos = Long.MAX_VALUE;
-                  updateRaft(RaftNode::tick);
+                  scheduleFlush();
                 });
   }
 
   private void notifyWhenDurable(long sequence) {
-    owner
-        .store
-        .getWal()
-        .whenDurable(
-            sequence,
-            () -> context.scheduler().defer(() -> updateRaft(node -> node.onDurable(sequence))));
+    owner.store.getWal().whenDurable(sequence, () -> updateRaft(node -> node.onDurable(sequence)));
   }
 
   private void publishPlacement(Configuration configuration) {
@@ -361,13 +368,15 @@ public final class Replica {
     }
 
     @Override
-    public void send(long toMemberId, RaftMessage message) {
-      owner.outbox.add(new RaftPacket(groupId, raft.getMemberId(), toMemberId, message));
+    public void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
+      owner.outbox.add(
+          new RaftPacket(groupId, raft.getMemberId(), toMemberId, message), isDeferrable);
     }
 
     @Override
-    public long persist(HardState hardState, List<Entry> entries) {
-      long sequence = owner.store.append(new ReplicaAppend(groupId, hardState, entries));
+    public long persist(HardState hardState, List<Entry> entries, boolean isDeferrable) {
+      long sequence =
+          owner.store.append(new ReplicaAppend(groupId, hardState, entries), isDeferrable);
       notifyWhenDurable(sequence);
       return sequence;
     }

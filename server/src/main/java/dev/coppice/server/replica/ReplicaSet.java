@@ -10,11 +10,19 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.PersistentState;
+import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.MachineImage;
+import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.NodeMessage.HandoffChunk;
+import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
@@ -36,11 +44,16 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
 
+  /** Above this backlog of the WAL, appends with entries are dropped; their leaders repeat them. */
+  private static final long MAX_PENDING_WAL_BYTES = 128 << 20;
+
   final NodeContext context;
   final NodeStore store;
   final GroupFactory factory;
   final RaftOutbox outbox;
   private final StoreMaintainer maintainer;
+  private final WritePacer pacer;
+  private final PeerContacts contacts;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
   private Runnable structureListener = () -> {};
   private boolean isStopping;
@@ -49,7 +62,17 @@ public final class ReplicaSet {
     this.context = context;
     this.store = store;
     this.factory = factory;
-    outbox = new RaftOutbox(context, store);
+    var writeTick = new ClockTick(context.scheduler(), WritePacer.WRITE_TICK_MILLIS);
+    outbox =
+        new RaftOutbox(
+            context.scheduler(),
+            writeTick,
+            (nodeId, packets) ->
+                context.sendToNode(nodeId, new RaftBatch(store.getPosition(), packets)));
+    pacer =
+        new WritePacer(
+            context.scheduler(), writeTick, () -> context.counters().get(Counter.SCAN_NANOS));
+    contacts = new PeerContacts(context);
     maintainer = new StoreMaintainer(context);
   }
 
@@ -114,10 +137,23 @@ public final class ReplicaSet {
         replica == null ? 0 : replica.getLeaderNodeId(), context.map().getPlacement(groupId));
   }
 
+  public PeerContacts getContacts() {
+    return contacts;
+  }
+
   public void handleLeaderRequest(long groupId, Request request) {
+    pacer.pace(request.getMessage(), () -> dispatchLeaderRequest(groupId, request));
+  }
+
+  private void dispatchLeaderRequest(long groupId, Request request) {
     Replica replica = replicas.get(groupId);
     if (replica == null) {
       request.reply(createRedirect(groupId));
+    } else if (isLogBlocked() && replica.getLeaderRole() != null && isWrite(request.getMessage())) {
+      request.replyError(
+          ErrorCode.OVERLOADED,
+          "the leader of %s cannot write its log; its disk is full or too slow (pendingBytes=%d)"
+              .formatted(Ids.formatGroup(groupId), store.getWal().getPendingBytes()));
     } else {
       replica.handleLeaderRequest(request);
     }
@@ -145,9 +181,10 @@ public final class ReplicaSet {
   }
 
   public void deliver(RaftPacket packet) {
-    if (Ids.getNodeId(packet.toMemberId()) != context.nodeId()) {
+    if (Ids.getNodeId(packet.toMemberId()) != context.nodeId() || shouldDrop(packet.message())) {
       return;
     }
+    contacts.recordContact(Ids.getNodeId(packet.fromMemberId()));
     Replica replica = replicas.get(packet.groupId());
     if (replica != null && replica.getRaft().getMemberId() < packet.toMemberId()) {
       // A leader adds a new member on a node only after the removal of the old one has committed.
@@ -188,7 +225,9 @@ public final class ReplicaSet {
         onPlacementChanged(placement);
       }
     }
-    if (!store.getWal().isStalled()) {
+    if (store.getWal().isStalled()) {
+      transferAllLeaderships();
+    } else {
       store.truncateLog(
           context.tuning().minWalBytes(), groupId -> replicas.get(groupId).checkpoint());
     }
@@ -200,6 +239,10 @@ public final class ReplicaSet {
    */
   public boolean handOverLeadership() {
     isStopping = true;
+    return transferAllLeaderships();
+  }
+
+  private boolean transferAllLeaderships() {
     boolean isDone = true;
     for (Replica replica : replicas.values()) {
       RaftNode raft = replica.getRaft();
@@ -209,6 +252,27 @@ public final class ReplicaSet {
       }
     }
     return isDone;
+  }
+
+  private boolean isLogBlocked() {
+    return store.getWal().isStalled() || store.getWal().getPendingBytes() > MAX_PENDING_WAL_BYTES;
+  }
+
+  private static boolean isWrite(Message message) {
+    return message instanceof WriteRequest
+        || message instanceof CellWrite
+        || message instanceof QuorumProbe
+        || message instanceof HandoffChunk;
+  }
+
+  /** A node that stops, or cannot persist a new term, does not take over leadership. */
+  private boolean shouldDrop(RaftMessage message) {
+    return switch (message) {
+      case RaftMessage.TimeoutNow _ -> isStopping || store.getWal().isStalled();
+      case RaftMessage.AppendRequest append ->
+          !append.entries().isEmpty() && store.getWal().getPendingBytes() > MAX_PENDING_WAL_BYTES;
+      default -> false;
+    };
   }
 
   boolean isNodeDown(long nodeId) {

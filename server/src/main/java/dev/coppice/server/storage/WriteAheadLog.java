@@ -33,6 +33,7 @@ public final class WriteAheadLog {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
   private static final long LAZY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_LAZY_BYTES = 1 << 20;
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -134,7 +135,9 @@ public final class WriteAheadLog {
   /** Appends like {@link #append}, but waits up to 100 ms for another record's fdatasync. */
   public long appendLazily(byte[] payload) {
     enqueue(payload);
-    if (!isLazyTimerSet) {
+    if (pendingBytes > MAX_LAZY_BYTES) {
+      requestCommit();
+    } else if (!isLazyTimerSet) {
       isLazyTimerSet = true;
       scheduler.schedule(
           LAZY_DELAY_NANOS,
