@@ -1,22 +1,32 @@
 package dev.coppice.protocol.net;
 
-/** A limit on the bytes that a set of connections holds together. */
-final class MemoryBudget {
-  private long availableBytes;
+import java.util.concurrent.atomic.AtomicLong;
 
-  MemoryBudget(long maxBytes) {
-    availableBytes = maxBytes;
+/** A limit on the bytes that a set of connections holds together. Thread-safe. */
+public final class MemoryBudget {
+  private final long maxBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  public MemoryBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
   }
 
-  boolean tryAcquire(long byteCount) {
-    if (byteCount > availableBytes) {
-      return false;
-    }
-    availableBytes -= byteCount;
-    return true;
+  public long getUsedBytes() {
+    return usedBytes.get();
   }
 
-  void release(long byteCount) {
-    availableBytes += byteCount;
+  public boolean tryAcquire(long byteCount) {
+    return tryAcquire(byteCount, 0);
+  }
+
+  /** Acquires {@code byteCount} bytes, unless fewer than {@code reserveBytes} would remain. */
+  public boolean tryAcquire(long byteCount, long reserveBytes) {
+    long maxUsedBytes = maxBytes - reserveBytes - byteCount;
+    return usedBytes.getAndUpdate(bytes -> bytes <= maxUsedBytes ? bytes + byteCount : bytes)
+        <= maxUsedBytes;
+  }
+
+  public void release(long byteCount) {
+    usedBytes.addAndGet(-byteCount);
   }
 }
