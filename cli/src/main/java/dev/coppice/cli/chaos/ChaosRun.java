@@ -130,7 +130,7 @@ public final class ChaosRun {
     long startNanos = history.getNowNanos();
     for (int attempt = 0; attempt < cluster.getNodes().size(); attempt++) {
       try {
-        cluster.awaitServing(RECOVERY_TIMEOUT);
+        cluster.awaitFullRedundancy(RECOVERY_TIMEOUT);
         printProgress("the cluster has recovered");
         return true;
       } catch (IOException e) {

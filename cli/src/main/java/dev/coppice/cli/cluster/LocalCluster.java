@@ -112,17 +112,19 @@ public final class LocalCluster implements Closeable {
     ClientOptions clientOptions = createClientOptions();
     int startedCount = spawnStoppedNodes(nodes).size();
     awaitServing(
-        clientOptions, BASE_START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size())));
+        clientOptions,
+        ReadinessProbe.CELL_VOTER_COUNT,
+        BASE_START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size())));
     return startedCount;
   }
 
   /**
-   * Waits until all nodes are members, every group has its voters among them and searches succeed.
+   * Waits until all nodes are members, every group has all its voters and searches succeed.
    *
    * @throws IOException if a node is not running or the cluster does not serve in time
    */
-  public void awaitServing(Duration timeout) throws IOException, InterruptedException {
-    awaitServing(createClientOptions(), timeout);
+  public void awaitFullRedundancy(Duration timeout) throws IOException, InterruptedException {
+    awaitServing(createClientOptions(), ReadinessProbe.METADATA_VOTER_COUNT, timeout);
   }
 
   /** Starts one node unless it is running, and returns without waiting for it. */
@@ -175,11 +177,12 @@ public final class LocalCluster implements Closeable {
     return stoppedNodes;
   }
 
-  private void awaitServing(ClientOptions clientOptions, Duration timeout)
+  private void awaitServing(
+      ClientOptions clientOptions, int minMetadataVoterCount, Duration timeout)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     List<String> addresses = nodes.stream().map(LocalNode::getAddress).toList();
-    try (var probe = new ReadinessProbe(clientOptions, addresses)) {
+    try (var probe = new ReadinessProbe(clientOptions, addresses, minMetadataVoterCount)) {
       while (true) {
         Optional<String> problem = probe.findProblem();
         checkNodesAreRunning();

@@ -18,14 +18,18 @@ import org.jspecify.annotations.Nullable;
  * Checks that the given nodes are members, that all groups are replicated and that search works.
  */
 final class ReadinessProbe implements AutoCloseable {
+  static final int CELL_VOTER_COUNT = 3;
+  static final int METADATA_VOTER_COUNT = 5;
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
-  private static final int REPLICATION_FACTOR = 3;
 
   private final ClientOptions options;
   private final List<String> addresses;
+  private final int minMetadataVoterCount;
   private @Nullable CoppiceClient client;
 
-  ReadinessProbe(ClientOptions options, List<String> addresses) {
+  ReadinessProbe(ClientOptions options, List<String> addresses, int minMetadataVoterCount) {
+    this.minMetadataVoterCount = minMetadataVoterCount;
     this.options = options.withTimeout(REQUEST_TIMEOUT);
     this.addresses = addresses;
   }
@@ -60,18 +64,15 @@ final class ReadinessProbe implements AutoCloseable {
       }
     }
     long upCount = status.nodes().stream().filter(node -> node.state() == NodeState.UP).count();
-    long voterCount = Math.min(REPLICATION_FACTOR, upCount);
-    List<ClusterStatus.GroupStatus> groups =
-        Stream.of(status.cells(), status.idShards(), List.of(status.directory()))
-            .flatMap(List::stream)
-            .toList();
-    if (groups.stream().anyMatch(group -> group.voters().size() < voterCount)) {
-      return Optional.of("a group has fewer than %d voters".formatted(voterCount));
+    long cellVoterCount = Math.min(CELL_VOTER_COUNT, upCount);
+    if (status.cells().stream().anyMatch(cell -> cell.voters().size() < cellVoterCount)) {
+      return Optional.of("a cell has fewer than %d voters".formatted(cellVoterCount));
     }
-    // A replaced node has the address of its successor, but is not in the list of nodes.
-    if (groups.stream().mapToInt(group -> group.voters().size() + group.readReplicas().size()).sum()
-        > status.nodes().stream().mapToInt(NodeStatus::replicaCount).sum()) {
-      return Optional.of("a group has a member on a node that has lost its data");
+    long voterCount = Math.min(minMetadataVoterCount, upCount);
+    if (Stream.concat(status.idShards().stream(), Stream.of(status.directory()))
+        .anyMatch(group -> group.voters().size() < voterCount)) {
+      return Optional.of(
+          "an ID shard or the directory has fewer than %d voters".formatted(voterCount));
     }
     connection.search(new float[status.settings().dimension()], 1);
     return Optional.empty();
