@@ -75,7 +75,12 @@ public final class BulkImporter {
     }
     BulkPlan plan =
         BulkPlanner.plan(
-            dimension, sample, totalCount, getTargetCellSize(), new SplittableRandom(totalCount));
+            dimension,
+            sample,
+            totalCount,
+            getTargetCellSize(),
+            client.getSettings().maxCellSize(),
+            new SplittableRandom(totalCount));
     CoppiceClient.await(client.<@Nullable Void>submitAdmin(admin -> admin.partition(plan)));
     long deadlineNanos = System.nanoTime() + PARTITION_TIMEOUT.toNanos();
     int previousCellCount = 0;

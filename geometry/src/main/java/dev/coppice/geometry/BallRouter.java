@@ -1,101 +1,146 @@
 package dev.coppice.geometry;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /**
- * Routes through a chain of {@link Division.Balls} nodes, each the remainder of the previous one,
- * as one ordered list of balls.
+ * Routes through a {@link BallChain}. In a long chain it looks for an anchor, a ball that wholly
+ * contains the query, and then evaluates only the earlier balls near that. Without an anchor it
+ * scans the chain. Estimates only filter; {@link Distance} decides.
  */
 final class BallRouter implements Router {
-  /** Distances are computed a block at a time, because most searches stop at an enclosing ball. */
-  private static final int BLOCK_SIZE = 512;
+  /** A shorter chain is scanned in about the time that the search for an anchor takes. */
+  private static final int MIN_INDEXED_BALL_COUNT = 256;
 
-  private final List<CenterTable> blocks = new ArrayList<>();
-  private final double[] blockDistances;
-  private final double[] radii;
-  private final TreeEntry[] children;
-  private final TreeEntry remainder;
-  private final double[] squaredDistances;
+  private final BallChain chain;
+  private final BallSketches sketches;
+  private final BallNeighbors neighbors;
+  private final IntArrayList earlierBalls = new IntArrayList();
+
+  /** The estimates for each block; those before {@link #estimatedBlockCount} are current. */
+  private double[][] estimates = {};
+
+  private int estimatedBlockCount;
   private long queryNumber;
-
-  /** The length of the prefix of {@link #squaredDistances} that belongs to the current query. */
-  private int computedCount;
+  private int anchor;
+  private double anchorDistance;
 
   BallRouter(int dimension, TreeEntry head) {
-    FloatArrayList chainCenters = new FloatArrayList();
-    DoubleArrayList chainRadii = new DoubleArrayList();
-    List<TreeEntry> chainChildren = new ArrayList<>();
-    TreeEntry entry = head;
-    while (entry.node.division() instanceof Division.Balls balls) {
-      chainCenters.addElements(chainCenters.size(), balls.centers());
-      chainRadii.addElements(chainRadii.size(), balls.radii());
-      chainChildren.addAll(List.of(entry.children));
-      entry = chainChildren.removeLast();
-    }
-    remainder = entry;
-    for (int start = 0; start < chainCenters.size(); start += BLOCK_SIZE * dimension) {
-      int end = Math.min(start + BLOCK_SIZE * dimension, chainCenters.size());
-      blocks.add(new CenterTable(dimension, chainCenters.subList(start, end).toFloatArray()));
-    }
-    blockDistances = new double[blocks.getFirst().getCenterCount()];
-    radii = chainRadii.toDoubleArray();
-    children = chainChildren.toArray(TreeEntry.NO_CHILDREN);
-    squaredDistances = new double[radii.length];
+    chain = new BallChain(dimension, head);
+    sketches = new BallSketches(chain);
+    neighbors = new BallNeighbors(chain);
+  }
+
+  @Override
+  public TreeEntry findLikelyChild(Traversal traversal) {
+    startQuery(traversal);
+    return anchor == BallSketches.NOT_FOUND ? findChild(traversal) : chain.getChild(anchor);
   }
 
   @Override
   public TreeEntry findChild(Traversal traversal) {
     startQuery(traversal);
-    for (int ball = 0; ball < radii.length; ball++) {
-      if (ball == computedCount) {
-        computeNextBlock(traversal);
+    float[] query = traversal.getQuery();
+    if (anchor != BallSketches.NOT_FOUND) {
+      neighbors.findEarlierBalls(anchor, anchorDistance, query, 0, earlierBalls);
+      for (int index = 0; index < earlierBalls.size(); index++) {
+        if (chain.contains(earlierBalls.getInt(index), query)) {
+          return chain.getChild(earlierBalls.getInt(index));
+        }
       }
-      if (squaredDistances[ball] <= radii[ball] * radii[ball]) {
-        return children[ball];
+      return chain.getChild(anchor);
+    }
+    for (int ball = scan(query, 0, 0); ball >= 0; ball = scan(query, 0, ball + 1)) {
+      if (chain.contains(ball, query)) {
+        return chain.getChild(ball);
       }
     }
-    return remainder;
+    return chain.getRemainder();
   }
 
   @Override
   public void pushChildren(Traversal traversal, double radius, double lowerBound) {
     startQuery(traversal);
+    float[] query = traversal.getQuery();
     double exteriorBound = lowerBound;
-    for (int ball = 0; ball < radii.length; ball++) {
-      if (ball == computedCount) {
-        computeNextBlock(traversal);
+    if (anchor != BallSketches.NOT_FOUND
+        && Bounds.computeDistanceToExterior(anchorDistance, chain.getRadius(anchor)) > radius) {
+      neighbors.findEarlierBalls(anchor, anchorDistance, query, radius, earlierBalls);
+      earlierBalls.add(anchor);
+      for (int index = 0; index < earlierBalls.size() && exteriorBound <= radius; index++) {
+        exteriorBound = pushBall(traversal, earlierBalls.getInt(index), radius, exteriorBound);
       }
-      double limit = Bounds.roundUp(radii[ball] + radius);
-      if (squaredDistances[ball] <= limit * limit) {
-        double distance = Math.sqrt(squaredDistances[ball]);
-        double bound = Math.max(exteriorBound, Bounds.computeDistanceToBall(distance, radii[ball]));
-        if (bound <= radius) {
-          traversal.push(children[ball], bound);
-        }
-        exteriorBound =
-            Math.max(exteriorBound, Bounds.computeDistanceToExterior(distance, radii[ball]));
-        if (exteriorBound > radius) {
-          return;
+      return;
+    }
+    for (int ball = scan(query, radius, 0); ball >= 0; ball = scan(query, radius, ball + 1)) {
+      exteriorBound = pushBall(traversal, ball, radius, exteriorBound);
+      if (exteriorBound > radius) {
+        return;
+      }
+    }
+    traversal.push(chain.getRemainder(), exteriorBound);
+  }
+
+  /**
+   * Pushes one ball if the query reaches it.
+   *
+   * @param exteriorBound a lower bound on the distance to the vectors outside all earlier balls
+   * @return the same bound with this ball included
+   */
+  private double pushBall(Traversal traversal, int ball, double radius, double exteriorBound) {
+    double distance = Math.sqrt(chain.computeSquaredDistance(ball, traversal.getQuery()));
+    double ballRadius = chain.getRadius(ball);
+    double bound = Math.max(exteriorBound, Bounds.computeDistanceToBall(distance, ballRadius));
+    if (bound <= radius) {
+      traversal.push(chain.getChild(ball), bound);
+    }
+    return Math.max(exteriorBound, Bounds.computeDistanceToExterior(distance, ballRadius));
+  }
+
+  /** Returns the first ball from {@code firstBall} on that may be within the radius, or -1. */
+  private int scan(float[] query, double radius, int firstBall) {
+    int ballCount = chain.getBallCount();
+    for (int ball = firstBall; ball < ballCount; ) {
+      int block = ball / BallChain.BLOCK_SIZE;
+      int start = block * BallChain.BLOCK_SIZE;
+      int end = Math.min(start + BallChain.BLOCK_SIZE, ballCount);
+      double[] blockEstimates = getEstimates(query, block, end - start);
+      for (; ball < end; ball++) {
+        if (chain.canReach(ball, blockEstimates[ball - start], radius)) {
+          return ball;
         }
       }
     }
-    traversal.push(remainder, exteriorBound);
+    return -1;
+  }
+
+  private double[] getEstimates(float[] query, int block, int blockSize) {
+    if (block == estimatedBlockCount) {
+      if (block == estimates.length) {
+        estimates = Arrays.copyOf(estimates, block + 1);
+        estimates[block] = new double[blockSize];
+      } else if (estimates[block].length < blockSize) {
+        estimates[block] = new double[blockSize];
+      }
+      chain.estimateBlock(block, query, estimates[block]);
+      estimatedBlockCount++;
+    }
+    return estimates[block];
   }
 
   private void startQuery(Traversal traversal) {
-    if (queryNumber != traversal.getQueryNumber()) {
-      queryNumber = traversal.getQueryNumber();
-      computedCount = 0;
+    boolean hasGrown = chain.extend();
+    if (!hasGrown && queryNumber == traversal.getQueryNumber()) {
+      return;
     }
-  }
-
-  private void computeNextBlock(Traversal traversal) {
-    CenterTable block = blocks.get(computedCount / BLOCK_SIZE);
-    block.computeSquaredDistances(traversal.getQuery(), blockDistances);
-    System.arraycopy(blockDistances, 0, squaredDistances, computedCount, block.getCenterCount());
-    computedCount += block.getCenterCount();
+    queryNumber = traversal.getQueryNumber();
+    estimatedBlockCount = 0;
+    anchor =
+        chain.getBallCount() < MIN_INDEXED_BALL_COUNT
+            ? BallSketches.NOT_FOUND
+            : sketches.findContainingBall(traversal.getQuery());
+    if (anchor != BallSketches.NOT_FOUND) {
+      anchorDistance = Math.sqrt(chain.computeSquaredDistance(anchor, traversal.getQuery()));
+    }
   }
 }

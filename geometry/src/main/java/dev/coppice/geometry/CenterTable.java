@@ -31,6 +31,11 @@ public final class CenterTable {
     }
   }
 
+  /** Returns the estimator of the distances to these centers. It shares this table's arrays. */
+  public DistanceEstimator createEstimator() {
+    return new DistanceEstimator(this, rows, columns);
+  }
+
   public int getCenterCount() {
     return centerCount;
   }

@@ -5,6 +5,11 @@ sealed interface Router permits BallRouter, CenterRouter {
   /** Returns the descendant that contains the query. */
   TreeEntry findChild(Traversal traversal);
 
+  /** Returns a descendant that probably contains the query, at less cost than an exact answer. */
+  default TreeEntry findLikelyChild(Traversal traversal) {
+    return findChild(traversal);
+  }
+
   /**
    * Pushes each descendant that can have a vector within {@code radius} of the query.
    *

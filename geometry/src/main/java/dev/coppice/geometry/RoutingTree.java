@@ -129,6 +129,22 @@ public final class RoutingTree {
   }
 
   /**
+   * Returns a leaf that probably contains {@code vector}. Among many sibling balls it may return a
+   * later ball that also contains the vector, and needs no distance table in exchange. Use it only
+   * where a wrong leaf costs no more than an extra hop.
+   */
+  public TreeNode findLikelyLeaf(float[] vector) {
+    checkLength(vector);
+    checkNotVisiting();
+    traversal.start(vector, 0);
+    TreeEntry entry = root;
+    while (!entry.node.isLeaf()) {
+      entry = getRouter(entry).findLikelyChild(traversal);
+    }
+    return entry.node;
+  }
+
+  /**
    * Visits every leaf that can contain a vector whose squared distance from {@code query} is at
    * most {@code squaredRadius}, which may be infinite. The distances computed by the previous
    * search are reused if it had an equal query. The visitor must not search or change this tree.
@@ -205,7 +221,9 @@ public final class RoutingTree {
             && (childCount == 0 || node.firstChildId() == entry.node.firstChildId());
     if (!hasSameChildren) {
       checkChildIdsAreFree(node);
-      discardRouters(entry);
+      if (!entry.node.isLeaf()) {
+        discardRouters(entry);
+      }
       removeDescendants(entry);
       entry.children = childCount == 0 ? TreeEntry.NO_CHILDREN : new TreeEntry[childCount];
       for (int index = 0; index < childCount; index++) {
@@ -232,7 +250,10 @@ public final class RoutingTree {
     }
   }
 
-  /** Discards the router of {@code entry} and that of the chain of balls that it belongs to. */
+  /**
+   * Discards the router of {@code entry} and that of the chain of balls that it belongs to. The
+   * refinement of a leaf discards nothing: a {@link BallRouter} follows its chain as that grows.
+   */
   private static void discardRouters(TreeEntry entry) {
     entry.router = null;
     entry.chainHead.router = null;

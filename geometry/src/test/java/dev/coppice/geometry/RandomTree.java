@@ -44,7 +44,36 @@ final class RandomTree {
         random.nextBoolean()
             ? new Division.Balls(centers, radii)
             : new Division.NearestCenter(centers, centerCount);
-    long id = random.nextBoolean() ? findLeafId(createVector()) : leafIds.getLast();
+    return refine(random.nextBoolean() ? findLeafId(createVector()) : leafIds.getLast(), division);
+  }
+
+  /** Refines the last remainder by balls of widely differing radii, and returns the new records. */
+  List<TreeNode> appendBalls(List<float[]> centers) {
+    float[] rows = new float[centers.size() * dimension];
+    double[] radii = new double[centers.size()];
+    for (int ball = 0; ball < radii.length; ball++) {
+      float[] center = centers.get(ball);
+      System.arraycopy(center, 0, rows, ball * dimension, dimension);
+      radii[ball] =
+          Math.pow(random.nextDouble(), 1 + 20.0 / dimension)
+              * Math.sqrt(Distance.computeSquaredDistance(center, createVector()));
+    }
+    return refine(leafIds.getLast(), new Division.Balls(rows, radii));
+  }
+
+  /** Returns a copy in which about a tenth of the components have moved toward a random vector. */
+  float[] mutateVector(float[] vector) {
+    float[] result = vector.clone();
+    float[] target = createVector();
+    for (int count = 0; count <= dimension / 10; count++) {
+      int axis = random.nextInt(dimension);
+      double share = Math.pow(random.nextDouble(), 1 + 20.0 / dimension);
+      result[axis] = (float) ((1 - share) * result[axis] + share * target[axis]);
+    }
+    return result;
+  }
+
+  private List<TreeNode> refine(long id, Division division) {
     leafIds.remove(id);
     List<TreeNode> records = new ArrayList<>();
     records.add(new TreeNode(id, nodesById.get(id).version() + 1, 1, division, nextId));

@@ -10,8 +10,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -104,6 +106,77 @@ class RoutingTreeTest {
       table.computeSquaredDistances(query, actual);
     }
     assertThat(actual).containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void estimatesAreWithinTheirErrorBound(int seed) {
+    RandomTree source = new RandomTree(seed);
+    float[] rows = new float[(1 + 5 * seed) * source.dimension];
+    for (int offset = 0; offset < rows.length; offset += source.dimension) {
+      System.arraycopy(source.createVector(), 0, rows, offset, source.dimension);
+    }
+    float[] query = source.createVector();
+    double[] estimates = new double[1 + 5 * seed];
+    DistanceEstimator estimator = new CenterTable(source.dimension, rows).createEstimator();
+    estimator.estimateSquaredDistances(query, estimates);
+    for (int row = 0; row < estimates.length; row++) {
+      double expected = Distance.computeSquaredDistance(query, rows, row * query.length);
+      assertThat(Math.abs(estimates[row] - expected))
+          .isLessThanOrEqualTo(expected * estimator.getRelativeError());
+      double estimate = DistanceEstimator.estimateSquaredDistance(query, rows, row * query.length);
+      assertThat(Math.abs(estimate - expected))
+          .isLessThanOrEqualTo(expected * DistanceEstimator.computeRelativeError(query.length));
+    }
+  }
+
+  /** Queries lie near the centers, so most have an anchor, and the balls overlap. */
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void indexedChainMatchesReferenceWhileItGrows(int seed) {
+    RandomTree reference = new RandomTree(seed);
+    RoutingTree tree = new RoutingTree(reference.dimension);
+    List<float[]> centers = new ArrayList<>();
+    for (int step = 0; step < 6; step++) {
+      List<float[]> newCenters = Stream.generate(reference::createVector).limit(130).toList();
+      centers.addAll(newCenters);
+      tree.merge(reference.appendBalls(newCenters));
+      for (int trial = 0; trial < 60; trial++) {
+        float[] query =
+            reference.mutateVector(centers.get(reference.random.nextInt(centers.size())));
+        assertThat(tree.findLikelyLeaf(query).isLeaf()).isTrue();
+        assertThat(tree.findLeaf(query).id()).isEqualTo(reference.findLeafId(query));
+        float[] point = query;
+        for (int mutation = 0; mutation < 4; mutation++) {
+          point = reference.mutateVector(point);
+          double squaredDistance = Distance.computeSquaredDistance(query, point);
+          assertThat(findLeaves(tree, query, squaredDistance).get(reference.findLeafId(point)))
+              .isBetween(0.0, Math.sqrt(squaredDistance));
+        }
+      }
+    }
+  }
+
+  @Test
+  void likelyLeafIsExactAmongDisjointBalls() {
+    SplittableRandom random = new SplittableRandom(1);
+    int ballCount = 2000;
+    float[] centers = new float[ballCount * 64];
+    for (int index = 0; index < centers.length; index++) {
+      centers[index] = (float) random.nextGaussian(100, 1);
+    }
+    double[] radii = new double[ballCount];
+    Arrays.fill(radii, 3);
+    RoutingTree tree = new RoutingTree(64);
+    tree.merge(List.of(createRoot(new Division.Balls(centers, radii))));
+    for (int ball = 0; ball < ballCount; ball++) {
+      float[] query = new float[64];
+      for (int axis = 0; axis < query.length; axis++) {
+        query[axis] = (float) random.nextGaussian(centers[ball * 64 + axis], 0.2);
+      }
+      assertThat(tree.findLikelyLeaf(query).id()).isEqualTo(ball + 1);
+    }
+    assertThat(tree.findLikelyLeaf(new float[64]).id()).isEqualTo(ballCount + 1);
   }
 
   @Test

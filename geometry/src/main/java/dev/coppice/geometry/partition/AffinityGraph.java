@@ -1,6 +1,8 @@
 package dev.coppice.geometry.partition;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,8 +10,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Groups units, which are sets of leaves that stay together, so that few probes visit more than one
@@ -23,9 +30,6 @@ final class AffinityGraph {
 
   /** Added to the share of straddling probes, so that balance decides between clean splits. */
   private static final double BASE_COST = 0.02;
-
-  /** How many of the latest groups a block may be packed into, which keeps groups local. */
-  private static final int OPEN_GROUP_COUNT = 8;
 
   /**
    * Two sides that cover all units.
@@ -130,26 +134,36 @@ final class AffinityGraph {
     return Optional.of(new Bipartition(first, second, bestCost));
   }
 
-  /** Packs the units into groups of at most {@code capacity}, unless one unit is heavier. */
+  /**
+   * Packs the units into groups of at most {@code capacity}, unless one unit is heavier. Units that
+   * share probes are joined first; best-fit decreasing then packs the blocks. The groups are in the
+   * order of their heaviest blocks, so those that share probes are adjacent.
+   */
   List<List<Region>> packGroups(double capacity) {
-    List<List<Region>> groups = new ArrayList<>();
-    IntList groupWeights = new IntArrayList();
-    for (IntList block : joinUnits(capacity)) {
-      int weight = sumWeights(block);
-      int group = Math.max(0, groups.size() - OPEN_GROUP_COUNT);
-      while (group < groups.size() && !canJoin(groupWeights.getInt(group), weight, capacity)) {
-        group++;
+    record Group(int firstBlock, int weight) {}
+    List<IntList> blocks = joinUnits(capacity);
+    int[] blockWeights = blocks.stream().mapToInt(this::sumWeights).toArray();
+    int[] heaviestFirst = IntStream.range(0, blocks.size()).toArray();
+    IntArrays.stableSort(heaviestFirst, IntComparator.comparingInt(block -> -blockWeights[block]));
+    NavigableSet<Group> groups =
+        new TreeSet<>(Comparator.comparingInt(Group::weight).thenComparingInt(Group::firstBlock));
+    Map<Integer, List<Region>> leavesByFirstBlock = new TreeMap<>();
+    for (int block : heaviestFirst) {
+      int weight = blockWeights[block];
+      Group group =
+          weight == 0
+              ? groups.pollFirst()
+              : groups.floor(new Group(Integer.MAX_VALUE, (int) Math.floor(capacity - weight)));
+      if (group == null) {
+        group = new Group(block, 0);
       }
-      if (group == groups.size()) {
-        groups.add(new ArrayList<>());
-        groupWeights.add(0);
-      }
-      for (int unit : block) {
-        groups.get(group).addAll(units.get(unit));
-      }
-      groupWeights.set(group, groupWeights.getInt(group) + weight);
+      groups.remove(group);
+      groups.add(new Group(group.firstBlock(), group.weight() + weight));
+      List<Region> leaves =
+          leavesByFirstBlock.computeIfAbsent(group.firstBlock(), _ -> new ArrayList<>());
+      blocks.get(block).forEach(unit -> leaves.addAll(units.get(unit)));
     }
-    return groups;
+    return List.copyOf(leavesByFirstBlock.values());
   }
 
   /** Joins units along the strongest edges into blocks, and returns them in {@link #order}. */

@@ -24,6 +24,9 @@ public final class BulkPlanner {
   /** The mean size of a k-means part, as a share of a cell. */
   private static final double K_MEANS_FILL = 0.75;
 
+  /** A cluster stays this many standard deviations of its sampled size under the maximum size. */
+  private static final double SIZE_MARGIN_DEVIATIONS = 2.5;
+
   private BulkPlanner() {}
 
   /** Returns the number of rows to sample, which is at most {@code totalCount}. */
@@ -36,12 +39,19 @@ public final class BulkPlanner {
   /**
    * Plans cells of at most about {@code targetCellSize} points. Identical vectors stay in one cell,
    * whatever their number. The root has the id {@link TreeNode#ROOT_ID}, the other ids are
-   * consecutive from 1, and no node has an owner.
+   * consecutive from 1, and no node has an owner. Uses the common fork-join pool.
    *
    * @param sample rows chosen uniformly from the {@code totalCount} points, in any order
+   * @param maxCellSize the size at which a cell splits. A cluster may come close to it, and so
+   *     exceed {@code targetCellSize}, because most of its queries would need all of its parts.
    */
   public static BulkPlan plan(
-      int dimension, float[] sample, long totalCount, int targetCellSize, RandomGenerator random) {
+      int dimension,
+      float[] sample,
+      long totalCount,
+      int targetCellSize,
+      int maxCellSize,
+      RandomGenerator random) {
     checkTargetCellSize(targetCellSize);
     if (dimension < 1 || sample.length % dimension != 0) {
       throw new IllegalArgumentException(
@@ -56,11 +66,15 @@ public final class BulkPlanner {
     }
     List<float[]> points = Vectors.sampleRows(dimension, sample, MAX_SAMPLE_SIZE, random);
     double capacity = Math.max(1, (double) targetCellSize * points.size() / totalCount);
-    List<Probe> probes = ClusterFinder.createProbes(points, true);
+    double maxWeight = (double) maxCellSize * points.size() / totalCount;
+    double clusterCapacity =
+        Math.max(capacity, maxWeight - SIZE_MARGIN_DEVIATIONS * Math.sqrt(maxWeight));
+    List<Probe> probes = ClusterFinder.createProbes(points, new NeighborGraph(points, true), true);
     DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
     List<List<Region>> parts = new ArrayList<>();
-    for (ClusterSeparator.Unit unit : new ClusterSeparator(probes).separate(draft)) {
-      cutToCapacity(unit.leaves(), capacity, true, parts, random);
+    for (ClusterSeparator.Unit unit : new ClusterSeparator(probes).separateWholeSpace(draft)) {
+      boolean hasFewParts = Region.computeWeight(unit.leaves()) <= MAX_BINARY_PART_COUNT * capacity;
+      cutToCapacity(unit.leaves(), hasFewParts ? clusterCapacity : capacity, true, parts, random);
     }
     List<List<Region>> groups = new AffinityGraph(parts).packGroups(capacity);
     if (groups.size() == 1) {

@@ -122,7 +122,14 @@ final class ClusterCutter {
   /** Returns the 2-means centers, shifted along their axis to give the first one its share. */
   private static Division fitBisector(List<Probe> probes, double share, RandomGenerator random) {
     List<float[]> points = Probe.listCenters(probes);
-    List<float[]> centers = KMeans.findCenters(points, 2, random);
+    List<float[]> centers =
+        KMeans.findCenters(
+            random
+                .ints(2 * TRAINING_COUNT_PER_CENTER, 0, points.size())
+                .mapToObj(points::get)
+                .toList(),
+            2,
+            random);
     float[] first = centers.getFirst();
     float[] second = centers.getLast();
     double[] differences = new double[points.size()];

@@ -1,6 +1,6 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.CenterTable;
+import dev.coppice.geometry.DistanceEstimator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,11 @@ final class ClusterFinder {
    * @param points one or more points in random order
    */
   static List<Probe> createProbes(List<float[]> points, boolean isCounted) {
-    NeighborGraph graph = new NeighborGraph(points);
+    return createProbes(points, new NeighborGraph(points, false), isCounted);
+  }
+
+  /** Like {@link #createProbes(List, boolean)}, with the neighbor graph of {@code points}. */
+  static List<Probe> createProbes(List<float[]> points, NeighborGraph graph, boolean isCounted) {
     List<List<Probe>> components = new ArrayList<>();
     List<Probe> unclustered = new ArrayList<>();
     for (IntList component : findComponents(graph, points.size())) {
@@ -88,11 +92,12 @@ final class ClusterFinder {
       return isBackground;
     }
     List<Enclosure> balls = components.stream().map(Enclosure::fit).toList();
-    CenterTable table = Vectors.createTable(balls.stream().map(Enclosure::center).toList());
+    DistanceEstimator table =
+        Vectors.createEstimator(balls.stream().map(Enclosure::center).toList());
     double[] squaredDistances = new double[balls.size()];
     for (int outer = 0; outer < balls.size(); outer++) {
       Enclosure ball = balls.get(outer);
-      table.computeSquaredDistances(ball.center(), squaredDistances);
+      table.estimateSquaredDistances(ball.center(), squaredDistances);
       int surroundedCount = 0;
       int surroundedSize = 0;
       for (int inner = 0; inner < balls.size(); inner++) {

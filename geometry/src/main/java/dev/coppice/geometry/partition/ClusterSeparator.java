@@ -1,7 +1,7 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.CenterTable;
 import dev.coppice.geometry.Distance;
+import dev.coppice.geometry.DistanceEstimator;
 import dev.coppice.geometry.Division;
 import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +44,12 @@ final class ClusterSeparator {
   /** Limits the growth of a ball that takes in the clusters that it overlaps. */
   private static final double MAX_GROWTH = 1.5;
 
+  /** A bulk import starts with balls only if a probe visits at most this many on average. */
+  private static final double MAX_BALL_VISITS = 2;
+
+  /** Enclosures form one group if their centers are within this many median member distances. */
+  private static final double GROUP_DISTANCE_RATIO = 1;
+
   /** The leaves that one cluster visits most, or one leaf that serves no cluster. */
   record Unit(int cluster, List<Region> leaves) {}
 
@@ -67,8 +75,8 @@ final class ClusterSeparator {
     enclosureIndexes = new int[clusters.size()];
     Arrays.fill(enclosureIndexes, -1);
     if (!clusters.isEmpty()) {
-      CenterTable table =
-          Vectors.createTable(clusterBalls.stream().map(Enclosure::center).toList());
+      DistanceEstimator table =
+          Vectors.createEstimator(clusterBalls.stream().map(Enclosure::center).toList());
       IntStream.range(0, clusters.size())
           .boxed()
           .sorted(Comparator.comparingInt(cluster -> -clusters.get(cluster).size()))
@@ -79,6 +87,69 @@ final class ClusterSeparator {
   /** Refines {@code draft}, and returns its leaves grouped by cluster. */
   List<Unit> separate(DraftTree draft) {
     draft.listLeaves().forEach(this::divideByBalls);
+    return separateWithinBalls(draft);
+  }
+
+  /**
+   * Like {@link #separate}, for a draft that is all of space and a sample of all the data. If most
+   * queries would intersect several balls, each ball would need a center for nearly every cluster,
+   * so bisectors between the groups of overlapping clusters come first.
+   */
+  List<Unit> separateWholeSpace(DraftTree draft) {
+    Region root = draft.listLeaves().getFirst();
+    List<float[]> groupCenters = findGroupCenters();
+    if (groupCenters.size() < 2 || computeMeanBallVisits() <= MAX_BALL_VISITS) {
+      return separate(draft);
+    }
+    Division division =
+        new Division.NearestCenter(Vectors.concatenate(groupCenters), groupCenters.size());
+    for (Region group : root.refine(division)) {
+      List<Probe> members =
+          group.members.stream().filter(probe -> probe.cluster() != Probe.NO_CLUSTER).toList();
+      if (!members.isEmpty()) {
+        group.refine(createBalls(List.of(Enclosure.fit(members))));
+      }
+    }
+    return separateWithinBalls(draft);
+  }
+
+  /** Returns the center of each set of enclosures that lie within each other's bulk. */
+  private List<float[]> findGroupCenters() {
+    if (enclosures.isEmpty()) {
+      return List.of();
+    }
+    DistanceEstimator centers =
+        Vectors.createEstimator(enclosures.stream().map(Enclosure::center).toList());
+    double[] squaredDistances = new double[enclosures.size()];
+    DisjointSets groups = new DisjointSets(enclosures.size());
+    for (int outer = 0; outer < enclosures.size(); outer++) {
+      centers.estimateSquaredDistances(enclosures.get(outer).center(), squaredDistances);
+      double limit = GROUP_DISTANCE_RATIO * enclosures.get(outer).medianDistance();
+      for (int inner = 0; inner < enclosures.size(); inner++) {
+        if (squaredDistances[inner] < limit * limit) {
+          groups.unite(outer, inner);
+        }
+      }
+    }
+    Map<Integer, List<float[]>> centersByGroup = new TreeMap<>();
+    for (int cluster = 0; cluster < clusters.size(); cluster++) {
+      centersByGroup
+          .computeIfAbsent(groups.findRoot(enclosureIndexes[cluster]), _ -> new ArrayList<>())
+          .add(clusterBalls.get(cluster).center());
+    }
+    return centersByGroup.values().stream().map(Vectors::computeMean).toList();
+  }
+
+  /** Returns the mean number of enclosures that a few probes of each cluster visit. */
+  private double computeMeanBallVisits() {
+    Region region = new Region(Double.POSITIVE_INFINITY);
+    clusters.forEach(members -> members.stream().limit(4).forEach(region.visitors::add));
+    List<Region> children = region.refine(createBalls(enclosures));
+    return (double) children.stream().mapToInt(child -> child.visitors.size()).sum()
+        / region.visitors.size();
+  }
+
+  private List<Unit> separateWithinBalls(DraftTree draft) {
     List<Region> leaves = new ArrayList<>(draft.listLeaves());
     leaves.sort(Comparator.comparingInt(leaf -> -leaf.visitors.size()));
     int sparseLeafCount = 0;
@@ -106,7 +177,7 @@ final class ClusterSeparator {
     return units;
   }
 
-  private void addEnclosure(int seed, CenterTable clusterCenters) {
+  private void addEnclosure(int seed, DistanceEstimator clusterCenters) {
     if (enclosureIndexes[seed] >= 0) {
       return;
     }
@@ -115,7 +186,7 @@ final class ClusterSeparator {
     Enclosure ball = clusterBalls.get(seed);
     double[] squaredDistances = new double[clusters.size()];
     while (true) {
-      clusterCenters.computeSquaredDistances(ball.center(), squaredDistances);
+      clusterCenters.estimateSquaredDistances(ball.center(), squaredDistances);
       IntList added = new IntArrayList();
       for (int other = 0; other < clusters.size(); other++) {
         if (enclosureIndexes[other] < 0
@@ -134,7 +205,6 @@ final class ClusterSeparator {
     enclosures.add(ball);
   }
 
-  /** Small balls come first: they are the least likely to intersect the queries of later ones. */
   private void divideByBalls(Region leaf) {
     List<Enclosure> balls =
         streamVisitingClusters(leaf)
@@ -142,14 +212,19 @@ final class ClusterSeparator {
             .distinct()
             .mapToObj(enclosures::get)
             .filter(ball -> ball.radius() < MAX_RADIUS_RATIO * leaf.enclosingRadius)
-            .sorted(Comparator.comparingDouble(Enclosure::radius))
             .toList();
     if (!balls.isEmpty()) {
-      leaf.refine(
-          new Division.Balls(
-              Vectors.concatenate(balls.stream().map(Enclosure::center).toList()),
-              balls.stream().mapToDouble(Enclosure::radius).toArray()));
+      leaf.refine(createBalls(balls));
     }
+  }
+
+  /** Small balls come first: they are the least likely to intersect the queries of later ones. */
+  private static Division createBalls(List<Enclosure> enclosures) {
+    List<Enclosure> balls =
+        enclosures.stream().sorted(Comparator.comparingDouble(Enclosure::radius)).toList();
+    return new Division.Balls(
+        Vectors.concatenate(balls.stream().map(Enclosure::center).toList()),
+        balls.stream().mapToDouble(Enclosure::radius).toArray());
   }
 
   /**

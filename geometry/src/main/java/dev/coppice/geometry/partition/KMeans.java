@@ -1,6 +1,7 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.CenterTable;
+import dev.coppice.geometry.DistanceEstimator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -19,11 +20,11 @@ final class KMeans {
     }
     double[] squaredDistances = new double[centerCount];
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-      CenterTable table = Vectors.createTable(centers);
+      DistanceEstimator table = Vectors.createEstimator(centers);
       List<List<float[]>> members = new ArrayList<>();
       centers.forEach(_ -> members.add(new ArrayList<>()));
       for (float[] point : points) {
-        table.computeSquaredDistances(point, squaredDistances);
+        table.estimateSquaredDistances(point, squaredDistances);
         members.get(CenterTable.findMinimumIndex(squaredDistances)).add(point);
       }
       for (int center = 0; center < centerCount; center++) {

@@ -1,6 +1,7 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.CenterTable;
+import dev.coppice.geometry.DistanceEstimator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -57,6 +58,10 @@ final class Vectors {
 
   static CenterTable createTable(List<float[]> vectors) {
     return new CenterTable(vectors.getFirst().length, concatenate(vectors));
+  }
+
+  static DistanceEstimator createEstimator(List<float[]> vectors) {
+    return createTable(vectors).createEstimator();
   }
 
   /** Returns {@code count} empty lists. */

@@ -18,6 +18,9 @@ final class ModelCluster {
   /** A query with its exact neighbors and the distance to the farthest of them. */
   record Query(float[] center, double radius, List<float[]> neighbors) {}
 
+  /** The share of the maximum size that the client plans for a cell in a bulk import. */
+  static final double PLANNED_FILL = 0.7;
+
   private static final class Cell {
     final LongSortedSet leafIds = new LongRBTreeSet();
     final List<float[]> points = new ArrayList<>();
@@ -91,7 +94,12 @@ final class ModelCluster {
     int sampleSize = BulkPlanner.getSampleSize(points.size(), targetCellSize);
     BulkPlan plan =
         BulkPlanner.plan(
-                dimension, samplePoints(points, sampleSize), points.size(), targetCellSize, random)
+                dimension,
+                samplePoints(points, sampleSize),
+                points.size(),
+                targetCellSize,
+                maxCellSize,
+                random)
             .rebase(tree.getNode(TreeNode.ROOT_ID), 1, nextNodeId);
     refine(1, plan.nodes());
     for (long[] group : plan.leafGroups().subList(1, plan.leafGroups().size())) {

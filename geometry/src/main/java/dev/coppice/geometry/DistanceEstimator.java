@@ -1,0 +1,98 @@
+package dev.coppice.geometry;
+
+import java.util.Arrays;
+
+/**
+ * Estimates squared distances in float32, about twice as fast as {@link CenterTable}. An estimate
+ * is within {@link #getRelativeError} of the result of {@link Distance} for all finite vectors,
+ * because a sum that may have overflowed or underflowed is replaced by that result. Estimates are
+ * the same on every machine. Not thread-safe.
+ */
+public final class DistanceEstimator {
+  /** Above this sum, the terms lost to underflow (each under 2^-149) are negligible. */
+  private static final float MIN_TRUSTED_SUM = 0x1p-100f;
+
+  private final CenterTable table;
+  private final float[] rows;
+  private final float[][] columns;
+  private final float[] sums;
+
+  DistanceEstimator(CenterTable table, float[] rows, float[][] columns) {
+    this.table = table;
+    this.rows = rows;
+    this.columns = columns;
+    sums = new float[columns.length == 0 ? 0 : table.getCenterCount()];
+  }
+
+  /** Returns twice the error of {@code dimension} additions and the three roundings of a term. */
+  static double computeRelativeError(int dimension) {
+    return (dimension + 4) * 0x1p-23;
+  }
+
+  /** Estimates the squared distance to the row at {@code offset} of {@code rows}. */
+  public static double estimateSquaredDistance(float[] vector, float[] rows, int offset) {
+    float firstSum = 0;
+    float secondSum = 0;
+    float thirdSum = 0;
+    float fourthSum = 0;
+    int axis = 0;
+    for (; axis < vector.length - 3; axis += 4) {
+      firstSum += square(vector[axis] - rows[offset + axis]);
+      secondSum += square(vector[axis + 1] - rows[offset + axis + 1]);
+      thirdSum += square(vector[axis + 2] - rows[offset + axis + 2]);
+      fourthSum += square(vector[axis + 3] - rows[offset + axis + 3]);
+    }
+    for (; axis < vector.length; axis++) {
+      firstSum += square(vector[axis] - rows[offset + axis]);
+    }
+    return checkSum(firstSum + secondSum + thirdSum + fourthSum, vector, rows, offset);
+  }
+
+  /** Returns the error bound of this table's estimates, which is 0 for a short table. */
+  double getRelativeError() {
+    return columns.length == 0 ? 0 : computeRelativeError(columns.length);
+  }
+
+  /** Sets {@code result[i]} to the estimate for center {@code i}. */
+  public void estimateSquaredDistances(float[] vector, double[] result) {
+    if (columns.length == 0) {
+      table.computeSquaredDistances(vector, result);
+      return;
+    }
+    Arrays.fill(sums, 0);
+    int axis = 0;
+    for (; axis + 1 < columns.length; axis += 2) {
+      addTwoAxes(vector[axis], columns[axis], vector[axis + 1], columns[axis + 1], sums);
+    }
+    if (axis < columns.length) {
+      addAxis(vector[axis], columns[axis]);
+    }
+    for (int center = 0; center < sums.length; center++) {
+      result[center] = checkSum(sums[center], vector, rows, center * columns.length);
+    }
+  }
+
+  /** A larger loop body is unrolled less, and then fills fewer vector lanes. */
+  private static void addTwoAxes(
+      float first, float[] firstColumn, float second, float[] secondColumn, float[] sums) {
+    for (int center = 0; center < sums.length; center++) {
+      sums[center] += square(first - firstColumn[center]) + square(second - secondColumn[center]);
+    }
+  }
+
+  private void addAxis(float component, float[] column) {
+    for (int center = 0; center < sums.length; center++) {
+      sums[center] += square(component - column[center]);
+    }
+  }
+
+  private static double checkSum(float sum, float[] vector, float[] rows, int offset) {
+    return sum > MIN_TRUSTED_SUM && sum <= Float.MAX_VALUE
+        ? sum
+        : Distance.computeSquaredDistance(vector, rows, offset);
+  }
+
+  private static float square(float value) {
+    return value * value;
+  }
+}
