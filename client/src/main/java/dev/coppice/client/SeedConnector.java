@@ -3,8 +3,8 @@ package dev.coppice.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ClientMessage.MapDelta;
-import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.ClientMessage.MapPage;
+import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -14,7 +14,9 @@ import dev.coppice.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Tries the seeds in turn, from a random one, until one sends the cluster map. */
+/**
+ * Tries the seeds in turn, from a random one, until one sends the first page of the cluster map.
+ */
 final class SeedConnector {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
@@ -44,7 +46,7 @@ final class SeedConnector {
     int roundCount = attemptCount++ / seeds.size();
     rpc.call(
         seed,
-        new SyncRequest(0),
+        MapPageRequest.FIRST,
         deadlineNanos - scheduler.nanoTime(),
         2 * roundCount,
         this::handleReply);
@@ -52,8 +54,8 @@ final class SeedConnector {
 
   private void handleReply(Message reply) {
     ErrorReply rejection = rpc.getLastRejection();
-    if (reply instanceof MapDelta delta) {
-      future.complete(ClusterMap.create(delta));
+    if (reply instanceof MapPage page) {
+      future.complete(ClusterMap.create(page));
     } else if (rejection != null) {
       future.completeExceptionally(rejection.toException());
     } else if (scheduler.nanoTime() >= deadlineNanos) {

@@ -9,6 +9,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.StatsRequest;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
@@ -194,7 +195,7 @@ public final class Node {
       case WitnessReport report when rollbackDetector != null ->
           rollbackDetector.checkReport(report);
       case Message _ when services != null -> services.dispatch(request);
-      case SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
+      case MapPageRequest _, SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
           request.reply(createNotReadyError());
       default -> request.reply(new RedirectReply(0, null));
     }

@@ -11,6 +11,7 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.GetRequest;
+import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.StatsReply;
@@ -21,6 +22,7 @@ import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.MapPager;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.cell.Cell;
@@ -75,6 +77,7 @@ final class NodeServices implements GroupFactory {
   private final QueryCoordinator coordinator;
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
+  private final MapPager mapPager;
 
   NodeServices(
       NodeContext context,
@@ -94,6 +97,7 @@ final class NodeServices implements GroupFactory {
     coordinator = new QueryCoordinator(context, scanService, loadMeter);
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, new Scrubber(replicas));
+    mapPager = new MapPager(context.map(), context.scheduler());
     reporter = new LoadReporter(context, store, self, replicas, coordinator);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(loadMeter::getLoad);
@@ -163,6 +167,7 @@ final class NodeServices implements GroupFactory {
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
       case GetRequest get -> shardReader.getPoint(get, request);
       case ExportRequest export -> shardReader.exportPage(export, request);
+      case MapPageRequest page -> request.reply(mapPager.getPage(page));
       case SyncRequest sync -> request.reply(context.map().createDelta(sync.sinceVersion()));
       case StatsRequest _ -> request.reply(new StatsReply(reporter.getStats()));
       case StatusRequest status ->

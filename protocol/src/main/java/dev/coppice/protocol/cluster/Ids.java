@@ -1,5 +1,6 @@
 package dev.coppice.protocol.cluster;
 
+import dev.coppice.geometry.TreeNode;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
@@ -69,6 +70,9 @@ public final class Ids {
   public static String formatGroup(long groupId) {
     if (isCell(groupId)) {
       return "cell " + groupId;
+    }
+    if (groupId == TreeNode.NO_OWNER) {
+      return "a cell that the routing tree does not name yet";
     }
     return isShard(groupId) ? "ID shard " + getShardIndex(groupId) : "the directory";
   }

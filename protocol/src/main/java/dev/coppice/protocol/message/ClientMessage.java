@@ -31,6 +31,14 @@ public sealed interface ClientMessage extends Message {
   /** Asks for an {@link OkReply}, to tell a slow node from a stopped one. */
   record PingRequest() implements ClientMessage {}
 
+  /** Asks for a page of the whole cluster map. A new client sends {@link #FIRST}. */
+  record MapPageRequest(long snapshotId, int pageIndex) implements ClientMessage {
+    public static final MapPageRequest FIRST = new MapPageRequest(0, 0);
+  }
+
+  /** A page of the cluster map. {@code nextRequest} is null in the last one. */
+  record MapPage(MapDelta delta, @Nullable MapPageRequest nextRequest) implements ClientMessage {}
+
   /** Asks for the part of the cluster map that is newer than {@code sinceVersion}. */
   record SyncRequest(long sinceVersion) implements ClientMessage {}
 

@@ -11,10 +11,13 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.ClientMessage.MapPage;
+import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,7 +27,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
@@ -59,6 +61,7 @@ public final class ClusterMap {
   private final NavigableMap<Long, Set<Key>> keysByPublishedVersion = new TreeMap<>();
   private Consumer<List<Fact>> changeListener = _ -> {};
   private @Nullable NodeRecord localNode;
+  private @Nullable MapPageRequest nextPageRequest;
   private long version;
   private long treeChangeCount;
 
@@ -74,6 +77,23 @@ public final class ClusterMap {
     var map = new ClusterMap(delta.clusterId(), delta.settings());
     map.merge(delta);
     return map;
+  }
+
+  /** Returns a map that is incomplete until the pages after {@code firstPage} are merged. */
+  public static ClusterMap create(MapPage firstPage) {
+    ClusterMap map = create(firstPage.delta());
+    map.nextPageRequest = firstPage.nextRequest();
+    return map;
+  }
+
+  /** Returns the request for the first page that this map lacks, or null if it is complete. */
+  @Nullable MapPageRequest getNextPageRequest() {
+    return nextPageRequest;
+  }
+
+  void mergePage(MapPage page) {
+    merge(page.delta());
+    nextPageRequest = page.nextRequest();
   }
 
   public long getClusterId() {
@@ -131,6 +151,11 @@ public final class ClusterMap {
     return placements.get(groupId);
   }
 
+  /** Returns all placements, those of retired cells included. */
+  Collection<Placement> getPlacements() {
+    return placements.values();
+  }
+
   public List<Placement> getActivePlacements() {
     return placements.values().stream().filter(placement -> !placement.isRetired()).toList();
   }
@@ -174,17 +199,22 @@ public final class ClusterMap {
   /** Returns what a map at {@code sinceVersion} may lack. */
   public MapDelta createDelta(long sinceVersion) {
     var facts = new ArrayList<Fact>();
-    var versions = new LongArrayList();
-    BiConsumer<Long, Set<Key>> addFacts =
-        (publishedVersion, keys) -> {
-          for (Key key : keys) {
-            facts.add(requireNonNull(getFact(key)));
-            versions.add(publishedVersion.longValue());
-          }
-        };
-    keysByPublishedVersion.tailMap(Math.max(sinceVersion, UNPUBLISHED), false).forEach(addFacts);
-    addFacts.accept(UNPUBLISHED, keysByPublishedVersion.getOrDefault(UNPUBLISHED, Set.of()));
-    return new MapDelta(clusterId, settings, version, facts, versions.toLongArray());
+    Consumer<Set<Key>> addFacts =
+        keys -> keys.forEach(key -> facts.add(requireNonNull(getFact(key))));
+    keysByPublishedVersion
+        .tailMap(Math.max(sinceVersion, UNPUBLISHED), false)
+        .values()
+        .forEach(addFacts);
+    addFacts.accept(keysByPublishedVersion.getOrDefault(UNPUBLISHED, Set.of()));
+    return createDelta(facts, version);
+  }
+
+  /** Returns a delta of {@code facts}, which this map holds, that claims {@code deltaVersion}. */
+  MapDelta createDelta(List<Fact> facts, long deltaVersion) {
+    long[] versions = new long[facts.size()];
+    Arrays.setAll(
+        versions, index -> requireNonNull(publishedVersions.get(getKey(facts.get(index)))));
+    return new MapDelta(clusterId, settings, deltaVersion, facts, versions);
   }
 
   private void mergeFacts(List<? extends Fact> facts, IntToLongFunction getPublishedVersion) {

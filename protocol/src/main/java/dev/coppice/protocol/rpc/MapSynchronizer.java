@@ -7,15 +7,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.ClientMessage.MapPage;
+import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a cluster map current by fetching deltas from nodes. */
+/** Keeps a cluster map current by fetching deltas from nodes, after any pages that it lacks. */
 public final class MapSynchronizer {
   private static final long SYNC_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long MIN_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
@@ -28,6 +32,9 @@ public final class MapSynchronizer {
   /** For each address with a request in flight, the callbacks that wait for it. */
   private final Map<String, List<Runnable>> waitersByAddress = new HashMap<>();
 
+  /** The node that is sending pages now. */
+  private @Nullable String pageSourceAddress;
+
   private long nextRefreshNanos;
   private long syncCount;
   private long syncedFactCount;
@@ -37,28 +44,47 @@ public final class MapSynchronizer {
     this.map = map;
     this.seeds = seeds;
     rpc.setClusterId(map.getClusterId());
+    if (map.getNextPageRequest() != null) {
+      rpc.getScheduler().defer(() -> refresh(null));
+    }
   }
 
   /** Fetches what the node at {@code address} knows, then runs {@code onDone}, even on failure. */
   public void sync(String address, Runnable onDone) {
-    List<Runnable> waiters = waitersByAddress.get(address);
+    List<Runnable> waiters =
+        waitersByAddress.get(Objects.requireNonNullElse(pageSourceAddress, address));
     if (waiters != null) {
       waiters.add(onDone);
       return;
     }
     waitersByAddress.put(address, new ArrayList<>(List.of(onDone)));
+    sendRequest(address);
+  }
+
+  private void sendRequest(String address) {
+    MapPageRequest nextPageRequest = map.getNextPageRequest();
+    pageSourceAddress = nextPageRequest == null ? null : address;
     rpc.call(
         address,
-        new SyncRequest(map.getVersion()),
+        nextPageRequest == null ? new SyncRequest(map.getVersion()) : nextPageRequest,
         SYNC_TIMEOUT_NANOS,
-        reply -> {
-          if (reply instanceof MapDelta delta && delta.clusterId() == map.getClusterId()) {
-            syncCount++;
-            syncedFactCount += delta.facts().size();
-            map.merge(delta);
-          }
-          requireNonNull(waitersByAddress.remove(address)).forEach(Runnable::run);
-        });
+        reply -> handleReply(address, reply));
+  }
+
+  private void handleReply(String address, Message reply) {
+    if (reply instanceof MapPage page && page.delta().clusterId() == map.getClusterId()) {
+      map.mergePage(page);
+      // After the last page, this fetches the changes since the snapshot.
+      sendRequest(address);
+      return;
+    }
+    if (reply instanceof MapDelta delta && delta.clusterId() == map.getClusterId()) {
+      syncCount++;
+      syncedFactCount += delta.facts().size();
+      map.merge(delta);
+    }
+    pageSourceAddress = null;
+    requireNonNull(waitersByAddress.remove(address)).forEach(Runnable::run);
   }
 
   /** Syncs in the background with {@code address}, or with any node if null, at a bounded rate. */

@@ -1,0 +1,112 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.Division;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.ClientMessage.MapPage;
+import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
+import dev.coppice.protocol.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Serves the cluster map to new clients in pages. A client can send requests after the first page,
+ * and encoding a large map does not stall the node.
+ *
+ * <p>Pages come from a snapshot that recent clients share. Only the last page carries the map
+ * version, so a client never claims a version whose facts it lacks.
+ */
+public final class MapPager {
+  /** The approximate encoded size at which a page ends. */
+  static final int PAGE_BYTES = 256 << 10;
+
+  static final long MAX_SNAPSHOT_AGE_NANOS = SECONDS.toNanos(30);
+  private static final int MAX_SNAPSHOT_COUNT = 4;
+  private static final int TYPICAL_FACT_BYTES = 64;
+
+  private record Snapshot(long id, long createdNanos, List<MapDelta> pages) {}
+
+  private final ClusterMap map;
+  private final Scheduler scheduler;
+
+  /** Oldest first. Older snapshots let slow clients finish. */
+  private final Deque<Snapshot> snapshots = new ArrayDeque<>();
+
+  public MapPager(ClusterMap map, Scheduler scheduler) {
+    this.map = map;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Returns the requested page, or the first page of a recent snapshot if there is no such page.
+   */
+  public MapPage getPage(MapPageRequest request) {
+    for (Snapshot snapshot : snapshots) {
+      if (snapshot.id() == request.snapshotId()
+          && request.pageIndex() >= 0
+          && request.pageIndex() < snapshot.pages().size()) {
+        return createPage(snapshot, request.pageIndex());
+      }
+    }
+    return createPage(getRecentSnapshot(), 0);
+  }
+
+  private Snapshot getRecentSnapshot() {
+    long nowNanos = scheduler.nanoTime();
+    Snapshot newest = snapshots.peekLast();
+    if (newest != null && nowNanos - newest.createdNanos() < MAX_SNAPSHOT_AGE_NANOS) {
+      return newest;
+    }
+    var snapshot =
+        new Snapshot(scheduler.getRandom().nextLong(1, Long.MAX_VALUE), nowNanos, splitMap());
+    if (snapshot.pages().size() > 1) {
+      snapshots.add(snapshot);
+      if (snapshots.size() > MAX_SNAPSHOT_COUNT) {
+        snapshots.remove();
+      }
+    }
+    return snapshot;
+  }
+
+  private static MapPage createPage(Snapshot snapshot, int pageIndex) {
+    return new MapPage(
+        snapshot.pages().get(pageIndex),
+        pageIndex + 1 < snapshot.pages().size()
+            ? new MapPageRequest(snapshot.id(), pageIndex + 1)
+            : null);
+  }
+
+  /** The first page has all that requests need: the nodes, the ID shards and the root. */
+  private List<MapDelta> splitMap() {
+    var facts = new ArrayList<Fact>(map.getNodes());
+    map.getPlacements().stream().filter(group -> !Ids.isCell(group.groupId())).forEach(facts::add);
+    int rootIndex = facts.size();
+    map.getTree().getNodes().forEach(node -> facts.add(new Region(node)));
+    map.getPlacements().stream().filter(group -> Ids.isCell(group.groupId())).forEach(facts::add);
+    var pages = new ArrayList<MapDelta>();
+    int firstIndex = 0;
+    long byteCount = 0;
+    for (int index = rootIndex; index < facts.size() - 1; index++) {
+      byteCount += estimateBytes(facts.get(index));
+      if (byteCount >= PAGE_BYTES) {
+        pages.add(map.createDelta(facts.subList(firstIndex, index + 1), 0));
+        firstIndex = index + 1;
+        byteCount = 0;
+      }
+    }
+    pages.add(map.createDelta(facts.subList(firstIndex, facts.size()), map.getVersion()));
+    return pages;
+  }
+
+  private static long estimateBytes(Fact fact) {
+    Division division = fact instanceof Region region ? region.node().division() : null;
+    return TYPICAL_FACT_BYTES
+        + (division == null ? 0 : Float.BYTES * (long) division.centers().length);
+  }
+}
