@@ -1,7 +1,9 @@
 package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
@@ -14,6 +16,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each query to a replica of its home cell, which coordinates it. */
 final class SearchSender {
@@ -21,16 +24,22 @@ final class SearchSender {
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
 
   /**
-   * How many queries may wait to retry after {@code OVERLOADED}. This absorbs a burst; under a
-   * lasting overload the limit is reached and further queries fail at once.
+   * Each answered query allows this many retries after {@code OVERLOADED}. That absorbs a burst;
+   * under a lasting overload most refused queries fail at once.
    */
-  private static final int MAX_WAITING_COUNT = 512;
+  private static final double RETRY_TOKENS_PER_ANSWER = 0.1;
+
+  private static final double MAX_RETRY_TOKENS = 32;
+
+  /** How often a client follows changes of the map that have not affected its queries. */
+  private static final long BACKGROUND_SYNC_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   private final Scheduler scheduler;
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final GroupCaller caller;
-  private int waitingCount;
+  private double retryTokens = MAX_RETRY_TOKENS;
+  private long nextBackgroundSyncNanos;
 
   SearchSender(
       Scheduler scheduler, ClusterMap map, MapSynchronizer synchronizer, GroupCaller caller) {
@@ -48,8 +57,9 @@ final class SearchSender {
 
   private void send(
       Query query, long deadlineNanos, long backoffNanos, CompletableFuture<SearchResult> future) {
+    long homeLabel = map.getTree().findLeaf(query.vector()).owner();
     caller.callReplica(
-        map.getTree().findLeaf(query.vector()).owner(),
+        homeLabel,
         ReplicaPreference.ANY_NODE,
         () ->
             new SearchRequest(
@@ -59,28 +69,43 @@ final class SearchSender {
                 Replies.getRemainingMillis(scheduler, deadlineNanos)),
         deadlineNanos,
         outcome -> {
-          if (outcome.reply() instanceof SearchReply reply
-              && reply.mapVersion() > map.getVersion()) {
+          if (outcome.reply() instanceof SearchReply reply) {
+            retryTokens = Math.min(MAX_RETRY_TOKENS, retryTokens + RETRY_TOKENS_PER_ANSWER);
+            updateMap(homeLabel, reply, outcome.address());
+            future.complete(createResult(reply));
+            return;
+          }
+          ErrorReply error = Replies.toError(outcome.reply());
+          if (error.code() == ErrorCode.OVERLOADED) {
+            // The cell may have new read replicas.
             synchronizer.refresh(outcome.address());
+            if (retryTokens >= 1 && scheduler.nanoTime() + 2 * backoffNanos < deadlineNanos) {
+              retryTokens--;
+              long nextBackoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+              scheduler.schedule(
+                  scheduler.getRandom().nextLong(backoffNanos / 2, backoffNanos),
+                  () -> send(query, deadlineNanos, nextBackoffNanos, future));
+              return;
+            }
           }
-          if (outcome.reply() instanceof ErrorReply error
-              && error.code() == ErrorCode.OVERLOADED
-              && waitingCount < MAX_WAITING_COUNT
-              && scheduler.nanoTime() + 2 * backoffNanos < deadlineNanos) {
-            // New read replicas may be the cure.
-            synchronizer.refresh(null);
-            waitingCount++;
-            scheduler.schedule(
-                scheduler.getRandom().nextLong(backoffNanos / 2, backoffNanos),
-                () -> {
-                  waitingCount--;
-                  send(query, deadlineNanos, Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos), future);
-                });
-          } else {
-            Replies.complete(
-                future, outcome.reply(), SearchReply.class, SearchSender::createResult);
-          }
+          future.completeExceptionally(error.toException());
         });
+  }
+
+  /** Fetches a newer map at once if it routes this query differently, and otherwise rarely. */
+  private void updateMap(long homeLabel, SearchReply reply, @Nullable String address) {
+    if (reply.mapVersion() <= map.getVersion()) {
+      return;
+    }
+    Placement placement = map.getPlacement(homeLabel);
+    long nowNanos = scheduler.nanoTime();
+    if (reply.homeLabel() != homeLabel
+        || placement == null
+        || reply.homePlacementVersion() > placement.version()
+        || nowNanos >= nextBackgroundSyncNanos) {
+      nextBackgroundSyncNanos = nowNanos + BACKGROUND_SYNC_INTERVAL_NANOS;
+      synchronizer.refresh(address);
+    }
   }
 
   private static SearchResult createResult(SearchReply reply) {

@@ -65,6 +65,8 @@ public sealed interface ClientMessage extends Message {
    *
    * @param missingCells the cells that the query needed and could not read; empty if it is exact
    * @param mapVersion the version of the coordinator's map
+   * @param homeLabel the cell that owns the query's leaf in that map
+   * @param homePlacementVersion the version of that cell's placement in that map, or 0
    */
   record SearchReply(
       long[] ids,
@@ -74,7 +76,9 @@ public sealed interface ClientMessage extends Message {
       int cellsVisited,
       int nodesVisited,
       long vectorsScanned,
-      long mapVersion)
+      long mapVersion,
+      long homeLabel,
+      long homePlacementVersion)
       implements ClientMessage {}
 
   /**

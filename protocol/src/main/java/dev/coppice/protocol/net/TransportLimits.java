@@ -1,5 +1,6 @@
 package dev.coppice.protocol.net;
 
+import dev.coppice.protocol.runtime.Transport;
 import java.time.Duration;
 
 /**
@@ -30,5 +31,5 @@ record TransportLimits(
           4096,
           Duration.ofSeconds(10),
           Duration.ofSeconds(10),
-          Duration.ofMinutes(5));
+          Transport.IDLE_TIMEOUT);
 }

@@ -16,11 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls Raft groups by id. It finds their nodes in the map, and repairs the map on a redirect. */
 public final class GroupCaller {
-  /** Each call earns this share of a hedge, so that hedges cannot feed an overload. */
-  private static final double HEDGE_TOKENS_PER_CALL = 0.05;
-
-  private static final double MAX_HEDGE_TOKENS = 50;
-
   /**
    * The end of a call.
    *
@@ -36,14 +31,15 @@ public final class GroupCaller {
   final ClusterMap map;
   final MapSynchronizer synchronizer;
   final Long2LongMap leaderHints = new Long2LongOpenHashMap();
-  private double hedgeTokens = MAX_HEDGE_TOKENS;
-  private long hedgeCount;
+  final HedgePolicy hedgePolicy = new HedgePolicy();
+  final ReplicaSelector selector;
 
   public GroupCaller(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
     this.scheduler = rpc.getScheduler();
     this.map = map;
     this.synchronizer = synchronizer;
+    selector = new ReplicaSelector(rpc, map, synchronizer);
   }
 
   /**
@@ -66,7 +62,6 @@ public final class GroupCaller {
       Supplier<Message> createRequest,
       long deadlineNanos,
       Consumer<Outcome> onDone) {
-    hedgeTokens = Math.min(MAX_HEDGE_TOKENS, hedgeTokens + HEDGE_TOKENS_PER_CALL);
     new ReplicaCall(this, groupId, preference, createRequest, deadlineNanos, onDone).start();
   }
 
@@ -78,16 +73,7 @@ public final class GroupCaller {
   }
 
   public long getHedgeCount() {
-    return hedgeCount;
-  }
-
-  boolean tryAcquireHedgeToken() {
-    if (hedgeTokens < 1) {
-      return false;
-    }
-    hedgeTokens--;
-    hedgeCount++;
-    return true;
+    return hedgePolicy.getHedgeCount();
   }
 
   /** Merges the placement in a redirect, and fetches the rest if the map may lack it. */

@@ -3,6 +3,7 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 
@@ -21,15 +22,27 @@ public final class PeerState {
   /** A reported load loses half its weight in this time, so that an avoided peer is tried again. */
   private static final double LOAD_HALF_LIFE_NANOS = SECONDS.toNanos(2);
 
+  private static final double LOAD_DISCOUNT = 0.97;
+
   /** Ordinary replies arrive within this time, so a shorter silence says nothing. */
   private static final long NORMAL_SILENCE_NANOS = MILLISECONDS.toNanos(2);
 
+  /** What each request that the reported load does not reflect is assumed to add to it. */
+  private static final double UNREPORTED_REQUEST_MICROS = 30;
+
+  private static final long IDLE_TIMEOUT_NANOS = Transport.IDLE_TIMEOUT.toNanos();
+
   final String address;
   final Long2ObjectMap<Rpc.Call> calls = new Long2ObjectLinkedOpenHashMap<>();
-  int reportedLoad;
+  double reportedLoad;
+
+  /** The requests that were sent since {@link #reportedLoad} arrived. */
+  int unreportedRequestCount;
+
   long lastReceiveNanos;
   long lastPingNanos;
   boolean isWatched;
+  boolean wasDialed;
 
   /** When the first request since the last received envelope was sent. */
   long silentSinceNanos = NOT_WAITING;
@@ -44,8 +57,26 @@ public final class PeerState {
     this.address = address;
   }
 
+  /** Returns whether a request would be sent without first opening a connection. */
+  boolean hasOpenConnection(long nowNanos) {
+    return isConnected && nowNanos - lastReceiveNanos < IDLE_TIMEOUT_NANOS;
+  }
+
+  /** Returns whether a request or a ping has been sent since the last received envelope. */
+  boolean isAwaited() {
+    return silentSinceNanos != NOT_WAITING;
+  }
+
+  /**
+   * Notes that another peer was preferred. A busy caller thereby soon retries a peer that reported
+   * a short burst, and learns its present load.
+   */
+  void discountLoad() {
+    reportedLoad *= LOAD_DISCOUNT;
+  }
+
   long getSilenceNanos(long nowNanos) {
-    return silentSinceNanos == NOT_WAITING ? 0 : nowNanos - silentSinceNanos;
+    return isAwaited() ? nowNanos - silentSinceNanos : 0;
   }
 
   public boolean isUnresponsive(long nowNanos) {
@@ -56,6 +87,7 @@ public final class PeerState {
   public double estimateWaitMicros(long nowNanos) {
     double weight = LOAD_HALF_LIFE_NANOS / (LOAD_HALF_LIFE_NANOS + (nowNanos - lastReceiveNanos));
     return reportedLoad * weight
+        + unreportedRequestCount * UNREPORTED_REQUEST_MICROS
         + Math.max(0, getSilenceNanos(nowNanos) - NORMAL_SILENCE_NANOS) / 1e3;
   }
 }

@@ -3,7 +3,6 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -13,27 +12,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One read from any replica of a group, with its hedges and retries. */
 final class ReplicaCall {
-  private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(12);
   private static final long MAX_HEDGE_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
+  private static final int STOPPED_PEER_CALL_COUNT = 12;
+
   /** After this many answers that the group lacks a majority, the call believes them. */
   private static final int MAX_UNAVAILABLE_COUNT = 3;
-
-  /** A local replica saves two messages, which is worth this much more load. */
-  private static final double LOCAL_LOAD_RATIO = 1.3;
-
-  private static final double LOCAL_ALLOWANCE_MICROS = 150;
 
   private final GroupCaller caller;
   private final long groupId;
   private final ReplicaPreference preference;
   private final Supplier<Message> createRequest;
+  private final long startNanos;
   private final long deadlineNanos;
   private final Consumer<GroupCaller.Outcome> onDone;
 
@@ -41,7 +36,7 @@ final class ReplicaCall {
   private final List<PeerState> triedPeers = new ArrayList<>(2);
 
   private Scheduler.@Nullable Timer timer;
-  private long hedgeDelayNanos = HEDGE_DELAY_NANOS;
+  private long hedgeDelayNanos;
   private int outstandingCount;
   private int noReplyCount;
   private int unavailableCount;
@@ -60,6 +55,8 @@ final class ReplicaCall {
     this.createRequest = createRequest;
     this.deadlineNanos = deadlineNanos;
     this.onDone = onDone;
+    hedgeDelayNanos = caller.hedgePolicy.getDelayNanos();
+    startNanos = caller.scheduler.nanoTime();
   }
 
   void start() {
@@ -83,7 +80,7 @@ final class ReplicaCall {
         createRequest.get(),
         deadlineNanos - nowNanos,
         noReplyCount,
-        reply -> handleReply(peer, reply));
+        reply -> handleReply(peer, nowNanos, reply));
     return true;
   }
 
@@ -93,10 +90,15 @@ final class ReplicaCall {
       finish(caller.createTimeoutError(groupId, false), null);
       return;
     }
-    // A silent peer is stopped rather than busy, so a hedge adds no load and needs no token.
-    boolean isSilent = slowPeer.getSilenceNanos(nowNanos) >= HEDGE_DELAY_NANOS * 3 / 4;
-    hedgeDelayNanos = Math.min(MAX_HEDGE_DELAY_NANOS, 2 * hedgeDelayNanos);
-    if (isSilent || caller.tryAcquireHedgeToken()) {
+    // A busy peer keeps answering some of many calls. One that answers none is stopped, so a hedge
+    // adds no load and needs no token. A few slow calls prove nothing.
+    boolean isStopped =
+        slowPeer.isUnresponsive(nowNanos)
+            || (slowPeer.calls.size() >= STOPPED_PEER_CALL_COUNT
+                && slowPeer.getSilenceNanos(nowNanos)
+                    >= caller.hedgePolicy.getDelayNanos() * 3 / 2);
+    hedgeDelayNanos = Math.min(MAX_HEDGE_DELAY_NANOS, nowNanos - startNanos);
+    if (isStopped || caller.hedgePolicy.tryAcquireToken()) {
       if (sendAttempt()) {
         return;
       }
@@ -107,7 +109,7 @@ final class ReplicaCall {
     setTimer(hedgeDelayNanos, () -> hedge(slowPeer));
   }
 
-  private void handleReply(PeerState peer, Message reply) {
+  private void handleReply(PeerState peer, long sentNanos, Message reply) {
     outstandingCount--;
     if (isDone) {
       return;
@@ -124,13 +126,13 @@ final class ReplicaCall {
           }
           case ErrorReply error when error.code() == ErrorCode.UNAVAILABLE ->
               ++unavailableCount < MAX_UNAVAILABLE_COUNT;
-          case ErrorReply error when error.code() == ErrorCode.OVERLOADED -> {
-            if (outstandingCount > 0 || (caller.tryAcquireHedgeToken() && sendAttempt())) {
-              yield true;
-            }
+          case ErrorReply error when error.code() == ErrorCode.OVERLOADED ->
+              outstandingCount > 0 || (caller.hedgePolicy.tryAcquireToken() && sendAttempt());
+          case ErrorReply _ -> false;
+          default -> {
+            caller.hedgePolicy.recordAnswer(caller.scheduler.nanoTime() - sentNanos);
             yield false;
           }
-          default -> false;
         };
     if (!isRetried) {
       finish(reply, peer.address);
@@ -155,70 +157,10 @@ final class ReplicaCall {
   }
 
   private @Nullable PeerState choosePeer(long nowNanos) {
-    PeerState replica = chooseReplica(nowNanos);
-    if (replica != null || preference != ReplicaPreference.ANY_NODE || outstandingCount > 0) {
-      return replica;
-    }
-    PeerState peer = caller.rpc.getPeer(caller.synchronizer.chooseAnyAddress());
-    return triedPeers.contains(peer) ? null : peer;
-  }
-
-  /** Compares the local replica with two random usable others. */
-  private @Nullable PeerState chooseReplica(long nowNanos) {
-    Placement placement = caller.map.getPlacement(groupId);
-    if (placement == null) {
-      return null;
-    }
-    long[] voters = placement.voterNodeIds();
-    long[] learners = placement.learnerNodeIds();
-    RandomGenerator random = caller.scheduler.getRandom();
-    PeerState local = null;
-    PeerState first = null;
-    PeerState second = null;
-    int candidateCount = 0;
-    for (int index = 0; index < voters.length + learners.length; index++) {
-      String address =
-          caller.map.getAddress(
-              index < voters.length ? voters[index] : learners[index - voters.length]);
-      PeerState peer = address == null ? null : caller.rpc.getPeer(address);
-      if (peer == null || triedPeers.contains(peer)) {
-        continue;
-      }
-      if (caller.rpc.isLocal(peer.address)) {
-        local = peer;
-        if (preference == ReplicaPreference.LOCAL) {
-          return local;
-        }
-      } else if (peer.getSilenceNanos(nowNanos) > HEDGE_DELAY_NANOS
-          && peer.calls.isEmpty()
-          && !peer.isUnresponsive(nowNanos)) {
-        caller.rpc.ping(peer);
-        first = first == null ? peer : first;
-      } else if (peer.isUnresponsive(nowNanos)) {
-        caller.rpc.ping(peer);
-      } else {
-        // Reservoir sampling of two candidates.
-        int slot = candidateCount < 2 ? candidateCount : random.nextInt(candidateCount + 1);
-        candidateCount++;
-        if (slot == 0) {
-          first = peer;
-        } else if (slot == 1) {
-          second = peer;
-        }
-      }
-    }
-    PeerState best = first;
-    if (first != null && second != null) {
-      double difference = first.estimateWaitMicros(nowNanos) - second.estimateWaitMicros(nowNanos);
-      best = difference > 0 || (difference == 0 && random.nextBoolean()) ? second : first;
-    }
-    boolean isLocalBetter =
-        local != null
-            && (best == null
-                || caller.rpc.getLocalLoad()
-                    <= LOCAL_LOAD_RATIO * best.estimateWaitMicros(nowNanos)
-                        + LOCAL_ALLOWANCE_MICROS);
-    return isLocalBetter ? local : best;
+    PeerState peer = caller.selector.choosePeer(groupId, preference, triedPeers, nowNanos);
+    return peer != null || preference != ReplicaPreference.ANY_NODE || outstandingCount > 0
+        ? peer
+        : caller.selector.chooseAnyNode(groupId, triedPeers, nowNanos);
   }
 
   private void setTimer(long delayNanos, Runnable task) {

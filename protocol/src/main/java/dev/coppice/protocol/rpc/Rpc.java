@@ -13,8 +13,10 @@ import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -44,12 +46,14 @@ public final class Rpc implements Transport.Listener {
   private final @Nullable String localAddress;
   private final Map<String, PeerState> peersByAddress = new LinkedHashMap<>();
   private final IdentityHashMap<Connection, PeerState> peersByConnection = new IdentityHashMap<>();
+  private final List<PeerState> connectedPeers = new ArrayList<>();
   private Consumer<Request> requestHandler = _ -> {};
   private Consumer<String> disconnectListener = _ -> {};
   private IntSupplier loadSupplier = () -> 0;
   private @Nullable ErrorReply lastRejection;
   private long nextRequestId;
   private long clusterId;
+  private int dialedPeerCount;
 
   /**
    * Takes over the listener of {@code transport}.
@@ -87,6 +91,11 @@ public final class Rpc implements Transport.Listener {
     return scheduler;
   }
 
+  /** Returns the address of this node, or null in a client. */
+  public @Nullable String getLocalAddress() {
+    return localAddress;
+  }
+
   public boolean isLocal(String address) {
     return address.equals(localAddress);
   }
@@ -112,6 +121,16 @@ public final class Rpc implements Transport.Listener {
       }
     }
     return peer;
+  }
+
+  /** Returns the other processes that have answered since their last disconnect. */
+  List<PeerState> getConnectedPeers() {
+    return connectedPeers;
+  }
+
+  /** Returns the number of other processes to which anything was ever sent. */
+  int getDialedPeerCount() {
+    return dialedPeerCount;
   }
 
   /** Sends a message that has no reply. */
@@ -153,6 +172,7 @@ public final class Rpc implements Transport.Listener {
       scheduler.defer(() -> requestHandler.accept(new LocalRequest(request, onLocalReply)));
     } else {
       peer.silentSinceNanos = Math.min(peer.silentSinceNanos, nowNanos);
+      peer.unreportedRequestCount++;
       transmit(peer, requestId, request);
     }
   }
@@ -183,9 +203,13 @@ public final class Rpc implements Transport.Listener {
     PeerState peer = peersByConnection.get(connection);
     if (peer != null) {
       peer.reportedLoad = envelope.load();
+      peer.unreportedRequestCount = 0;
       peer.lastReceiveNanos = scheduler.nanoTime();
       peer.silentSinceNanos = PeerState.NOT_WAITING;
-      peer.isConnected = true;
+      if (!peer.isConnected) {
+        peer.isConnected = true;
+        connectedPeers.add(peer);
+      }
       peer.isDisconnected = false;
       lastRejection = null;
       complete(peer, envelope.requestId(), envelope.message());
@@ -199,7 +223,10 @@ public final class Rpc implements Transport.Listener {
       return;
     }
     boolean isFirstFailure = !peer.isDisconnected;
-    peer.isConnected = false;
+    if (peer.isConnected) {
+      peer.isConnected = false;
+      connectedPeers.remove(peer);
+    }
     peer.isDisconnected = true;
     if (rejection != null) {
       lastRejection = rejection;
@@ -211,6 +238,10 @@ public final class Rpc implements Transport.Listener {
   }
 
   private void transmit(PeerState peer, long requestId, Message message) {
+    if (!peer.wasDialed) {
+      peer.wasDialed = true;
+      dialedPeerCount++;
+    }
     transport
         .getConnection(peer.address)
         .send(new Envelope(requestId, false, clusterId, 0, message));

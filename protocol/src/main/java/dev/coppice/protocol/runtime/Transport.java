@@ -1,6 +1,7 @@
 package dev.coppice.protocol.runtime;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * duplicated or altered. The listener is never called from within {@link Connection#send}.
  */
 public interface Transport {
+  /** An outbound connection without traffic for this long may close, without a disconnect event. */
+  Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+
   /** Receives events on the owner thread. */
   interface Listener {
     void onEnvelope(Connection connection, Envelope envelope);

@@ -67,9 +67,23 @@ public sealed interface NodeMessage extends Message {
    * Asks a replica for its nearest points within a closed ball.
    *
    * @param lookbackNanos how far before its arrival the request needs departure records
+   * @param timeoutNanos how long after its arrival the scan is still worth starting
+   * @param isLowPriority the query needs many cells, and must not delay those that need few
    */
-  record ScanRequest(long label, float[] query, int k, double squaredRadius, long lookbackNanos)
-      implements NodeMessage {}
+  record ScanRequest(
+      long label,
+      float[] query,
+      int k,
+      double squaredRadius,
+      long lookbackNanos,
+      long timeoutNanos,
+      boolean isLowPriority)
+      implements NodeMessage {
+    /** Returns whether the query has no radius yet. */
+    public boolean isFirstScan() {
+      return squaredRadius == Double.POSITIVE_INFINITY;
+    }
+  }
 
   /**
    * The result of a linearizable read of a whole cell.

@@ -7,41 +7,52 @@ import dev.coppice.protocol.runtime.Scheduler;
 /** Estimates how long a new scan would wait on this node, and decides what to shed. */
 public final class LoadMeter {
   /** The CPU time of a scan's messages and coordination. */
-  public static final double OVERHEAD_NANOS = 20_000;
+  public static final double OVERHEAD_NANOS = 10_000;
 
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
   private static final double MAX_UTILIZATION = 0.97;
   private static final double TYPICAL_SERVICE_MICROS = 300;
 
-  /** A burst may queue this much work. */
-  private static final double BURST_BACKLOG_NANOS = MILLISECONDS.toNanos(250);
+  private static final double WAIT_SMOOTHING = 1.0 / 32;
 
   /**
-   * Once the queue has not drained for {@link #STANDING_QUEUE_NANOS}, new queries get this limit.
+   * An overload starts when more than this many queries per core wait for their first scan, for
+   * {@link #BURST_WAIT_NANOS}. A burst, or a fixed number of callers, stays below one of the two.
    */
+  private static final int BURST_QUERY_COUNT = 256;
+
+  private static final double BURST_WAIT_NANOS = MILLISECONDS.toNanos(250);
+
+  /** No query is admitted beyond this backlog, however few queries it consists of. */
+  private static final double MAX_BACKLOG_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** The limit during an overload. It leaves room for full batches, so the goodput stays high. */
   private static final double OVERLOAD_BACKLOG_NANOS = MILLISECONDS.toNanos(8);
 
-  private static final double DRAINED_BACKLOG_NANOS = MILLISECONDS.toNanos(2);
-  private static final long STANDING_QUEUE_NANOS = MILLISECONDS.toNanos(700);
+  /** An overload ends when no query has been shed for this long. */
+  private static final long OVERLOAD_END_NANOS = MILLISECONDS.toNanos(500);
 
   private final Scheduler scheduler;
   private final int parallelism;
   private double queuedNanos;
-  private long lastDrainedNanos;
+  private int queuedQueryCount;
+  private long overloadEndNanos;
   private long windowStartNanos;
   private double windowBusyNanos;
   private double utilization;
+
+  /** The measured wait of recent scans. Unlike the backlog, it reflects all other work too. */
+  private double recentWaitNanos;
 
   public LoadMeter(Scheduler scheduler, int parallelism) {
     this.scheduler = scheduler;
     this.parallelism = parallelism;
     windowStartNanos = scheduler.nanoTime();
-    lastDrainedNanos = windowStartNanos;
   }
 
   /**
-   * Returns the expected wait in microseconds: the present queue, plus what the utilization
-   * predicts.
+   * Returns the expected wait in microseconds: the present or recent queue, plus what the
+   * utilization predicts.
    */
   public int getLoad() {
     long elapsedNanos = scheduler.nanoTime() - windowStartNanos;
@@ -51,39 +62,55 @@ public final class LoadMeter {
           weight
               * (Math.min(MAX_UTILIZATION, windowBusyNanos / elapsedNanos / parallelism)
                   - utilization);
+      if (windowBusyNanos == 0) {
+        recentWaitNanos = 0;
+      }
       windowStartNanos += elapsedNanos;
       windowBusyNanos = 0;
     }
-    return (int)
-        (getBacklogNanos() / 1e3 + TYPICAL_SERVICE_MICROS * utilization / (1 - utilization));
+    return (int) (getWaitNanos() / 1e3 + TYPICAL_SERVICE_MICROS * utilization / (1 - utilization));
   }
 
   /** Returns whether a query that has done no work yet should be refused. */
   boolean shouldShedQuery() {
-    double backlogNanos = getBacklogNanos();
-    return backlogNanos > BURST_BACKLOG_NANOS
-        || (backlogNanos > OVERLOAD_BACKLOG_NANOS
-            && scheduler.nanoTime() - lastDrainedNanos > STANDING_QUEUE_NANOS);
+    if (getBacklogNanos() <= OVERLOAD_BACKLOG_NANOS) {
+      return false;
+    }
+    long nowNanos = scheduler.nanoTime();
+    if (nowNanos < overloadEndNanos
+        || (queuedQueryCount > BURST_QUERY_COUNT * parallelism
+            && getWaitNanos() > BURST_WAIT_NANOS)) {
+      overloadEndNanos = nowNanos + OVERLOAD_END_NANOS;
+      return true;
+    }
+    return getBacklogNanos() > MAX_BACKLOG_NANOS;
   }
 
   /** A scan belongs to a query that was admitted, so it is refused only to bound the queue. */
   boolean shouldShedScan() {
-    return getBacklogNanos() > 2 * BURST_BACKLOG_NANOS;
+    return getBacklogNanos() > 2 * MAX_BACKLOG_NANOS;
+  }
+
+  private double getWaitNanos() {
+    return Math.max(getBacklogNanos(), recentWaitNanos);
+  }
+
+  void recordWait(long waitNanos) {
+    recentWaitNanos += WAIT_SMOOTHING * (waitNanos - recentWaitNanos);
   }
 
   double getBacklogNanos() {
     return queuedNanos / parallelism;
   }
 
-  void addWork(double estimatedNanos) {
-    if (getBacklogNanos() < DRAINED_BACKLOG_NANOS) {
-      lastDrainedNanos = scheduler.nanoTime();
-    }
-    queuedNanos += estimatedNanos;
+  void addWork(QueuedScan scan) {
+    queuedNanos += scan.estimatedNanos();
+    queuedQueryCount += scan.message().isFirstScan() ? 1 : 0;
   }
 
-  void removeWork(double estimatedNanos, double actualNanos) {
-    queuedNanos = Math.max(0, queuedNanos - estimatedNanos);
+  void removeWork(QueuedScan scan, double actualNanos) {
+    queuedNanos = Math.max(0, queuedNanos - scan.estimatedNanos());
+    queuedQueryCount -= scan.message().isFirstScan() ? 1 : 0;
     windowBusyNanos += actualNanos;
   }
 }

@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
@@ -11,6 +12,10 @@ import org.HdrHistogram.Histogram;
 
 /** Admits queries and measures their latency. */
 public final class QueryCoordinator {
+  private static final ErrorReply OVERLOADED_REPLY =
+      new ErrorReply(
+          ErrorCode.OVERLOADED, "the node has more queries than it can serve; retry later");
+
   private final NodeContext context;
   private final ScanService scanService;
   private final LoadMeter loadMeter;
@@ -28,13 +33,13 @@ public final class QueryCoordinator {
     if (loadMeter.shouldShedQuery()) {
       context.counters().increment(Counter.QUERIES_SHED);
       scanService.recordShedQuery(context.map().getTree().findLeaf(message.vector()).owner());
-      request.replyError(
-          ErrorCode.OVERLOADED, "the node has more queries than it can serve; retry later");
+      request.reply(OVERLOADED_REPLY);
       return;
     }
     long startNanos = context.nanoTime();
     QueryExecution.start(
         context,
+        scanService,
         message,
         reply -> {
           latencyMicros.recordValue(NANOSECONDS.toMicros(context.nanoTime() - startNanos));

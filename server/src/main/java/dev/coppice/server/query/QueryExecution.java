@@ -5,13 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
-import dev.coppice.index.NeighborCollector;
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.ReplicaPreference;
 import dev.coppice.server.message.Departure;
@@ -25,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,15 +56,27 @@ final class QueryExecution {
 
   private static final long MAX_STALE_DELAY_NANOS = MILLISECONDS.toNanos(50);
   private static final double MAX_CLOCK_RATE_RATIO = 1.05;
-  private static final int FIRST_WAVE_SIZE = 8;
+
+  /** Each wave costs a round trip, so the first is wide enough to be the last for most queries. */
+  private static final int FIRST_WAVE_SIZE = 32;
+
+  private static final int MAX_WAVE_SIZE = 256;
+
+  /** Without a radius yet, the next cell or two will give one that excludes most of the others. */
+  private static final int WAVE_SIZE_DIVISOR_WITHOUT_RADIUS = 16;
 
   private record Candidate(TreeNode leaf, double lowerBound) {}
 
   /** What the query knows of one cell. */
   private static final class CellRead {
-    long[] leafIds = new long[0];
+    long[] leafIds = LongArrays.EMPTY_ARRAY;
+
+    /** The scan that returned {@link #leafIds}. Scans are numbered from 1. */
     int scanNumber;
-    boolean isInFlight;
+
+    /** The scan that has not returned yet, or 0. */
+    int inFlightScanNumber;
+
     boolean isSynced;
     @Nullable String address;
     @Nullable ErrorReply failure;
@@ -73,12 +86,13 @@ final class QueryExecution {
   private record SeenDeparture(Departure departure, int scanCount) {}
 
   private final NodeContext context;
+  private final ScanService scanService;
   private final SearchRequest message;
   private final Consumer<Message> onReply;
   private final long startNanos;
   private final long deadlineNanos;
   private final long slackNanos;
-  private final NeighborCollector neighbors;
+  private final NeighborMerger neighbors;
   private final Long2ObjectMap<CellRead> reads = new Long2ObjectLinkedOpenHashMap<>(4);
   private final List<SeenDeparture> departures = new ArrayList<>(0);
 
@@ -86,6 +100,7 @@ final class QueryExecution {
   private final List<Candidate> candidates = new ArrayList<>();
 
   private long candidatesTreeChangeCount = -1;
+  private long homeLabel;
   private int waveSize = FIRST_WAVE_SIZE;
   private int scanCount;
   private int inFlightCount;
@@ -97,72 +112,97 @@ final class QueryExecution {
 
   private QueryExecution(
       NodeContext context,
+      ScanService scanService,
       SearchRequest message,
       long deadlineNanos,
       long slackNanos,
       Consumer<Message> onReply) {
     this.context = context;
+    this.scanService = scanService;
     this.message = message;
     this.deadlineNanos = deadlineNanos;
     this.slackNanos = slackNanos;
     this.onReply = onReply;
     startNanos = context.nanoTime();
-    neighbors = new NeighborCollector(message.k());
+    neighbors = new NeighborMerger(message.k());
   }
 
-  static void start(NodeContext context, SearchRequest message, Consumer<Message> onReply) {
+  static void start(
+      NodeContext context,
+      ScanService scanService,
+      SearchRequest message,
+      Consumer<Message> onReply) {
     long deadlineNanos =
         context.nanoTime()
             + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
-    new QueryExecution(context, message, deadlineNanos, INITIAL_SLACK_NANOS, onReply)
+    new QueryExecution(context, scanService, message, deadlineNanos, INITIAL_SLACK_NANOS, onReply)
         .scanHomeCell();
   }
 
   private void scanHomeCell() {
-    scan(context.map().getTree().findLeaf(message.vector()).owner(), ReplicaPreference.LOCAL);
+    homeLabel = context.map().getTree().findLeaf(message.vector()).owner();
+    CellRead read = startRead(homeLabel);
+    Consumer<Message> onLocalReply =
+        reply -> {
+          if (reply instanceof RedirectReply) {
+            callReplica(homeLabel, read, ReplicaPreference.LOCAL);
+          } else {
+            finishRead(read, reply, context.rpc().getLocalAddress());
+          }
+        };
+    if (!scanService.tryScanUnderLease(
+        createScanRequest(homeLabel, read, startNanos), startNanos, onLocalReply)) {
+      callReplica(homeLabel, read, ReplicaPreference.LOCAL);
+    }
   }
 
-  private void scan(long label, ReplicaPreference preference) {
+  private CellRead startRead(long label) {
     CellRead read = reads.computeIfAbsent(label, (long _) -> new CellRead());
-    int scanNumber = ++scanCount;
-    read.isInFlight = true;
+    read.inFlightScanNumber = ++scanCount;
     inFlightCount++;
+    return read;
+  }
+
+  private void callReplica(long label, CellRead read, ReplicaPreference preference) {
     context
         .caller()
         .callReplica(
             label,
             preference,
-            () ->
-                new ScanRequest(
-                    label,
-                    message.vector(),
-                    message.k(),
-                    neighbors.getSquaredRadius(),
-                    context.nanoTime() - startNanos + slackNanos),
+            () -> createScanRequest(label, read, context.nanoTime()),
             Math.min(deadlineNanos, context.nanoTime() + CELL_TIMEOUT_NANOS),
-            outcome -> {
-              read.isInFlight = false;
-              inFlightCount--;
-              if (!isDone) {
-                recordOutcome(read, scanNumber, outcome);
-              }
-            });
+            outcome -> finishRead(read, outcome.reply(), outcome.address()));
   }
 
-  private void recordOutcome(CellRead read, int scanNumber, GroupCaller.Outcome outcome) {
-    read.address = outcome.address();
+  private ScanRequest createScanRequest(long label, CellRead read, long nowNanos) {
+    return new ScanRequest(
+        label,
+        message.vector(),
+        message.k(),
+        neighbors.getSquaredRadius(),
+        nowNanos - startNanos + slackNanos,
+        deadlineNanos - nowNanos,
+        read.inFlightScanNumber > 1 + FIRST_WAVE_SIZE);
+  }
+
+  private void finishRead(CellRead read, Message outcome, @Nullable String address) {
+    int scanNumber = read.inFlightScanNumber;
+    read.inFlightScanNumber = 0;
+    inFlightCount--;
+    if (isDone) {
+      return;
+    }
+    read.address = address;
     read.isSynced = false;
-    if (outcome.reply() instanceof ScanReply reply) {
+    if (outcome instanceof ScanReply reply) {
       read.leafIds = reply.leafIds();
       read.scanNumber = scanNumber;
-      for (int index = 0; index < reply.ids().length; index++) {
-        neighbors.offer(reply.ids()[index], reply.squaredDistances()[index]);
-      }
+      neighbors.addNeighbors(reply.ids(), reply.squaredDistances());
       vectorsScanned += reply.vectorsScanned();
       hasDepartureGap |=
           (context.nanoTime() - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
       reply.departures().forEach(this::recordDeparture);
-    } else if (outcome.reply() instanceof ErrorReply error) {
+    } else if (outcome instanceof ErrorReply error) {
       read.failure = error;
     }
     // Finishing early matters only when a last slow cell may no longer be needed.
@@ -186,10 +226,14 @@ final class QueryExecution {
       return;
     }
     Long2DoubleMap neededCells = findNeededCells();
+    if (neededCells.isEmpty()) {
+      finish(neededCells);
+      return;
+    }
     var labelsToScan = new LongArrayList();
     for (long label : neededCells.keySet()) {
       CellRead read = reads.get(label);
-      if (read != null && read.isInFlight) {
+      if (read != null && read.inFlightScanNumber > 0) {
         return;
       }
       if (read == null || read.failure == null) {
@@ -284,12 +328,13 @@ final class QueryExecution {
   }
 
   private void scanWave(LongList labels) {
-    // Without a radius yet, the next cell or two will give one that excludes most of the others.
     boolean hasRadius = Double.isFinite(neighbors.getSquaredRadius());
-    int count = Math.min(labels.size(), hasRadius ? waveSize : Math.max(1, waveSize / 4));
-    waveSize = Math.min(2 * waveSize, 256);
+    int count =
+        Math.min(labels.size(), hasRadius ? waveSize : waveSize / WAVE_SIZE_DIVISOR_WITHOUT_RADIUS);
+    waveSize = Math.min(2 * waveSize, MAX_WAVE_SIZE);
     for (int index = 0; index < count; index++) {
-      scan(labels.getLong(index), ReplicaPreference.LEAST_LOADED);
+      long label = labels.getLong(index);
+      callReplica(label, startRead(label), ReplicaPreference.LEAST_LOADED);
     }
   }
 
@@ -327,7 +372,8 @@ final class QueryExecution {
         .schedule(
             MILLISECONDS.toNanos(1),
             () ->
-                new QueryExecution(context, message, deadlineNanos, newSlackNanos, onReply)
+                new QueryExecution(
+                        context, scanService, message, deadlineNanos, newSlackNanos, onReply)
                     .scanHomeCell());
   }
 
@@ -342,6 +388,7 @@ final class QueryExecution {
     for (double lowerBound : missingCells.values()) {
       exactWithinDistance = Math.min(exactWithinDistance, lowerBound);
     }
+    Placement homePlacement = context.map().getPlacement(homeLabel);
     onReply.accept(
         new SearchReply(
             neighbors.getIds(),
@@ -351,7 +398,9 @@ final class QueryExecution {
             reads.size(),
             addresses.size(),
             vectorsScanned,
-            context.map().getVersion()));
+            context.map().getVersion(),
+            homeLabel,
+            homePlacement == null ? 0 : homePlacement.version()));
   }
 
   private void fail(ErrorReply error) {

@@ -3,7 +3,6 @@ package dev.coppice.server.query;
 import dev.coppice.index.NeighborCollector;
 import dev.coppice.index.Searcher;
 import dev.coppice.index.Snapshot;
-import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.DepartureLog;
 import dev.coppice.server.message.NodeMessage.ScanReply;
@@ -18,10 +17,6 @@ import java.util.List;
  * owner thread.
  */
 final class ScanPass {
-  /** A scan that has passed the read barrier. */
-  record QueuedScan(
-      ScanRequest message, Request request, long arrivalNanos, double estimatedNanos) {}
-
   final Cell cell;
   final List<QueuedScan> scans;
   private final long[] leafIds;
@@ -71,8 +66,8 @@ final class ScanPass {
               query,
               collector.getSquaredRadius(),
               collector.size() > 0);
-      scan.request()
-          .reply(
+      scan.onReply()
+          .accept(
               new ScanReply(
                   leafIds,
                   collector.getIds(),

@@ -1,13 +1,14 @@
 package dev.coppice.server.query;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Searcher;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
-import dev.coppice.server.cell.CellLoad;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
@@ -17,24 +18,42 @@ import dev.coppice.server.runtime.Workers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Serves scans of the local cells. Scans of one cell that wait together share a pass, so the cost
- * per query falls as the load rises. Cells take turns in the order of their oldest scan.
+ * per query falls as the load rises.
  */
 public final class ScanService {
   /**
-   * One task holds about this much work, which amortizes a turn's system calls and bounds its
-   * delay.
+   * A task takes all waiting scans up to this cost. Each turn between two tasks costs system calls
+   * and evicts the caches, so short tasks lower the highest rate (journal/query-batching.md).
    */
-  private static final double TASK_NANOS = MILLISECONDS.toNanos(1) / 2.0;
+  private static final double TASK_NANOS = MILLISECONDS.toNanos(4);
+
+  /** The part of a task for low-priority scans, which bounds the delay that they cause. */
+  private static final double LOW_PRIORITY_NANOS = MICROSECONDS.toNanos(500);
+
+  /**
+   * The most queries per pass. The value 1 scans each query alone: it gains nothing at any load and
+   * lowers the highest rate, so it is only for measurements (journal/query-batching.md).
+   */
+  private static final int MAX_BATCH_SIZE =
+      Math.clamp(
+          Integer.getInteger("coppice.scan.maxBatchSize", Searcher.MAX_QUERY_COUNT),
+          1,
+          Searcher.MAX_QUERY_COUNT);
+
+  private static final ErrorReply EXPIRED_REPLY =
+      new ErrorReply(ErrorCode.DEADLINE_EXCEEDED, "the query's timeout passed in a scan queue");
 
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final LoadMeter loadMeter;
-  private final LinkedHashMap<Replica, Deque<ScanPass.QueuedScan>> queues = new LinkedHashMap<>();
+  private final ScanQueue<Replica> queue = new ScanQueue<>(MAX_BATCH_SIZE);
+  private final ScanQueue<Replica> lowPriorityQueue = new ScanQueue<>(MAX_BATCH_SIZE);
   private final Deque<Searcher> idleSearchers = new ArrayDeque<>();
   private boolean isDispatchScheduled;
 
@@ -53,28 +72,32 @@ public final class ScanService {
       request.reply(replicas.createRedirect(message.label()));
       return;
     }
-    CellLoad load = getCell(replica).getLoad();
-    load.recordOfferedScan();
-    if (loadMeter.shouldShedScan()) {
+    getCell(replica).getLoad().recordOfferedScan();
+    // A query that another node forwards has done no work yet, and has not passed admission here.
+    boolean isNewQuery = message.isFirstScan() && !request.isLocal();
+    if (isNewQuery ? loadMeter.shouldShedQuery() : loadMeter.shouldShedScan()) {
       context.counters().increment(Counter.SCANS_SHED);
       request.replyError(
           ErrorCode.OVERLOADED,
-          "the scan queue of a node that holds cell %d is full".formatted(message.label()));
+          "the scan queue of a node that holds cell " + message.label() + " is full");
       return;
     }
-    var scan =
-        new ScanPass.QueuedScan(
-            message,
-            request,
-            context.nanoTime(),
-            load.getMeanScanNanos() + LoadMeter.OVERHEAD_NANOS);
-    replica.read(
-        request,
-        () -> {
-          loadMeter.addWork(scan.estimatedNanos());
-          queues.computeIfAbsent(replica, _ -> new ArrayDeque<>()).add(scan);
-          scheduleDispatch();
-        });
+    long arrivalNanos = context.nanoTime();
+    replica.read(request, () -> enqueue(replica, message, request::reply, arrivalNanos));
+  }
+
+  /**
+   * Queues the scan of a query that this node has admitted, if a local replica holds a read lease.
+   * Such a scan cannot wait for another node, so it needs no timeout and no hedge.
+   */
+  boolean tryScanUnderLease(ScanRequest message, long arrivalNanos, Consumer<Message> onReply) {
+    Replica replica = replicas.getServing(message.label());
+    if (replica == null || !replica.tryReadUnderLease()) {
+      return false;
+    }
+    getCell(replica).getLoad().recordOfferedScan();
+    enqueue(replica, message, onReply, arrivalNanos);
+    return true;
   }
 
   /** Charges a shed query to its home cell, so that the planner sees the load that was offered. */
@@ -89,8 +112,22 @@ public final class ScanService {
     return (Cell) replica.getMachine();
   }
 
+  private void enqueue(
+      Replica replica, ScanRequest message, Consumer<Message> onReply, long arrivalNanos) {
+    double estimatedNanos =
+        getCell(replica).getLoad().getMeanScanNanos() + LoadMeter.OVERHEAD_NANOS;
+    var scan = new QueuedScan(message, onReply, arrivalNanos, context.nanoTime(), estimatedNanos);
+    loadMeter.addWork(scan);
+    (message.isLowPriority() ? lowPriorityQueue : queue).add(replica, scan);
+    scheduleDispatch();
+  }
+
+  private boolean canDispatch() {
+    return !idleSearchers.isEmpty() && !(queue.isEmpty() && lowPriorityQueue.isEmpty());
+  }
+
   private void scheduleDispatch() {
-    if (!isDispatchScheduled && !idleSearchers.isEmpty() && !queues.isEmpty()) {
+    if (!isDispatchScheduled && canDispatch()) {
       isDispatchScheduled = true;
       context.scheduler().defer(this::dispatch);
     }
@@ -98,7 +135,7 @@ public final class ScanService {
 
   private void dispatch() {
     isDispatchScheduled = false;
-    while (!idleSearchers.isEmpty() && !queues.isEmpty()) {
+    while (canDispatch()) {
       List<ScanPass> passes = takePasses();
       Searcher searcher = idleSearchers.pop();
       Workers workers = context.workers();
@@ -114,28 +151,27 @@ public final class ScanService {
 
   private List<ScanPass> takePasses() {
     var passes = new ArrayList<ScanPass>();
-    double budgetNanos = Math.min(TASK_NANOS, loadMeter.getBacklogNanos());
-    do {
-      var entry = requireNonNull(queues.pollFirstEntry());
-      Replica replica = entry.getKey();
-      var scans = new ArrayList<ScanPass.QueuedScan>(entry.getValue().size());
-      while (scans.size() < Searcher.MAX_QUERY_COUNT && !entry.getValue().isEmpty()) {
-        scans.add(entry.getValue().remove());
-        budgetNanos -= scans.getLast().estimatedNanos();
-      }
-      if (!entry.getValue().isEmpty()) {
-        queues.put(replica, entry.getValue());
-      }
-      if (replica.isClosed()) {
-        for (ScanPass.QueuedScan scan : scans) {
-          loadMeter.removeWork(scan.estimatedNanos(), 0);
-          scan.request().reply(replicas.createRedirect(replica.getGroupId()));
-        }
-      } else {
-        passes.add(new ScanPass(getCell(replica), scans));
-      }
-    } while (budgetNanos > 0 && !queues.isEmpty());
+    long nowNanos = context.nanoTime();
+    BiConsumer<Replica, List<QueuedScan>> addPass =
+        (replica, scans) -> {
+          scans.removeIf(scan -> rejectIfObsolete(replica, scan, nowNanos));
+          if (!scans.isEmpty()) {
+            passes.add(new ScanPass(getCell(replica), scans));
+          }
+        };
+    queue.takeBatches(Math.min(TASK_NANOS, loadMeter.getBacklogNanos()), addPass);
+    lowPriorityQueue.takeBatches(LOW_PRIORITY_NANOS, addPass);
     return passes;
+  }
+
+  private boolean rejectIfObsolete(Replica replica, QueuedScan scan, long nowNanos) {
+    if (!replica.isClosed() && nowNanos - scan.arrivalNanos() <= scan.message().timeoutNanos()) {
+      return false;
+    }
+    loadMeter.removeWork(scan, 0);
+    scan.onReply()
+        .accept(replica.isClosed() ? replicas.createRedirect(replica.getGroupId()) : EXPIRED_REPLY);
+    return true;
   }
 
   private void finishTask(Searcher searcher, List<ScanPass> passes) {
@@ -144,8 +180,11 @@ public final class ScanService {
     for (ScanPass pass : passes) {
       double actualNanos =
           (double) pass.elapsedNanos / pass.scans.size() + LoadMeter.OVERHEAD_NANOS;
-      for (ScanPass.QueuedScan scan : pass.scans) {
-        loadMeter.removeWork(scan.estimatedNanos(), actualNanos);
+      for (QueuedScan scan : pass.scans) {
+        loadMeter.removeWork(scan, actualNanos);
+        if (!scan.message().isLowPriority()) {
+          loadMeter.recordWait(nowNanos - scan.queuedNanos() - (long) actualNanos);
+        }
       }
       pass.sendReplies(context.counters(), nowNanos);
     }

@@ -1,0 +1,63 @@
+package dev.coppice.server.query;
+
+import dev.coppice.index.NeighborCollector;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the sorted results of scans as {@link NeighborCollector} does. Most queries get neighbors
+ * from one scan only, so that result is kept as it is until a second one arrives.
+ */
+final class NeighborMerger {
+  private final int k;
+  private long[] firstIds = LongArrays.EMPTY_ARRAY;
+  private double[] firstSquaredDistances = DoubleArrays.EMPTY_ARRAY;
+  private @Nullable NeighborCollector collector;
+
+  NeighborMerger(int k) {
+    this.k = k;
+  }
+
+  /** Adds at most k neighbors with distinct ids, nearest first. The arrays are not copied. */
+  void addNeighbors(long[] ids, double[] squaredDistances) {
+    if (firstIds.length == 0) {
+      firstIds = ids;
+      firstSquaredDistances = squaredDistances;
+    } else if (ids.length > 0 && squaredDistances[0] <= getSquaredRadius()) {
+      if (collector == null) {
+        collector = new NeighborCollector(k);
+        offerAll(collector, firstIds, firstSquaredDistances);
+      }
+      offerAll(collector, ids, squaredDistances);
+    }
+  }
+
+  /** Offers the farthest first, the order in which a max-heap moves no entry while it fills. */
+  private static void offerAll(NeighborCollector target, long[] ids, double[] squaredDistances) {
+    for (int index = ids.length - 1; index >= 0; index--) {
+      target.offer(ids[index], squaredDistances[index]);
+    }
+  }
+
+  /** Returns the k-th squared distance, or infinity while there are fewer than k neighbors. */
+  double getSquaredRadius() {
+    if (collector != null) {
+      return collector.getSquaredRadius();
+    }
+    return firstIds.length == k ? firstSquaredDistances[k - 1] : Double.POSITIVE_INFINITY;
+  }
+
+  boolean contains(long id) {
+    return collector == null ? LongArrayList.wrap(firstIds).contains(id) : collector.contains(id);
+  }
+
+  long[] getIds() {
+    return collector == null ? firstIds : collector.getIds();
+  }
+
+  double[] getSquaredDistances() {
+    return collector == null ? firstSquaredDistances : collector.getSquaredDistances();
+  }
+}
