@@ -57,7 +57,7 @@ final class SearchSender {
 
   private void send(
       Query query, long deadlineNanos, long backoffNanos, CompletableFuture<SearchResult> future) {
-    long homeLabel = map.getTree().findLeaf(query.vector()).owner();
+    long homeLabel = map.getTree().findLikelyLeaf(query.vector()).owner();
     caller.callReplica(
         homeLabel,
         ReplicaPreference.ANY_NODE,

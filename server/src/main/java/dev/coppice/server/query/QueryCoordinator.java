@@ -32,7 +32,7 @@ public final class QueryCoordinator {
     context.counters().increment(Counter.QUERIES);
     if (loadMeter.shouldShedQuery()) {
       context.counters().increment(Counter.QUERIES_SHED);
-      scanService.recordShedQuery(context.map().getTree().findLeaf(message.vector()).owner());
+      scanService.recordShedQuery(context.map().getTree().findLikelyLeaf(message.vector()).owner());
       request.reply(OVERLOADED_REPLY);
       return;
     }
