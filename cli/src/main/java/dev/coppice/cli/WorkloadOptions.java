@@ -93,6 +93,12 @@ final class WorkloadOptions {
   private @Nullable Double writeRate;
 
   @Option(
+      names = "--hot-query-share",
+      paramLabel = "SHARE",
+      description = "The share of the queries that go to a hotspot (default: ${DEFAULT-VALUE}).")
+  private double hotQueryShare = WorkloadSpec.DEFAULT_HOT_QUERY_SHARE;
+
+  @Option(
       names = "--hot-write-rate",
       paramLabel = "R",
       description = "Additional writes per second on a hotspot (default: 0).")
@@ -137,6 +143,7 @@ final class WorkloadOptions {
         requireNonNullElse(durationSeconds, scenario.getDefaultDurationSeconds()),
         requireNonNullElse(queryRate, DEFAULT_QUERY_RATE),
         requireNonNullElse(writeRate, scenario.getDefaultWriteRate()),
+        hotQueryShare,
         hotWriteRate,
         arrivalOrder == ArrivalOrder.DRIFTING);
   }

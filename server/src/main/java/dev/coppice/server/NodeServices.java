@@ -30,6 +30,7 @@ import dev.coppice.server.directory.Directory;
 import dev.coppice.server.directory.DirectoryLeader;
 import dev.coppice.server.directory.StatusBuilder;
 import dev.coppice.server.handoff.CellLeader;
+import dev.coppice.server.handoff.RecipientWarmUp;
 import dev.coppice.server.idshard.CellWriter;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.ShardLeader;
@@ -39,6 +40,7 @@ import dev.coppice.server.membership.RollbackDetector;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
 import dev.coppice.server.message.NodeMessage.CreateGroup;
 import dev.coppice.server.message.NodeMessage.DirectoryRequest;
+import dev.coppice.server.message.NodeMessage.HandoffReadiness;
 import dev.coppice.server.message.NodeMessage.LeaderRequest;
 import dev.coppice.server.message.NodeMessage.NodeReport;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
@@ -179,6 +181,9 @@ final class NodeServices implements GroupFactory {
                           ? reply
                           : new StatusReply(StatusBuilder.buildWithoutDirectory(context.map()))));
       case DrainRequest drain -> callDirectory(drain, request::reply);
+      case HandoffReadiness readiness ->
+          request.reply(
+              RecipientWarmUp.checkReadiness(context, replicas.getServing(readiness.label())));
       case CreateGroup create -> replicas.bootstrap(create.placement());
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);

@@ -13,11 +13,14 @@ import java.util.random.RandomGenerator;
 /** Composes the phases of one scenario. */
 final class ScenarioBuilder {
   private static final int QUERY_ROW_COUNT = 100_000;
-  private static final double HOT_QUERY_SHARE = 0.4;
+
   private static final double HOT_DATA_FRACTION = 0.005;
   private static final int RAMP_STEP_COUNT = 8;
   private static final double ALTERNATION_SECONDS = 10;
-  private static final double MAX_COOL_DOWN_SECONDS = 120;
+
+  /** Outlasts the 310 s for which unneeded read replicas are kept. */
+  private static final double MAX_COOL_DOWN_SECONDS = 340;
+
   private static final int IDENTICAL_VECTOR_COUNT = 200_000;
   private static final double IDENTICAL_QUERY_SHARE = 0.01;
   private static final double MOVING_CELL_QUERY_SHARE = 0.1;
@@ -54,15 +57,15 @@ final class ScenarioBuilder {
       case UNIFORM -> addMixedPhase("uniform", seconds, uniformQueries);
       case HOTSPOT -> {
         addMixedPhase("uniform", seconds, uniformQueries);
-        addHotPhase("hotspot-1", seconds, createHotspot(findRegion(0), HOT_QUERY_SHARE));
-        addHotPhase("hotspot-2", seconds, createHotspot(findRegion(1), HOT_QUERY_SHARE));
+        addHotPhase("hotspot-1", seconds, createHotspot(findRegion(0), spec.hotQueryShare()));
+        addHotPhase("hotspot-2", seconds, createHotspot(findRegion(1), spec.hotQueryShare()));
       }
       case HOTSPOT_RAMP -> addRampPhases();
       case HOTSPOT_ALTERNATING -> addAlternatingPhases();
       case REPEATED_QUERY -> {
         addMixedPhase("uniform", seconds, uniformQueries);
         addMixedPhase(
-            "repeated-query", seconds, mixQueries(uniformQueries.limit(1), HOT_QUERY_SHARE));
+            "repeated-query", seconds, mixQueries(uniformQueries.limit(1), spec.hotQueryShare()));
       }
       case IDENTICAL_VECTORS ->
           addMixedPhase(
@@ -109,17 +112,17 @@ final class ScenarioBuilder {
     Rows region = findRegion(0);
     addMixedPhase("uniform", spec.durationSeconds(), uniformQueries);
     for (int step = 1; step <= RAMP_STEP_COUNT; step++) {
-      Hotspot hotspot = createHotspot(region, HOT_QUERY_SHARE * step / (RAMP_STEP_COUNT + 1));
+      Hotspot hotspot = createHotspot(region, spec.hotQueryShare() * step / (RAMP_STEP_COUNT + 1));
       addHotPhase("ramp-" + step, spec.durationSeconds() / RAMP_STEP_COUNT, hotspot);
     }
-    addHotPhase("hotspot", spec.durationSeconds(), createHotspot(region, HOT_QUERY_SHARE));
+    addHotPhase("hotspot", spec.durationSeconds(), createHotspot(region, spec.hotQueryShare()));
   }
 
   private void addAlternatingPhases() {
     List<Hotspot> hotspots =
         List.of(
-            createHotspot(findRegion(0), HOT_QUERY_SHARE),
-            createHotspot(findRegion(1), HOT_QUERY_SHARE));
+            createHotspot(findRegion(0), spec.hotQueryShare()),
+            createHotspot(findRegion(1), spec.hotQueryShare()));
     addMixedPhase("uniform", ALTERNATION_SECONDS, uniformQueries);
     for (int index = 0; index * ALTERNATION_SECONDS < spec.durationSeconds(); index++) {
       addHotPhase(

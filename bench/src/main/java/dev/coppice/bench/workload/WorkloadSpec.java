@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The parameters that determine a generated workload.
  *
  * @param files existing data that replaces the family, limited to {@code count} rows
+ * @param hotQueryShare the share of the queries that go to a hotspot
  * @param hotWriteRate additional writes per second on the region of a hotspot
  * @param isDrifting whether growth inserts one cluster after another
  */
@@ -30,10 +31,12 @@ public record WorkloadSpec(
     double durationSeconds,
     double queryRate,
     double writeRate,
+    double hotQueryShare,
     double hotWriteRate,
     boolean isDrifting)
     implements WorkloadSource {
   public static final long MAX_COUNT = 100_000_000_000L;
+  public static final double DEFAULT_HOT_QUERY_SHARE = 0.4;
   private static final int MAX_CLUSTER_COUNT = 1_000_000;
 
   /** The paths of two .npy matrices. */
@@ -51,6 +54,7 @@ public record WorkloadSpec(
     checkRange("duration", durationSeconds, 0.1, Ranges.MAX_DURATION_SECONDS);
     checkRange("query_rate", queryRate, 0, MAX_RATE);
     checkRange("write_rate", writeRate, 0, MAX_RATE);
+    checkRange("hot_query_share", hotQueryShare, 0, 1);
     checkRange("hot_write_rate", hotWriteRate, 0, MAX_RATE);
   }
 

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplayTest {
   private static final WorkloadSpec SPEC =
       new WorkloadSpec(
-          Scenario.HOTSPOT, Family.BLOBS, null, 200, 1, 4, 50, 20, 0.2, 1000, 1000, 0, false);
+          Scenario.HOTSPOT, Family.BLOBS, null, 200, 1, 4, 50, 20, 0.2, 1000, 1000, 0.4, 0, false);
 
   private final Workload workload;
   private final WrittenIds writtenIds;

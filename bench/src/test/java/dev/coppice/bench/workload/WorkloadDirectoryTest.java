@@ -103,7 +103,7 @@ class WorkloadDirectoryTest {
 
   private static Workload createWorkload(Scenario scenario) throws IOException {
     return new WorkloadSpec(
-            scenario, Family.BLOBS, null, POINT_COUNT, 1, 2, 100, 5, 2, 100, 100, 50, true)
+            scenario, Family.BLOBS, null, POINT_COUNT, 1, 2, 100, 5, 2, 100, 100, 0.4, 50, true)
         .openWorkload();
   }
 }

@@ -44,6 +44,9 @@ public final class Demo {
   private static final int CHECK_COUNT = 1000;
   private static final double LOAD_SHARE = 0.5;
 
+  /** On so few nodes, the three voters of a cell could absorb a smaller share without help. */
+  private static final double HOT_QUERY_SHARE = 0.9;
+
   private final int pointCount;
   private final int phaseSeconds;
   private final PrintWriter output;
@@ -100,6 +103,7 @@ public final class Demo {
             phaseSeconds,
             0,
             WRITE_RATE,
+            HOT_QUERY_SHARE,
             hotWriteRate,
             false);
     Workload workload = spec.openWorkload();
@@ -113,9 +117,9 @@ public final class Demo {
       double queryRate =
           Math.ceil(LOAD_SHARE * measureCapacity(client, workload.phases().getFirst().queries()));
       output.printf(
-          "%nSending %,.0f exact top-%d queries/s, with writes. After %d s, 40%% of the queries"
+          "%nSending %,.0f exact top-%d queries/s, with writes. After %d s, %.0f%% of the queries"
               + " jump to 0.5%% of%nthe data, and %d s later to another 0.5%%.%n%n",
-          queryRate, K, phaseSeconds, phaseSeconds);
+          queryRate, K, phaseSeconds, 100 * HOT_QUERY_SHARE, phaseSeconds);
       long startMillis = System.currentTimeMillis() + 2000;
       var options =
           new BenchOptions(

@@ -122,8 +122,13 @@ final class ClusterModel {
     refreshPlacements(view.getPlacements());
     cells.clear();
     for (GroupModel group : groups) {
-      refreshGroup(group);
+      group.aggregateReports(round, nowNanos);
+      if (group.isCell()) {
+        cells.add(group);
+      }
     }
+    detectImport();
+    groups.forEach(this::refreshGroup);
     GroupModel directory = findGroup(Ids.DIRECTORY);
     if (directory != null
         && records.stream().filter(record -> record.state() != NodeState.REPLACED).count()
@@ -131,7 +136,6 @@ final class ClusterModel {
       directory.members.voters().forEach(voter -> voter.node.isDedicatedToDirectory = true);
     }
     summarizeNodes();
-    detectImport();
   }
 
   /** Returns whether every node that the directory considers up has sent a complete report. */
@@ -225,8 +229,7 @@ final class ClusterModel {
       }
     }
     if (groups.size() > placements.size()) {
-      Predicate<GroupModel> isRetired =
-          group -> group.lastPlacedRound < round && group.operation == null;
+      Predicate<GroupModel> isRetired = group -> group.lastPlacedRound < round && group.isIdle();
       groups.stream().filter(isRetired).forEach(group -> groupsById.remove(group.id));
       groups.removeIf(isRetired);
     }
@@ -239,9 +242,7 @@ final class ClusterModel {
   }
 
   private void refreshGroup(GroupModel group) {
-    group.aggregateReports(round, nowNanos);
     if (group.isCell()) {
-      cells.add(group);
       group.demand.update(group.scanCores, nowNanos, elapsedNanos);
       if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
         group.isPlanned = true;
@@ -249,7 +250,7 @@ final class ClusterModel {
       }
       group.isPlanned = group.isPlanned && isRecentlySplit(group);
     }
-    if (group.operation == null) {
+    if (group.isIdle()) {
       group.targetLeader = group.leader;
       group.weight = computeWeight(group, getRelativeSize(group));
     }
@@ -285,10 +286,13 @@ final class ClusterModel {
         (int) eligibleNodes.stream().mapToInt(node -> node.zoneIndex).distinct().count();
   }
 
+  /** An import is noticed in its first round, and ends with the first interval without growth. */
   private void detectImport() {
+    long pointCount = cells.stream().mapToLong(cell -> cell.pointCount).sum();
+    boolean hasGrown = pointCount > MIN_IMPORT_GROWTH * pointCountAtGrowthCheck;
+    isImporting |= hasGrown;
     if (nowNanos - growthCheckNanos >= options.settleTimeNanos() / 4) {
-      long pointCount = cells.stream().mapToLong(cell -> cell.pointCount).sum();
-      isImporting = pointCount > MIN_IMPORT_GROWTH * pointCountAtGrowthCheck;
+      isImporting = hasGrown;
       pointCountAtGrowthCheck = pointCount;
       growthCheckNanos = nowNanos;
     }

@@ -6,7 +6,7 @@ package dev.coppice.server.balancer;
  */
 enum CopyPriority {
   /** A read replica for an overloaded node. */
-  QUERY_LOAD(2, 1),
+  QUERY_LOAD(3, 1),
   /** The replacement of a lost or draining voter. */
   REPAIR(3, 1),
   /** The split of an oversized cell, which must keep up with bulk writes. */

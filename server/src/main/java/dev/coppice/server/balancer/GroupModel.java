@@ -1,6 +1,8 @@
 package dev.coppice.server.balancer;
 
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.server.message.Operation.Split;
 import dev.coppice.server.message.ReplicaReport;
 import dev.coppice.server.message.ReplicaReport.LeaderReport;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
@@ -22,11 +24,12 @@ final class GroupModel {
   long lastPlacedRound;
   Membership members = Membership.EMPTY;
 
-  /** The members once {@link #operation} has completed. */
+  /** The members once the operations in flight have completed. */
   Membership target = Membership.EMPTY;
 
-  /** The operation in flight that involves this group. There is at most one. */
-  @Nullable PendingOperation operation;
+  // The operations in flight. Only a split and the addition of read replicas overlap.
+  @Nullable PendingReconfiguration reconfiguration;
+  @Nullable PendingHandoff handoff;
 
   // Derived from the reports in every round.
   @Nullable NodeModel leader;
@@ -35,7 +38,10 @@ final class GroupModel {
   long byteCount;
   int leafCount;
   double scanRate;
+
+  /** The cores of average speed that the offered scans need. */
   double scanCores;
+
   double writeRate;
   int servingCount;
   final DemandFilter demand;
@@ -98,15 +104,26 @@ final class GroupModel {
 
   /** Returns whether the group could start an operation now. */
   boolean isReady() {
-    return operation == null && !isLeaderBusy() && members.hasLiveMajority();
+    return isIdle() && !isLeaderBusy() && members.hasLiveMajority();
+  }
+
+  /** Returns whether no operation in flight involves the group. */
+  boolean isIdle() {
+    return reconfiguration == null && handoff == null;
+  }
+
+  boolean isAddingReadReplicas() {
+    return reconfiguration != null && reconfiguration.kind == EventKind.ADD_READ_REPLICA;
+  }
+
+  /** Returns whether the cell is the donor of a split in flight. */
+  boolean isSplitting() {
+    return handoff != null && handoff.message instanceof Split split && split.groupId() == id;
   }
 
   /** Returns whether the group could start an operation, and all of its members are serving. */
   boolean isReadyAndHealthy() {
-    return operation == null
-        && !isLeaderBusy()
-        && servingCount > 0
-        && servingCount == members.getSize();
+    return isIdle() && !isLeaderBusy() && servingCount > 0 && servingCount == members.getSize();
   }
 
   void setMembers(Membership newMembers, long nowNanos) {
@@ -119,7 +136,7 @@ final class GroupModel {
               departureNanosByNodeId.put(member.node.id, nowNanos);
             });
     members = newMembers;
-    if (operation == null) {
+    if (reconfiguration == null && (handoff == null || isSplitting())) {
       target = newMembers;
     }
   }
@@ -142,7 +159,7 @@ final class GroupModel {
       }
       servingCount++;
       scanRate += report.scanRate();
-      scanCores += report.scanCores();
+      scanCores += report.scanCores() * member.node.speed;
       member.node.scanCores += report.scanCores();
       writeRate = Math.max(writeRate, report.writeRate());
       LeaderReport claim = report.leader();
@@ -157,7 +174,7 @@ final class GroupModel {
         sizeReport = report;
       }
     }
-    if (operation != null) {
+    if (!isIdle()) {
       target.streamMembers().forEach(member -> member.markMember(round, nowNanos));
     }
     if (sizeReport != null) {

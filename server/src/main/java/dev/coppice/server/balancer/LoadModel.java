@@ -5,12 +5,13 @@ import java.util.Arrays;
 
 /**
  * Predicts each node's utilization from the cells' demand, counting operations in flight as
- * complete. Three corrections are learned from the reports: the CPU cost per reported scan core,
- * each node's other work, and how well the routers steer.
+ * complete. Four corrections are learned from the reports: the CPU cost per reported scan core,
+ * each node's speed, each node's other work, and how well the routers steer.
  */
 final class LoadModel {
   private static final double CALIBRATION_TIME_CONSTANT_NANOS = 10e9;
   private static final double ERROR_TIME_CONSTANT_NANOS = 3e9;
+  private static final double SMOOTHING_TIME_CONSTANT_NANOS = 1e9;
   private static final double MAX_COST_FACTOR = 2.5;
 
   /** A node takes part in the calibration of the cost factor from this scan utilization on. */
@@ -66,20 +67,21 @@ final class LoadModel {
 
   void update() {
     double gain = DemandFilter.computeGain(model.elapsedNanos, CALIBRATION_TIME_CONSTANT_NANOS);
+    SpeedEstimator.updateSpeeds(model);
     calibrateCosts(gain);
+    updateReportedUtilizations();
     prediction = addCells(true);
     double load = 0;
     double capacity = 0;
     for (NodeModel node : model.eligibleNodes) {
-      load += prediction.getUtilization(node) * node.getCoreCount();
-      capacity += node.getCoreCount();
+      load += prediction.getUtilization(node) * node.getCapacity();
+      capacity += node.getCapacity();
     }
-    meanUtilization = load / Math.max(1, capacity);
+    meanUtilization = capacity == 0 ? 0 : load / capacity;
     thresholds = LoadThresholds.fromMean(meanUtilization);
     prediction.solve(thresholds.target());
     model.nodes.forEach(node -> node.utilization = prediction.getUtilization(node));
-    if (model.cells.stream()
-        .allMatch(cell -> cell.operation == null || cell.target.learners().isEmpty())) {
+    if (model.cells.stream().allMatch(cell -> cell.isIdle() || cell.target.learners().isEmpty())) {
       calibrateEvenShare(gain);
     }
   }
@@ -134,22 +136,30 @@ final class LoadModel {
         node.backgroundCores = 0;
         continue;
       }
-      double cpuCores = load.cpuUtilization() * node.getCoreCount();
-      if (load.shedRate() == 0
-          && node.scanCores >= MIN_CALIBRATION_UTILIZATION * node.getCoreCount()) {
+      double cpuCores = load.cpuUtilization() * load.coreCount();
+      if (load.shedRate() == 0 && node.scanCores >= MIN_CALIBRATION_UTILIZATION * node.getCores()) {
         products += cpuCores * node.scanCores;
         squares += node.scanCores * node.scanCores;
       }
       double otherCores =
           Math.clamp(
               cpuCores - costFactor * node.scanCores,
-              -MAX_BACKGROUND_UTILIZATION * node.getCoreCount(),
-              MAX_BACKGROUND_UTILIZATION * node.getCoreCount());
+              -MAX_BACKGROUND_UTILIZATION * node.getCores(),
+              MAX_BACKGROUND_UTILIZATION * node.getCores());
       node.backgroundCores =
           Math.max(0, node.backgroundCores + gain * (otherCores - node.backgroundCores));
     }
     if (squares > 0) {
       costFactor += gain * (Math.clamp(products / squares, 1, MAX_COST_FACTOR) - costFactor);
+    }
+  }
+
+  private void updateReportedUtilizations() {
+    double gain = DemandFilter.computeGain(model.elapsedNanos, SMOOTHING_TIME_CONSTANT_NANOS);
+    for (NodeModel node : model.nodes) {
+      node.reportedUtilization =
+          (costFactor * node.scanCores + node.backgroundCores) / node.getCores();
+      node.smoothedUtilization += gain * (node.reportedUtilization - node.smoothedUtilization);
     }
   }
 
@@ -162,9 +172,10 @@ final class LoadModel {
     double squares = EVEN_SHARE_DAMPING;
     double errorGain = DemandFilter.computeGain(model.elapsedNanos, ERROR_TIME_CONSTANT_NANOS);
     for (NodeModel node : model.eligibleNodes) {
-      double measured = (costFactor * node.scanCores + node.backgroundCores) / node.getCoreCount();
+
       double direction = prediction.getEvenUtilization(node) - node.utilization;
-      node.predictionError += errorGain * (measured - node.utilization - node.predictionError);
+      node.predictionError +=
+          errorGain * (node.reportedUtilization - node.utilization - node.predictionError);
       double error = node.predictionError;
       products += (error - Math.clamp(error, -IGNORED_ERROR, IGNORED_ERROR)) * direction;
       squares += direction * direction;

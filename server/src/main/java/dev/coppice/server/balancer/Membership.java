@@ -53,6 +53,10 @@ record Membership(List<ReplicaModel> voters, List<ReplicaModel> learners) {
         && learners.containsAll(other.learners);
   }
 
+  double sumVoterCapacities() {
+    return voters.stream().mapToDouble(voter -> voter.node.getCapacity()).sum();
+  }
+
   boolean hasLiveMajority() {
     return 2 * voters.stream().filter(voter -> voter.node.isLive).count() > voters.size();
   }

@@ -49,10 +49,7 @@ final class MembershipPolicy {
     List<GroupModel> dueGroups =
         model.groups.stream()
             .filter(
-                group ->
-                    group.operation == null
-                        && needsChange(group)
-                        && group.members.hasLiveMajority())
+                group -> group.isIdle() && needsChange(group) && group.members.hasLiveMajority())
             .sorted(
                 Comparator.<GroupModel>comparingInt(
                         group -> group.servingCount - group.members.voters().size() / 2)

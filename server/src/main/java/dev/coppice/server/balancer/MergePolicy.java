@@ -150,11 +150,10 @@ final class MergePolicy {
   }
 
   private boolean isSuitable(GroupModel donor, GroupModel recipient) {
-    int coreCount =
-        recipient.members.voters().stream().mapToInt(voter -> voter.node.getCoreCount()).sum();
+
     return model.getRelativeSize(donor) + recipient.weight <= MAX_MERGED_SIZE
         && donor.demand.getCores() + recipient.demand.getCores()
-            <= MAX_MERGED_UTILIZATION * coreCount
+            <= MAX_MERGED_UTILIZATION * recipient.members.sumVoterCapacities()
         && donor.writeRate + recipient.writeRate <= MAX_MERGED_WRITE_RATE
         && recipient.members.learners().isEmpty()
         && recipient.members.hasLiveMajority()
@@ -170,8 +169,7 @@ final class MergePolicy {
   /** An aborted split leaves its new cell without leaves. An empty merge retires it. */
   private void retireLeaflessCells(RoutingTree tree) {
     for (GroupModel cell : model.cells) {
-      boolean isLeafless =
-          cell.operation == null && cell.leafCount == 0 && !leafOwners.ownsLeaf(cell, tree);
+      boolean isLeafless = cell.isIdle() && cell.leafCount == 0 && !leafOwners.ownsLeaf(cell, tree);
       if (cell.leaflessTimer.update(isLeafless, model.nowNanos, model.options.settleTimeNanos())
           && cell.isReady()
           && cell.mergeBackoff.isElapsed(model.nowNanos)

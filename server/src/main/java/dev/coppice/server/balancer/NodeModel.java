@@ -49,6 +49,15 @@ final class NodeModel {
   /** The utilization that {@link LoadModel} predicts. */
   double utilization;
 
+  /** The utilization that the node's last report implies, shed scans included. */
+  double reportedUtilization;
+
+  /** {@link #reportedUtilization}, averaged over about one second. */
+  double smoothedUtilization;
+
+  /** How fast the node scans, relative to the mean; see {@link SpeedEstimator}. */
+  double speed = 1;
+
   /** The smoothed difference between the reported and the predicted utilization. */
   double predictionError;
 
@@ -60,8 +69,13 @@ final class NodeModel {
     lastLiveNanos = nowNanos;
   }
 
-  int getCoreCount() {
+  double getCores() {
     return load == null ? 1 : Math.max(1, load.coreCount());
+  }
+
+  /** Returns the node's capacity in cores of average speed, the unit of all demand. */
+  double getCapacity() {
+    return getCores() * speed;
   }
 
   /** Returns whether the node may receive new replicas. */

@@ -100,9 +100,9 @@ final class OperationTracker {
 
   /** Starts a handoff and locks both cells. The donor's leader must be known. */
   void handOff(PendingHandoff handoff, EventKind kind, String reason) {
-    handoff.group.operation = handoff;
+    handoff.group.handoff = handoff;
     if (handoff.recipient != null) {
-      handoff.recipient.operation = handoff;
+      handoff.recipient.handoff = handoff;
     }
     operations.add(handoff);
     handoff.chargeCopies(budget);
@@ -115,15 +115,15 @@ final class OperationTracker {
       @Nullable NodeModel newLeader,
       EventKind kind,
       CopyPriority priority) {
-    if (group.operation != null) {
-      operations.remove(group.operation);
+    if (group.reconfiguration != null) {
+      operations.remove(group.reconfiguration);
     }
     target.streamMembers().forEach(member -> member.markMember(model.round, model.nowNanos));
     group.setTarget(target, newLeader == null ? group.leader : newLeader, group.weight);
     var operation =
         new PendingReconfiguration(
             group, createReconfigure(group, newLeader), kind, priority, model.nowNanos);
-    group.operation = operation;
+    group.reconfiguration = operation;
     operations.add(operation);
     return operation;
   }

@@ -70,17 +70,21 @@ final class PendingHandoff extends PendingOperation {
   @Override
   void chargeCopies(CopyBudget budget) {
     GroupModel destination = recipient == null ? group : recipient;
-    destination
-        .target
-        .streamMembers()
-        .forEach(member -> budget.charge(priority, group, member.node));
+    destination.target.voters().forEach(member -> budget.charge(priority, group, member.node));
   }
 
   @Override
   void release() {
-    super.release();
+    unlock(group);
     if (recipient != null) {
       unlock(recipient);
+    }
+  }
+
+  private static void unlock(GroupModel cell) {
+    cell.handoff = null;
+    if (cell.reconfiguration == null) {
+      cell.setTarget(cell.members, cell.leader, cell.weight);
     }
   }
 }

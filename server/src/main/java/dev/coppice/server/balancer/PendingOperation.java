@@ -16,12 +16,5 @@ abstract sealed class PendingOperation permits PendingReconfiguration, PendingHa
   abstract void chargeCopies(CopyBudget budget);
 
   /** Unlocks the groups that the operation involves. */
-  void release() {
-    unlock(group);
-  }
-
-  static void unlock(GroupModel lockedGroup) {
-    lockedGroup.operation = null;
-    lockedGroup.setTarget(lockedGroup.members, lockedGroup.leader, lockedGroup.weight);
-  }
+  abstract void release();
 }

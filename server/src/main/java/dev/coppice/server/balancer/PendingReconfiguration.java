@@ -57,6 +57,12 @@ final class PendingReconfiguration extends PendingOperation {
   }
 
   @Override
+  void release() {
+    group.reconfiguration = null;
+    group.setTarget(group.members, group.leader, group.weight);
+  }
+
+  @Override
   void chargeCopies(CopyBudget budget) {
     addedMembers.stream()
         .filter(member -> !member.isServing())

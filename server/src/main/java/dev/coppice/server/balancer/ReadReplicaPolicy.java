@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Adds read replicas to the cells of overloaded nodes.
  *
  * <p>Each replica is first added to the predicted water-filling, and is kept only if it relieves
- * the node there. A cell has at most as many copies in flight as it has serving replicas, so its
- * replica count doubles per copy time.
+ * the node there. Each serving replica feeds up to three copies, so a cell's replica count grows
+ * fourfold per copy time.
  */
 final class ReadReplicaPolicy {
   /** Bounds the replication and lease traffic of one leader. */
@@ -26,10 +26,14 @@ final class ReadReplicaPolicy {
 
   /**
    * The integral of a node's utilization above the trigger at which the planner acts. An excess of
-   * 0.5 reaches it in one round and an excess of 0.02 in 5 s, so noise is ignored and a hotspot is
-   * not.
+   * 0.1 reaches it in 3 s, which outlasts a compilation or a segment merge.
    */
-  private static final double MIN_EXCESS_SECONDS = 0.1;
+  private static final double MIN_EXCESS_SECONDS = 0.3;
+
+  private static final double MARGIN_SECONDS = 2.5;
+
+  /** A node this far above the trigger is relieved at once. */
+  private static final double SEVERE_EXCESS = 0.3;
 
   /**
    * The least load, as a share of the overloaded node, that a replica must be able to take off it.
@@ -40,7 +44,8 @@ final class ReadReplicaPolicy {
   private static final double MIN_MEAN_CHANGE = 0.05;
 
   /**
-   * While a cell that causes this share of a node's load is being copied, the node waits for it.
+   * While a cell that causes this share of a node's load is being copied, the node waits for it. If
+   * the whole cluster is overloaded, only such a cell is worth a copy.
    */
   private static final double DOMINANT_SHARE = 0.25;
 
@@ -100,19 +105,35 @@ final class ReadReplicaPolicy {
    */
   private List<NodeModel> findOverloadedNodes() {
     LoadThresholds thresholds = loadModel.getThresholds();
+    // Near saturation the trigger is close to the mean, and a small excess already builds queues.
+    double minExcessSeconds =
+        Math.min(
+            MIN_EXCESS_SECONDS,
+            MARGIN_SECONDS * (thresholds.trigger() - loadModel.getMeanUtilization()));
     excessSecondsByNode = Arrays.copyOf(excessSecondsByNode, model.nodes.size());
     double trigger = isSoonAfterLoadChange() ? thresholds.release() : thresholds.trigger();
     for (NodeModel node : model.nodes) {
-      double increment = (node.utilization - trigger) * model.elapsedNanos / 1e9;
+      double utilization = getConfirmedUtilization(node);
+      double increment = (utilization - trigger) * model.elapsedNanos / 1e9;
       excessSecondsByNode[node.index] = Math.max(0, excessSecondsByNode[node.index] + increment);
-      if (excessSecondsByNode[node.index] >= MIN_EXCESS_SECONDS) {
+      if (excessSecondsByNode[node.index] >= minExcessSeconds
+          || utilization >= thresholds.trigger() + SEVERE_EXCESS) {
         excessSecondsByNode[node.index] = 0;
         reliefEndNanos = model.nowNanos + model.options.settleTimeNanos() / 4;
       }
     }
     return model.nodes.stream()
-        .filter(node -> model.nowNanos <= reliefEndNanos && node.utilization > thresholds.target())
+        .filter(
+            node ->
+                model.nowNanos <= reliefEndNanos
+                    && node.utilization > thresholds.target()
+                    && node.smoothedUtilization > loadModel.getMeanUtilization())
         .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** The prediction counts the copies in flight, and the report shows how well routers cope. */
+  private static double getConfirmedUtilization(NodeModel node) {
+    return Math.min(node.utilization, node.reportedUtilization);
   }
 
   /**
@@ -126,18 +147,20 @@ final class ReadReplicaPolicy {
             .filter(
                 flow ->
                     prediction.getMovableCores(flow, node)
-                        >= MIN_MOVABLE_UTILIZATION * node.getCoreCount())
+                        >= MIN_MOVABLE_UTILIZATION * node.getCapacity())
             .sorted(Comparator.comparingDouble(flow -> -prediction.getMovableCores(flow, node)))
             .limit(MAX_CELLS_TRIED_PER_NODE)
             .toList();
     for (WaterFilling.Flow flow : flows) {
       GroupModel cell = flow.cell;
       Expansion expansion = expansions.getOrDefault(cell, new Expansion(cell.target, node));
-      if (!isExpandable(cell, expansion.target())) {
+      boolean isDominant = flow.getCores(node) >= DOMINANT_SHARE * utilization * node.getCapacity();
+      if (!isExpandable(cell, expansion.target())
+          || (!isDominant && loadModel.getMeanUtilization() > 1)) {
         continue;
       }
       if (!canCopyNow(cell, expansion.target())) {
-        if (flow.getCores(node) >= DOMINANT_SHARE * utilization * node.getCoreCount()) {
+        if (isDominant) {
           return false;
         }
         continue;
@@ -168,7 +191,8 @@ final class ReadReplicaPolicy {
     LoadThresholds thresholds = loadModel.getThresholds();
     double severeUtilization = 2 * thresholds.trigger() - thresholds.target();
     if (Math.abs(mean - meanUtilizationAtChange) > MIN_MEAN_CHANGE
-        || model.nodes.stream().anyMatch(node -> node.utilization > severeUtilization)) {
+        || model.nodes.stream()
+            .anyMatch(node -> getConfirmedUtilization(node) > severeUtilization)) {
       meanUtilizationAtChange = mean;
       loadChangeNanos = model.nowNanos;
     }
@@ -184,12 +208,12 @@ final class ReadReplicaPolicy {
   private boolean canCopyNow(GroupModel cell, Membership target) {
     boolean isUnlocked =
         cell.isReady()
-            || (cell.operation instanceof PendingReconfiguration pending
-                && pending.kind == EventKind.ADD_READ_REPLICA);
+            || cell.isAddingReadReplicas()
+            || (cell.isSplitting() && cell.reconfiguration == null);
     long copyCount =
         target.streamMembers().filter(member -> member.node.isLive && !member.isServing()).count();
     return isUnlocked
-        && copyCount < cell.servingCount
+        && copyCount < CopyPriority.QUERY_LOAD.maxCopiesPerNode * cell.servingCount
         && budget.canSend(CopyPriority.QUERY_LOAD, cell);
   }
 

@@ -35,6 +35,12 @@ final class ReadReplicaRetention {
     private long lastNeededNanos = ClusterModel.NEVER;
     private int maxNeededCount;
 
+    /** Divides the reference demand of {@code donor} between the two halves of a split. */
+    void inherit(History donor) {
+      donor.demandCoresAtAddition /= 2;
+      recordAddition(donor.demandCoresAtAddition);
+    }
+
     void recordAddition(double demandCores) {
       demandCoresAtAddition = demandCores;
       lastNeededNanos = ClusterModel.NEVER;
@@ -110,7 +116,7 @@ final class ReadReplicaRetention {
     }
     // Retries may have inflated the reference, so the demand also sets an absolute minimum.
     double coresPerReplica =
-        loadModel.getThresholds().target() * members.voters().getFirst().node.getCoreCount();
+        loadModel.getThresholds().target() * members.voters().getFirst().node.getCapacity();
     double replicaCount =
         REPLICA_MARGIN
             * Math.max(

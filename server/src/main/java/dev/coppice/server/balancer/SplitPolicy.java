@@ -23,12 +23,6 @@ final class SplitPolicy {
 
   private static final double MIN_QUERY_SPLIT_SIZE = 0.5;
 
-  /**
-   * A new cell starts without read replicas, so a split would overload its voters if they cannot
-   * absorb half of the demand. Such a cell grows to this relative size first.
-   */
-  private static final double MAX_DEFERRED_SIZE = 2;
-
   /** The growth after which a cell that had no predicate is tried again. */
   private static final double UNSPLITTABLE_GROWTH = 1.25;
 
@@ -69,8 +63,7 @@ final class SplitPolicy {
     isGrowing = false;
     List<GroupModel> dueCells = new ArrayList<>();
     for (GroupModel cell : model.cells) {
-      if (cell.operation instanceof PendingHandoff handoff
-          && handoff.priority == CopyPriority.GROWTH) {
+      if (cell.handoff != null && cell.handoff.priority == CopyPriority.GROWTH) {
         isGrowing = true;
       } else if (cell.getPlannedCellCount() > 1 || isOversized(cell)) {
         dueCells.add(cell);
@@ -83,7 +76,7 @@ final class SplitPolicy {
             .thenComparingLong(cell -> cell.pointCount)
             .reversed());
     for (GroupModel cell : dueCells) {
-      if (cell.operation != null || !cell.members.hasLiveMajority()) {
+      if (!(cell.isIdle() || isOnlyAddingReadReplicas(cell)) || !cell.members.hasLiveMajority()) {
         continue;
       }
       boolean isStarted = cell.splitBackoff.isElapsed(model.nowNanos) && trySizeSplit(cell, view);
@@ -105,7 +98,7 @@ final class SplitPolicy {
       String reason) {
     boolean isBudgeted = cause != SplitCause.PLANNED;
     if (remainingSelections == 0
-        || !cell.isReady()
+        || !(cell.isReady() || (isOnlyAddingReadReplicas(cell) && cell.members.hasLiveMajority()))
         || !tracker.ensureLeader(cell)
         || (isBudgeted && !budget.canSend(priority, cell))) {
       return false;
@@ -124,19 +117,28 @@ final class SplitPolicy {
     GroupModel newCell = model.addGroup(label);
     newCell.isPlanned = cause == SplitCause.PLANNED;
     List<ReplicaModel> voters = nodes.stream().map(node -> node.getOrCreateReplica(label)).toList();
-    voters.forEach(voter -> voter.markMember(model.round, model.nowNanos));
-    newCell.setTarget(new Membership(voters, List.of()), nodes.getFirst(), newWeight);
+
+    List<ReplicaModel> learners =
+        selectLearners(cell, nodes).stream().map(node -> node.getOrCreateReplica(label)).toList();
+    newCell.setTarget(new Membership(voters, learners), nodes.getFirst(), newWeight);
+    newCell
+        .target
+        .streamMembers()
+        .forEach(member -> member.markMember(model.round, model.nowNanos));
     PendingHandoff.Listener listener =
         isSuccess -> {
           if (isSuccess) {
             cell.lastSplitNanos = model.nowNanos;
             cell.peakPointCount = cell.pointCount;
+            newCell.readReplicaHistory.inherit(cell.readReplicaHistory);
             onSuccess.accept(newCell);
           } else {
             onFailure.run();
           }
         };
-    Split split = new Split(cell.id, cause, label, Membership.getNodeIds(voters));
+    Split split =
+        new Split(
+            cell.id, cause, label, Membership.getNodeIds(voters), Membership.getNodeIds(learners));
     tracker.handOff(
         new PendingHandoff(cell, split, newCell, priority, listener, model.nowNanos),
         EventKind.SPLIT,
@@ -153,14 +155,29 @@ final class SplitPolicy {
     boolean isUnsplittable =
         cell.leaderReport != null
             && cell.pointCount < UNSPLITTABLE_GROWTH * cell.leaderReport.unsplittablePointCount();
-    if (!cell.unsplittableTimer.update(
+    return cell.unsplittableTimer.update(
             isUnsplittable, model.nowNanos, model.options.cooldownNanos())
-        && isUnsplittable) {
-      return false;
-    }
-    return size > MAX_DEFERRED_SIZE
-        || cell.members.learners().isEmpty()
-        || canAbsorbHalfOfDemand(cell);
+        || !isUnsplittable;
+  }
+
+  private static boolean isOnlyAddingReadReplicas(GroupModel cell) {
+    return cell.handoff == null && cell.isAddingReadReplicas();
+  }
+
+  /**
+   * Returns the nodes of the new cell's read replicas. Most queries need both halves, so these are
+   * the donor's nodes: their load stays as it was, and one node can answer a whole query.
+   */
+  private List<NodeModel> selectLearners(GroupModel donor, List<NodeModel> voterNodes) {
+    boolean isNeeded =
+        !donor.target.learners().isEmpty()
+            && (model.options.churnIntervalNanos() > 0 || !canAbsorbHalfOfDemand(donor));
+    return donor
+        .target
+        .streamMembers()
+        .map(member -> member.node)
+        .filter(node -> isNeeded && node.isEligible() && !voterNodes.contains(node))
+        .toList();
   }
 
   private boolean trySizeSplit(GroupModel cell, ClusterView view) {
@@ -214,7 +231,7 @@ final class SplitPolicy {
         !cell.members.learners().isEmpty()
             && loadModel.getDemandCores(cell)
                 >= loadModel.getThresholds().target()
-                    * cell.members.voters().getFirst().node.getCoreCount()
+                    * cell.members.voters().getFirst().node.getCapacity()
             && canAbsorbHalfOfDemand(cell);
     boolean isWriteSplitDue =
         cell.writeLoadTimer.update(hasWriteLoad, model.nowNanos, settleNanos / 2)
@@ -224,8 +241,7 @@ final class SplitPolicy {
             && size >= MIN_QUERY_SPLIT_SIZE;
     if (!(isWriteSplitDue || isQuerySplitDue)
         || !cell.loadSplitBackoff.isElapsed(model.nowNanos)
-        || !cell.isReadyAndHealthy()
-        || !canAbsorbHalfOfDemand(cell)) {
+        || !cell.isReadyAndHealthy()) {
       return;
     }
     String reason =
@@ -253,9 +269,9 @@ final class SplitPolicy {
   /** Returns whether average nodes, as the voters of a new cell, would stay below the trigger. */
   private boolean canAbsorbHalfOfDemand(GroupModel cell) {
     double spareUtilization = loadModel.getThresholds().trigger() - loadModel.getMeanUtilization();
-    int coreCount =
-        cell.members.voters().stream().mapToInt(voter -> voter.node.getCoreCount()).sum();
-    return loadModel.getDemandCores(cell) / 2 <= Math.max(spareUtilization, 0.1) * coreCount;
+
+    return loadModel.getDemandCores(cell) / 2
+        <= Math.max(spareUtilization, 0.1) * cell.members.sumVoterCapacities();
   }
 
   /** Returns the new cell's nodes, its leader first, or an empty list if some are out of budget. */

@@ -59,8 +59,8 @@ final class WaterFilling {
 
   WaterFilling(List<NodeModel> nodes, double evenShare) {
     this.evenShare = evenShare;
-    capacities = nodes.stream().mapToDouble(NodeModel::getCoreCount).toArray();
-    loads = nodes.stream().mapToDouble(node -> node.backgroundCores).toArray();
+    capacities = nodes.stream().mapToDouble(NodeModel::getCapacity).toArray();
+    loads = nodes.stream().mapToDouble(node -> node.backgroundCores * node.speed).toArray();
     evenLoads = loads.clone();
     nodes.forEach(_ -> flowsByNode.add(new ArrayList<>()));
   }

@@ -30,6 +30,7 @@ import dev.coppice.server.message.NodeMessage.HandoffReply;
 import dev.coppice.server.message.NodeMessage.HandoffStage;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.Operation.Split;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -52,6 +53,10 @@ public final class CellLeader implements LeaderRole {
   private final Runnable onOperationEnded;
   private final OperationStarter starter;
   private @Nullable DonorDriver driver;
+
+  /** The read replicas that the last order asked for in its new cell. */
+  private long[] newLearnerNodeIds = new long[0];
+
   private long lastStagingNanos;
   private boolean isInquiring;
   private boolean isClosed;
@@ -92,6 +97,8 @@ public final class CellLeader implements LeaderRole {
       case PartitionRequest partition -> proposePartition(partition, request);
       case OperationOrder order -> {
         if (!isBusy()) {
+          newLearnerNodeIds =
+              order.operation() instanceof Split split ? split.learnerNodeIds() : new long[0];
           starter.start(order.operation());
         }
       }
@@ -213,7 +220,7 @@ public final class CellLeader implements LeaderRole {
     if (outgoing != null && driver == null && !isClosed) {
       context.counters().increment(Counter.HANDOFFS_BEGUN);
       driver = new DonorDriver(context, replica, outgoing, this::onHandoffEnded);
-      driver.start();
+      driver.start(newLearnerNodeIds);
     } else {
       onOperationEnded.run();
     }

@@ -31,7 +31,7 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives one handoff on the donor's leader: stage, copy the points, copy the changes made
+ * Drives one handoff on the donor's leader: stage, copy the points, warm up, copy the changes made
  * meanwhile, seal, copy the last changes, activate, finish.
  *
  * <p>Before the seal any failure aborts the handoff. After it the driver retries for as long as it
@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 final class DonorDriver {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final long WARM_UP_POLL_NANOS = MILLISECONDS.toNanos(20);
 
   /** A copy that takes longer, or falls further behind, is abandoned. */
   private static final long MAX_COPY_NANOS = MINUTES.toNanos(5);
@@ -81,8 +83,8 @@ final class DonorDriver {
     return reply instanceof HandoffReply handoffReply && handoffReply.status() == status;
   }
 
-  /** Runs a handoff that this leader began. */
-  void start() {
+  /** Runs a handoff that this leader began, and gives a new cell {@code learnerNodeIds}. */
+  void start(long[] learnerNodeIds) {
     if (handoff.recipient().version() == 1) {
       for (long nodeId : handoff.recipient().voterNodeIds()) {
         context.sendToNode(nodeId, new CreateGroup(handoff.recipient()));
@@ -92,7 +94,16 @@ final class DonorDriver {
         new PointStream(
             context, cell.getPoints(), requireNonNull(cell.getMovingPoints()).getPredicate());
     cell.setChangeListener(this::recordChanges);
-    send(new HandoffStage(recipientLabel, attempt), this::copyNextChunk);
+    long startScanCount = cell.getLoad().getOfferedScanCount();
+    Runnable onCopied =
+        () -> {
+          if (learnerNodeIds.length > 0 || cell.getLoad().getOfferedScanCount() > startScanCount) {
+            warmUp(new RecipientWarmUp(context, handoff.recipient(), learnerNodeIds));
+          } else {
+            copyTail();
+          }
+        };
+    send(new HandoffStage(recipientLabel, attempt), () -> copyPoints(onCopied));
   }
 
   /** Ends a handoff that an earlier leader began. */
@@ -110,7 +121,7 @@ final class DonorDriver {
     replica.whenReportable(
         () -> {
           stream = new PointStream(context, cell.getHandoffPoints(), _ -> true);
-          send(new HandoffStage(recipientLabel, attempt), this::copyNextChunk);
+          send(new HandoffStage(recipientLabel, attempt), () -> copyPoints(this::copyTail));
         });
   }
 
@@ -145,17 +156,31 @@ final class DonorDriver {
     return tail.getLast();
   }
 
-  private void copyNextChunk() {
+  private void copyPoints(Runnable onCopied) {
     requireNonNull(stream)
         .readChunk(
             maxChunkCount,
             chunk -> {
               if (chunk.getCount() > 0) {
-                sendChunk(chunk, this::copyNextChunk);
+                sendChunk(chunk, () -> copyPoints(onCopied));
               } else {
-                copyTail();
+                onCopied.run();
               }
             });
+  }
+
+  /** Keeps the recipient up to date until {@code warmUp} has ended. */
+  private void warmUp(RecipientWarmUp warmUp) {
+    if (isStopped) {
+      return;
+    }
+    if (warmUp.advance()) {
+      copyTail();
+    } else if (tail.size() > 1) {
+      sendChunk(tail.remove(), () -> warmUp(warmUp));
+    } else {
+      context.scheduler().schedule(WARM_UP_POLL_NANOS, () -> warmUp(warmUp));
+    }
   }
 
   private void copyTail() {

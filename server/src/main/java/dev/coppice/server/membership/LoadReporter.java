@@ -29,12 +29,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the node's load, reports it to the directory, and merges the map delta in the reply. */
 public final class LoadReporter {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final long MIN_MEASUREMENT_NANOS = MILLISECONDS.toNanos(400);
   private static final long COMPLETE_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+  /** A steady node reports on every second tick. */
+  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(800);
+
+  /** A change of the utilization by more than this is reported on the next tick. */
+  private static final double UTILIZATION_MARGIN = 0.15;
 
   private final NodeContext context;
   private final NodeStore store;
@@ -46,6 +54,8 @@ public final class LoadReporter {
 
   private Map<Long, ReplicaReport> lastReports = Map.of();
   private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0);
+  private NodeLoad lastSentLoad = load;
+  private long lastSendNanos;
   private long lastMeasurementNanos;
   private long nextCompleteNanos;
   private boolean isScheduled;
@@ -101,6 +111,11 @@ public final class LoadReporter {
     var reports = new LinkedHashMap<Long, ReplicaReport>();
     replicas.getAll().forEach(replica -> reports.put(replica.getGroupId(), describe(replica)));
     isComplete |= !reports.keySet().containsAll(lastReports.keySet());
+    if (!isComplete && !hasNews(reports)) {
+      return;
+    }
+    lastSendNanos = context.nanoTime();
+    lastSentLoad = load;
     Map<Long, ReplicaReport> previous = isComplete ? Map.of() : lastReports;
     lastReports = reports;
     if (isComplete) {
@@ -136,6 +151,42 @@ public final class LoadReporter {
                 nextCompleteNanos = 0;
               }
             });
+  }
+
+  /** Returns whether the planner needs a report now. Each one costs the directory's leader CPU. */
+  private boolean hasNews(Map<Long, ReplicaReport> reports) {
+    return context.nanoTime() - lastSendNanos >= MAX_SILENCE_NANOS
+        || load.shedRate() > 0
+        || Math.abs(load.cpuUtilization() - lastSentLoad.cpuUtilization()) > UTILIZATION_MARGIN
+        || !context.map().getUnpublishedFacts().isEmpty()
+        || reports.values().stream()
+            .anyMatch(report -> isMaterialChange(lastReports.get(report.groupId()), report));
+  }
+
+  private boolean isMaterialChange(@Nullable ReplicaReport previous, ReplicaReport current) {
+    return previous == null
+        || previous.isServing() != current.isServing()
+        || !Objects.equals(getStructure(previous), getStructure(current))
+        || Math.abs(previous.scanCores() - current.scanCores())
+            > UTILIZATION_MARGIN * load.coreCount()
+        || current.pointCount()
+            > Math.max(previous.pointCount(), context.getSettings().maxCellSize());
+  }
+
+  /**
+   * Returns the leader's part of {@code report} without the figure that varies with the queries.
+   */
+  private static ReplicaReport.@Nullable LeaderReport getStructure(ReplicaReport report) {
+    ReplicaReport.LeaderReport leader = report.leader();
+    return leader == null
+        ? null
+        : new ReplicaReport.LeaderReport(
+            leader.term(),
+            leader.isBusy(),
+            leader.leafCount(),
+            leader.plannedCellCount(),
+            0,
+            leader.unsplittablePointCount());
   }
 
   private void measure() {

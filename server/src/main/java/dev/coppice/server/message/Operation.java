@@ -19,8 +19,11 @@ public sealed interface Operation {
   /**
    * Hands at most half of a cell to a new cell, whose first voter leads. The leader declines if it
    * finds no useful predicate.
+   *
+   * @param learnerNodeIds the read replicas that the new cell gets before it takes over
    */
-  record Split(long groupId, SplitCause cause, long newLabel, long[] voterNodeIds)
+  record Split(
+      long groupId, SplitCause cause, long newLabel, long[] voterNodeIds, long[] learnerNodeIds)
       implements Operation {}
 
   /** Hands all leaves of a cell to {@code recipientLabel}, and retires the cell. */

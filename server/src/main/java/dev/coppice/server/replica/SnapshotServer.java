@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Serves snapshots to new and lagging replicas, within this node's copy budget. */
 public final class SnapshotServer {
@@ -86,10 +87,14 @@ public final class SnapshotServer {
   }
 
   public void readChunk(ChunkRequest message, Request request) {
+    Session session = findSession(message, request);
+    if (session == null) {
+      return;
+    }
     long nowNanos = context.nanoTime();
     long delayNanos = Math.max(0, nextSendNanos - nowNanos);
     double bytesPerNano = BYTES_PER_SECOND_PER_CORE * context.workers().getCoreCount() / 1e9;
-    nextSendNanos = nowNanos + delayNanos + (long) (context.tuning().chunkBytes() / bytesPerNano);
+    nextSendNanos = nowNanos + delayNanos + (long) (sliceChunk(message).byteSize() / bytesPerNano);
     context.scheduler().schedule(delayNanos, () -> sendChunk(message, request));
   }
 
@@ -113,18 +118,29 @@ public final class SnapshotServer {
   }
 
   private void sendChunk(ChunkRequest message, Request request) {
+    Session session = findSession(message, request);
+    if (session != null) {
+      session.lastUseNanos = context.nanoTime();
+      byte[] bytes = sliceChunk(message).toArray(ValueLayout.JAVA_BYTE);
+      request.reply(new ChunkReply(bytes));
+      context.counters().add(Counter.COPIED_BYTES, bytes.length);
+      context.counters().add(Counter.COPY_NANOS, context.nanoTime() - session.lastUseNanos);
+    }
+  }
+
+  /** Returns the session that pins the file, or answers {@code request} with an error. */
+  private @Nullable Session findSession(ChunkRequest message, Request request) {
     Session session = sessions.get(message.sessionId());
     if (session == null || !LongArrayList.wrap(session.fileIds).contains(message.fileId())) {
       request.replyError(ErrorCode.NOT_FOUND, "the snapshot session has ended");
-      return;
+      return null;
     }
-    session.lastUseNanos = context.nanoTime();
-    MemorySegment file = mapFile(message.fileId());
-    long byteCount = Math.min(context.tuning().chunkBytes(), file.byteSize() - message.offset());
-    request.reply(
-        new ChunkReply(file.asSlice(message.offset(), byteCount).toArray(ValueLayout.JAVA_BYTE)));
-    context.counters().add(Counter.COPIED_BYTES, byteCount);
-    context.counters().add(Counter.COPY_NANOS, context.nanoTime() - session.lastUseNanos);
+    return session;
+  }
+
+  private MemorySegment sliceChunk(ChunkRequest message) {
+    MemorySegment rest = mapFile(message.fileId()).asSlice(message.offset());
+    return rest.asSlice(0, Math.min(context.tuning().chunkBytes(), rest.byteSize()));
   }
 
   private MemorySegment mapFile(long fileId) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.server.message.Operation.Split;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,14 +19,15 @@ final class CellSizeTest {
   @ValueSource(longs = {1, 2})
   void keepsUpWithBulkWritesAndShrinksAfterDeletes(long seed) {
     SimulatedCluster cluster = new SimulatedCluster(seed, 24);
-    // 500,000 points/s outrun the copy of a single cell at first, so sizes overshoot. The planner's
-    // part is that no oversized cell waits, even if two operations in a row are lost.
+    // 500,000 points/s outrun the copy of a single cell at first, so sizes overshoot. No oversized
+    // cell may wait for its split, even if two orders in a row are lost, and the splits must catch
+    // up while the writes continue.
     Map<Long, Long> waitNanosByLabel = new HashMap<>();
     cluster.stepListener =
         () -> {
+          addPoints(cluster, 50_000);
           for (SimulatedGroup cell : cluster.getCells()) {
-            cell.pointCount += 50_000 * cell.popularity;
-            if (cell.pointCount <= MAX_CELL_SIZE || cell.operation != null) {
+            if (cell.pointCount <= MAX_CELL_SIZE || cell.handoff instanceof Split) {
               waitNanosByLabel.put(cell.id, 0L);
             }
             assertThat(waitNanosByLabel.merge(cell.id, SimulatedCluster.SECOND / 10, Long::sum))
@@ -33,6 +35,8 @@ final class CellSizeTest {
           }
         };
     cluster.runFor(20);
+    assertThat(cluster.getCells().stream().mapToDouble(cell -> cell.pointCount).max().orElseThrow())
+        .isLessThan(3 * MAX_CELL_SIZE);
     cluster.stepListener = () -> {};
     cluster.runUntilIdle(20);
     assertThat(cluster.getCells())
@@ -48,6 +52,33 @@ final class CellSizeTest {
     cluster.runFor(90);
     assertThat(cluster.getCells().size()).isLessThan(cellCount / 5);
     assertThat(cluster.countEvents(EventKind.SPLIT)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void boundsCellSizeUnderWritesThatOneCopySustains(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, 24);
+    cluster.stepListener =
+        () -> {
+          addPoints(cluster, 2_000);
+          assertThat(cluster.getCells()).allMatch(cell -> cell.pointCount < 2 * MAX_CELL_SIZE);
+        };
+    cluster.runFor(120);
+    assertThat(cluster.getCells()).hasSizeGreaterThan(2_400_000 / MAX_CELL_SIZE);
+  }
+
+  @Test
+  void doesNotMovePlannedCellsWhileTheyFillUnevenly() {
+    SimulatedCluster cluster = new SimulatedCluster(8, 100);
+    cluster.groups.get(Ids.FIRST_LABEL).plannedCellCount = 64;
+    cluster.runUntilIdle(60);
+    cluster.runFor(12);
+    cluster.clearHistory();
+    for (SimulatedGroup cell : cluster.getCells()) {
+      cell.pointCount += 100;
+      cluster.runFor(0.1);
+    }
+    assertThat(cluster.countEvents(EventKind.MOVE)).isZero();
   }
 
   @Test
@@ -108,6 +139,10 @@ final class CellSizeTest {
       assertThat(cluster.countEvents(kind)).as("%s events", kind).isGreaterThan(5);
     }
     assertThat(cluster.events).usingRecursiveComparison().isEqualTo(runChurn().events);
+  }
+
+  private static void addPoints(SimulatedCluster cluster, double pointCount) {
+    cluster.getCells().forEach(cell -> cell.pointCount += pointCount * cell.popularity);
   }
 
   private static SimulatedCluster runChurn() {

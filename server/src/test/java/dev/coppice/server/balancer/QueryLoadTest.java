@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reaction to query load, on 24 nodes unless a test says otherwise. */
 final class QueryLoadTest {
-  private static final int NODE_COUNT = 24;
+  private static final int CLUSTER_SIZE = 24;
   private static final double MEAN_UTILIZATION = 0.7;
 
   @ParameterizedTest
@@ -74,14 +74,14 @@ final class QueryLoadTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void balancesZipfLoadNearSaturation(long seed) {
-    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, NODE_COUNT, 80);
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, CLUSTER_SIZE, 80);
     List<SimulatedGroup> cells = cluster.getCells();
     IntStream.range(0, cells.size())
         .forEach(index -> cells.get(index * 37 % cells.size()).popularity = 1.0 / (index + 1));
-    cluster.demandCores = 0.95 * NODE_COUNT;
+    cluster.demandCores = 0.95 * CLUSTER_SIZE;
     cluster.runFor(120);
     cluster.clearHistory();
-    double[] coreSums = new double[NODE_COUNT + 1];
+    double[] coreSums = new double[CLUSTER_SIZE + 1];
     cluster.stepListener =
         () -> cluster.nodes.values().forEach(node -> coreSums[(int) node.id] += node.offeredCores);
     cluster.runFor(180);
@@ -108,6 +108,42 @@ final class QueryLoadTest {
     assertThat(cluster.countReadReplicas()).isLessThan(130);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void balancesHotspotOverNodesOfUnequalSpeed(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, CLUSTER_SIZE, 80);
+    cluster.nodes.values().forEach(node -> node.speed = node.id % 3 == 0 ? 0.6 : 1.2);
+    cluster.demandCores = MEAN_UTILIZATION * CLUSTER_SIZE;
+    cluster.runFor(60);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.runFor(10);
+    assertThat(cluster.runFor(110)).isLessThan(1.3 * MEAN_UTILIZATION);
+    cluster.clearHistory();
+    cluster.runFor(120);
+    assertThat(cluster.events).isEmpty();
+  }
+
+  @Test
+  void splitsGrowingHotCellWithoutOverloadingItsNewVoters() {
+    SimulatedCluster cluster = createServing(12, 80);
+    cluster.setHotspot(10, 1, 0.4);
+    cluster.stepListener =
+        () -> cluster.getCells().forEach(cell -> cell.pointCount += 400 * cell.hotspotPopularity);
+    cluster.runFor(6);
+    assertThat(cluster.runFor(60)).isLessThan(1);
+    assertThat(cluster.countEvents(EventKind.SPLIT)).isGreaterThan(1);
+    assertThat(cluster.getCells())
+        .allMatch(cell -> cell.pointCount < 1.2 * SimulatedCluster.MAX_CELL_SIZE);
+  }
+
+  @Test
+  void addsNoReplicasWhenEveryNodeIsEquallyOverloaded() {
+    SimulatedCluster cluster = createServing(13, 80);
+    cluster.demandCores = 1.5 * CLUSTER_SIZE;
+    cluster.runFor(60);
+    assertThat(cluster.events).isEmpty();
+  }
+
   @Test
   void leavesBalancedLoadAlone() {
     SimulatedCluster cluster = createServing(8, 80);
@@ -129,7 +165,7 @@ final class QueryLoadTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void splitsForQueryLoadWithoutLooping(boolean isDivisible) {
-    SimulatedCluster cluster = SimulatedCluster.createLoaded(10, NODE_COUNT, 60);
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(10, CLUSTER_SIZE, 60);
     cluster.leaders.isQueryLoadDivisible = isDivisible;
     cluster.getCells().get(10).pointCount = 0.9 * SimulatedCluster.MAX_CELL_SIZE;
     cluster.demandCores = 2.5;
@@ -148,8 +184,8 @@ final class QueryLoadTest {
   }
 
   private static SimulatedCluster createServing(long seed, int cellCount) {
-    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, NODE_COUNT, cellCount);
-    cluster.demandCores = MEAN_UTILIZATION * NODE_COUNT;
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, CLUSTER_SIZE, cellCount);
+    cluster.demandCores = MEAN_UTILIZATION * CLUSTER_SIZE;
     cluster.runFor(10);
     return cluster;
   }

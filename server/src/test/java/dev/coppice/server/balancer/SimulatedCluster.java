@@ -255,7 +255,8 @@ final class SimulatedCluster implements ClusterView {
       List<Replica> replicas =
           cell.replicas.stream().filter(replica -> replica.isServing(nowNanos)).toList();
       for (Replica replica : replicas) {
-        double offeredCores = cores * computeChoiceProbability(replica, replicas);
+        double offeredCores =
+            cores * computeChoiceProbability(replica, replicas) / replica.node.speed;
         replica.node.offeredCores += offeredCores;
         replica.scanCores += (offeredCores - replica.scanCores) / 3;
       }
@@ -314,15 +315,15 @@ final class SimulatedCluster implements ClusterView {
         continue;
       }
       // The number of scans in half a second is a Poisson variable.
-      double scanCount = replica.scanCores * SCANS_PER_CORE / 2;
+      double scanCount = replica.scanCores * node.speed * SCANS_PER_CORE / 2;
       double scanRate = 2 * Math.max(0, scanCount + Math.sqrt(scanCount) * random.nextGaussian());
-      scanCores += scanRate / SCANS_PER_CORE;
+      scanCores += scanRate / SCANS_PER_CORE / node.speed;
       writeRate += group.writeRate;
       LeaderReport leaderReport =
           group.leader == node
               ? new LeaderReport(
                   group.term,
-                  group.operation != null,
+                  group.handoff != null || group.reconfiguration != null,
                   group.leafIds.size(),
                   group.plannedCellCount,
                   group.vainScanShare,
@@ -335,7 +336,7 @@ final class SimulatedCluster implements ClusterView {
               pointCount,
               264 * pointCount,
               scanRate,
-              REPORTED_COST_SHARE * scanRate / SCANS_PER_CORE,
+              REPORTED_COST_SHARE * scanRate / SCANS_PER_CORE / node.speed,
               group.writeRate,
               replica.isServing(nowNanos),
               leaderReport));

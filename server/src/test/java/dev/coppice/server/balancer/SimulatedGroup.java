@@ -45,8 +45,9 @@ final class SimulatedGroup {
 
   double hotspotPopularity;
 
-  /** The operation in progress, or null. */
-  Operation operation;
+  // The operations in progress, or null.
+  Operation handoff;
+  Operation.Reconfigure reconfiguration;
 
   long handoffEndNanos;
 

@@ -15,7 +15,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** Executes operations as group leaders do: one at a time, with copies that take time. */
+/**
+ * Executes operations as group leaders do: one handoff and one membership change at a time, with
+ * copies that take time.
+ */
 final class SimulatedLeaders {
   private static final long MIN_COPY_NANOS = 100_000_000;
   private static final double COPY_NANOS_PER_POINT = 3000;
@@ -63,22 +66,25 @@ final class SimulatedLeaders {
               .orElseThrow()
               .node);
     } else if (group.leader == node
-        && (group.operation == null
-            || (group.operation instanceof Reconfigure
-                && decision.operation() instanceof Reconfigure))) {
+        && (group.handoff == null || decision.operation() instanceof Reconfigure)) {
       start(group, decision.operation());
     }
   }
 
   void advance() {
     for (SimulatedGroup group : List.copyOf(busyGroups)) {
-      if (!group.leader.isRunning || !group.hasMajority(cluster.nowNanos)) {
-        finish(group);
-      } else if (group.operation instanceof Reconfigure reconfigure) {
-        advanceReconfiguration(group, reconfigure);
-      } else if (cluster.nowNanos >= group.handoffEndNanos) {
-        completeHandoff(group);
-        finish(group);
+      boolean hasFailed = !group.leader.isRunning || !group.hasMajority(cluster.nowNanos);
+      if (group.reconfiguration != null
+          && (hasFailed || tryReconfigure(group, group.reconfiguration))) {
+        group.reconfiguration = null;
+        reportProgress(group);
+      }
+      if (group.handoff != null && (hasFailed || cluster.nowNanos >= group.handoffEndNanos)) {
+        if (!hasFailed) {
+          completeHandoff(group);
+        }
+        group.handoff = null;
+        reportProgress(group);
       }
     }
   }
@@ -113,12 +119,16 @@ final class SimulatedLeaders {
           split.newLabel(),
           Arrays.stream(split.voterNodeIds()).mapToObj(cluster.nodes::get).toList());
     }
-    group.operation = operation;
-    group.handoffEndNanos = computeCopyEnd(group);
+    if (operation instanceof Reconfigure reconfigure) {
+      group.reconfiguration = reconfigure;
+    } else {
+      group.handoff = operation;
+      group.handoffEndNanos = computeCopyEnd(group);
+    }
     busyGroups.add(group);
   }
 
-  private void advanceReconfiguration(SimulatedGroup group, Reconfigure order) {
+  private boolean tryReconfigure(SimulatedGroup group, Reconfigure order) {
     List<Long> voterIds = Arrays.stream(order.voterNodeIds()).boxed().toList();
     List<Long> memberIds =
         LongStream.concat(
@@ -139,7 +149,7 @@ final class SimulatedLeaders {
                 replica ->
                     memberIds.contains(replica.node.id) && replica.copyEndNanos > cluster.nowNanos);
     if (isWaiting) {
-      return;
+      return false;
     }
     for (Replica replica : List.copyOf(group.replicas)) {
       replica.isVoter = voterIds.contains(replica.node.id);
@@ -153,12 +163,16 @@ final class SimulatedLeaders {
     } else if (!voterIds.contains(group.leader.id)) {
       setLeader(group, cluster.nodes.get(voterIds.getFirst()));
     }
-    finish(group);
+    return true;
   }
 
   private void completeHandoff(SimulatedGroup donor) {
-    if (donor.operation instanceof Split split && cluster.random.nextDouble() >= splitAbortShare) {
+    if (donor.handoff instanceof Split split && cluster.random.nextDouble() >= splitAbortShare) {
       SimulatedGroup recipient = cluster.groups.get(split.newLabel());
+      for (long nodeId : split.learnerNodeIds()) {
+        recipient.addReplica(cluster.nodes.get(nodeId), false, 0);
+      }
+      cluster.publish(recipient);
       divideLeaves(donor, recipient);
       recipient.plannedCellCount = Math.max(1, donor.plannedCellCount / 2);
       donor.plannedCellCount -= donor.plannedCellCount / 2;
@@ -166,7 +180,7 @@ final class SimulatedLeaders {
           donor,
           recipient,
           split.cause() == SplitCause.PLANNED ? 0.5 : cluster.random.nextDouble(0.35, 0.5));
-    } else if (donor.operation instanceof Merge merge
+    } else if (donor.handoff instanceof Merge merge
         && cluster.groups.containsKey(merge.recipientLabel())) {
       SimulatedGroup recipient = cluster.groups.get(merge.recipientLabel());
       moveLeaves(donor, recipient, donor.leafIds.size());
@@ -205,9 +219,10 @@ final class SimulatedLeaders {
     group.term++;
   }
 
-  private void finish(SimulatedGroup group) {
-    group.operation = null;
-    busyGroups.remove(group);
+  private void reportProgress(SimulatedGroup group) {
+    if (group.handoff == null && group.reconfiguration == null) {
+      busyGroups.remove(group);
+    }
     group.leader.nextReportNanos = cluster.nowNanos;
   }
 }

@@ -19,6 +19,9 @@ final class SimulatedNode {
   long lastReportNanos;
   long nextReportNanos;
 
+  /** How fast the node scans; 1 is the speed at which demand is given. */
+  double speed = 1;
+
   /** The cores that the scans offered in the current step need. */
   double offeredCores;
 
