@@ -7,7 +7,8 @@ import java.util.ArrayDeque;
 
 /**
  * The leader's side of ReadIndex and of lease requests. A request is answered only after a quorum
- * has acknowledged an append that was sent after the request arrived.
+ * has acknowledged an append that was sent after the request arrived, unless the requester and the
+ * leader are a quorum themselves.
  */
 final class ReadConfirmer {
   /** Requests beyond this limit are dropped; their senders retry. */
@@ -38,12 +39,26 @@ final class ReadConfirmer {
     if (request.context().isLeaseRequested()) {
       replica.leaseHorizon.onLeaseRequested(nowNanos);
     }
-    pendingRequests.add(
-        new PendingRequest(
-            memberId,
-            request,
-            replication.startConfirmation(request.isDeferrable()),
-            replica.leaseHorizon.computeExpiryNanos(nowNanos)));
+    long expiryNanos = replica.leaseHorizon.computeExpiryNanos(nowNanos);
+    if (isSelfConfirming(memberId, request)) {
+      pendingRequests.addFirst(new PendingRequest(memberId, request, 0, expiryNanos));
+    } else {
+      long sequence = replication.startConfirmation(request.isDeferrable());
+      pendingRequests.add(new PendingRequest(memberId, request, sequence, expiryNanos));
+    }
+  }
+
+  /**
+   * A request of the current term shows what an acknowledgment would: its sender had not voted in a
+   * later term when the reads began, and its lease horizon covers the requested lease.
+   */
+  private boolean isSelfConfirming(long memberId, ReadRequest request) {
+    Configuration configuration = replica.getConfiguration();
+    return request.term() == replica.getTerm()
+        && memberId != replica.memberId
+        && configuration.getQuorumSize() == 2
+        && configuration.isVoter(memberId)
+        && configuration.isVoter(replica.memberId);
   }
 
   /** Answers the confirmed requests. The leader must have committed an entry of its term. */

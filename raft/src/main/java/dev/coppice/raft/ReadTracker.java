@@ -104,6 +104,9 @@ final class ReadTracker {
       requestedReadId = lastReadId;
       lastRequestNanos = nowNanos;
       lastLeaseRequestNanos = isLeaseDue ? nowNanos : lastLeaseRequestNanos;
+      if (isLeaseDue) {
+        replica.leaseHorizon.onLeaseRequested(nowNanos);
+      }
       ReadContext context = new ReadContext(sessionId, lastReadId, nowNanos, isLeaseDue);
       request = new ReadRequest(requestTerm, context, replica.appliedIndex, isDeferrable);
     }

@@ -115,6 +115,18 @@ final class ReadTest {
 
   @Test
   void concurrentReadsShareOneRound() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 5, 0);
+    long messageCount = group.network.messageCount;
+    for (int i = 0; i < 1000; i++) {
+      group.getMember(2).startRead();
+    }
+    group.waitUntilIdle();
+    assertThat(group.getMember(2).hasPendingReads()).isFalse();
+    assertThat(group.network.messageCount - messageCount).isEqualTo(2 + 2 * 4);
+  }
+
+  @Test
+  void followerOfThreeVotersConfirmsItsOwnReads() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
     long messageCount = group.network.messageCount;
     for (int i = 0; i < 1000; i++) {
@@ -122,7 +134,7 @@ final class ReadTest {
     }
     group.waitUntilIdle();
     assertThat(group.getMember(2).hasPendingReads()).isFalse();
-    assertThat(group.network.messageCount - messageCount).isEqualTo(6);
+    assertThat(group.network.messageCount - messageCount).isEqualTo(2);
   }
 
   @Test

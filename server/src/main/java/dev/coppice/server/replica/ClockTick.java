@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Runs tasks together at the multiples of a period on the wall clock. All nodes share these
@@ -13,21 +14,27 @@ import java.util.List;
  */
 final class ClockTick {
   private final Scheduler scheduler;
-  private final long periodMillis;
+  private final LongSupplier periodSupplier;
   private List<Runnable> tasks = new ArrayList<>();
 
-  ClockTick(Scheduler scheduler, long periodMillis) {
+  /** Creates a tick. {@code periodSupplier} returns the current period in milliseconds. */
+  ClockTick(Scheduler scheduler, LongSupplier periodSupplier) {
     this.scheduler = scheduler;
-    this.periodMillis = periodMillis;
+    this.periodSupplier = periodSupplier;
   }
 
   /** Runs {@code task} at the next tick, after the tasks that were added before it. */
   void add(Runnable task) {
     if (tasks.isEmpty()) {
+      long periodMillis = periodSupplier.getAsLong();
       long delayMillis = periodMillis - Math.floorMod(scheduler.currentTimeMillis(), periodMillis);
       scheduler.schedule(MILLISECONDS.toNanos(delayMillis), this::runTasks);
     }
     tasks.add(task);
+  }
+
+  int getTaskCount() {
+    return tasks.size();
   }
 
   private void runTasks() {

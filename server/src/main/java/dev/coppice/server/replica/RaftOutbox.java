@@ -24,6 +24,9 @@ final class RaftOutbox {
   /** Keeps a batch of large appends well below the frame limit. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
+  /** Four deferred hops, as in a lease renewal, must take less than the retry interval of Raft. */
+  private static final long TICK_PERIOD_MILLIS = 24;
+
   private final Scheduler scheduler;
   private final ClockTick tick;
   private final Sender sender;
@@ -35,9 +38,9 @@ final class RaftOutbox {
 
   private boolean isTickScheduled;
 
-  RaftOutbox(Scheduler scheduler, ClockTick tick, Sender sender) {
+  RaftOutbox(Scheduler scheduler, Sender sender) {
     this.scheduler = scheduler;
-    this.tick = tick;
+    tick = new ClockTick(scheduler, () -> TICK_PERIOD_MILLIS);
     this.sender = sender;
   }
 

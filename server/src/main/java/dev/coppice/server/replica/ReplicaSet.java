@@ -62,16 +62,18 @@ public final class ReplicaSet {
     this.context = context;
     this.store = store;
     this.factory = factory;
-    var writeTick = new ClockTick(context.scheduler(), WritePacer.WRITE_TICK_MILLIS);
+
     outbox =
         new RaftOutbox(
             context.scheduler(),
-            writeTick,
             (nodeId, packets) ->
                 context.sendToNode(nodeId, new RaftBatch(store.getPosition(), packets)));
     pacer =
         new WritePacer(
-            context.scheduler(), writeTick, () -> context.counters().get(Counter.SCAN_NANOS));
+            context.scheduler(),
+            context.getSettings().shardCount(),
+            () -> context.counters().get(Counter.SCAN_NANOS));
+    store.getWal().setCommitExecutor(pacer::scheduleCommit);
     contacts = new PeerContacts(context);
     maintainer = new StoreMaintainer(context);
   }
@@ -142,7 +144,11 @@ public final class ReplicaSet {
   }
 
   public void handleLeaderRequest(long groupId, Request request) {
-    pacer.pace(request.getMessage(), () -> dispatchLeaderRequest(groupId, request));
+    if (request.getMessage() instanceof WriteRequest write) {
+      pacer.scheduleWrite(write, () -> dispatchLeaderRequest(groupId, request));
+    } else {
+      dispatchLeaderRequest(groupId, request);
+    }
   }
 
   private void dispatchLeaderRequest(long groupId, Request request) {

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Runs the flushes and merges of the replicas' stores, and checkpoints the replicas afterwards. */
 final class StoreMaintainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreMaintainer.class);
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(1500);
   private static final long CHECKPOINT_DELAY_NANOS = SECONDS.toNanos(2);
   private static final long FAILURE_BACKOFF_NANOS = SECONDS.toNanos(1);
@@ -35,6 +35,9 @@ final class StoreMaintainer {
    */
   private final Map<Replica, Long> lastWriteNanos = new LinkedHashMap<>();
 
+  /** The replicas that have changed, or finished a task, since they were last examined. */
+  private final Set<Replica> changedReplicas = new HashSet<>();
+
   private final Set<Replica> checkpointsDue = new HashSet<>();
   private int runningCount;
   private long pausedUntilNanos;
@@ -45,6 +48,7 @@ final class StoreMaintainer {
   }
 
   void recordWrite(Replica replica) {
+    changedReplicas.add(replica);
     lastWriteNanos.put(replica, context.nanoTime());
     schedulePoll();
   }
@@ -70,8 +74,12 @@ final class StoreMaintainer {
       if (runningCount >= parallelism || nowNanos < pausedUntilNanos) {
         break;
       }
-      long writeNanos = requireNonNull(lastWriteNanos.remove(replica));
+      long writeNanos = requireNonNull(lastWriteNanos.get(replica));
       boolean isIdle = nowNanos - writeNanos > IDLE_NANOS;
+      if (!changedReplicas.remove(replica) && !isIdle) {
+        continue;
+      }
+      lastWriteNanos.remove(replica);
       if (replica.isClosed()) {
         continue;
       }
@@ -117,6 +125,7 @@ final class StoreMaintainer {
               } else {
                 pausedUntilNanos = context.nanoTime() + FAILURE_BACKOFF_NANOS;
               }
+              changedReplicas.add(replica);
               lastWriteNanos.putIfAbsent(replica, writeNanos);
               startTasks();
             });

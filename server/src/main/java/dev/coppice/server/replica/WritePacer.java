@@ -4,30 +4,36 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
-import dev.coppice.server.message.NodeMessage.CellWrite;
+import java.util.BitSet;
 import java.util.function.LongSupplier;
 
 /**
  * Trades write latency for CPU time while a node serves queries.
  *
  * <p>Nearly all the cost of a small write is in its messages and syncs, which any number of writes
- * to any groups can share. A node with many scans and many writes therefore starts small writes
- * only at a {@link ClockTick}. Any other node starts them at once. See journal/write-ticks.md.
+ * to any groups can share. A node with many scans and many writes therefore starts small writes,
+ * and syncs its WAL, only at a {@link ClockTick}. Any other node starts both at once. See
+ * journal/write-ticks.md.
  */
 final class WritePacer {
-  /** The period at which the writes of clients start. */
-  static final long WRITE_TICK_MILLIS = 24;
+  /** The periods of the write tick are this times a power of two, so that ticks coincide. */
+  private static final long MIN_WRITE_PERIOD_MILLIS = 12;
 
-  /** The period at which the steps of those writes start in the cells. */
-  static final long STEP_TICK_MILLIS = 4;
+  /** Longer than the skew of the nodes' ticks, so that one sync covers a step of all writes. */
+  private static final long SYNC_PERIOD_MILLIS = 4;
+
+  /** The period grows until the whole cluster starts about this many writes per tick. */
+  private static final double TARGET_WRITES_PER_TICK = 32;
 
   /** The cores that scans must use before the CPU time of writes matters. */
   private static final double MIN_SCAN_CORES = 0.05;
 
-  /** Below one request per tick, there is nothing to combine. */
-  private static final double MIN_REQUESTS_PER_SECOND = 1e3 / WRITE_TICK_MILLIS;
+  /** The cores that scans must use to justify the longest period. */
+  private static final double BUSY_SCAN_CORES = 0.25;
+
+  /** Below this rate on one node, a tick has nothing to combine. */
+  private static final double MIN_REQUESTS_PER_SECOND = 40;
 
   /** A request with more rows amortizes its own messages. */
   private static final int MAX_PACED_ROW_COUNT = 64;
@@ -35,68 +41,86 @@ final class WritePacer {
   /** Bounds the memory of the waiting requests. A batch of this size gains nothing from more. */
   private static final int MAX_WAITING_COUNT = 1024;
 
-  /** A request with a shorter timeout cannot afford the wait. */
-  private static final long MIN_PACED_TIMEOUT_MILLIS = 10 * WRITE_TICK_MILLIS;
+  /** A request waits only if its timeout is at least this many periods. */
+  private static final int MIN_TIMEOUT_PERIODS = 10;
 
   private static final long MEASUREMENT_NANOS = MILLISECONDS.toNanos(500);
 
   private final Scheduler scheduler;
-  private final ClockTick writeTick;
-  private final ClockTick stepTick;
+  private final int shardCount;
   private final LongSupplier scanClock;
+  private final ClockTick writeTick;
+  private final ClockTick syncTick;
+  private final BitSet writtenShards = new BitSet();
   private long measurementStartNanos;
   private long startScanNanos;
   private int requestCount;
-  private int waitingCount;
-  private boolean isPacing;
 
-  /**
-   * Creates a pacer. {@code scanClock} returns the total time of the node's scans, in nanoseconds.
-   */
-  WritePacer(Scheduler scheduler, ClockTick writeTick, LongSupplier scanClock) {
+  /** The period of the write tick, or 0 while writes start at once. */
+  private long periodMillis;
+
+  /** Creates a pacer. {@code scanClock} returns the total time of the node's scans. */
+  WritePacer(Scheduler scheduler, int shardCount, LongSupplier scanClock) {
     this.scheduler = scheduler;
-    this.writeTick = writeTick;
+    this.shardCount = shardCount;
     this.scanClock = scanClock;
-    stepTick = new ClockTick(scheduler, STEP_TICK_MILLIS);
+    writeTick = new ClockTick(scheduler, () -> periodMillis);
+    syncTick = new ClockTick(scheduler, () -> SYNC_PERIOD_MILLIS);
     measurementStartNanos = scheduler.nanoTime();
   }
 
-  /** Runs {@code handler}, which handles {@code request}, now or at a tick. */
-  void pace(Message request, Runnable handler) {
-    switch (request) {
-      case WriteRequest write when write.timeoutMillis() >= MIN_PACED_TIMEOUT_MILLIS ->
-          pace(writeTick, write.ids().length, handler);
-      case CellWrite write -> pace(stepTick, write.changes().getCount(), handler);
-      default -> handler.run();
-    }
-  }
-
-  private void pace(ClockTick tick, int rowCount, Runnable handler) {
-    recordRequest();
-    if (!isPacing || rowCount > MAX_PACED_ROW_COUNT || waitingCount == MAX_WAITING_COUNT) {
-      handler.run();
-      return;
-    }
-    waitingCount++;
-    tick.add(
-        () -> {
-          waitingCount--;
-          handler.run();
-        });
-  }
-
-  private void recordRequest() {
+  /** Runs {@code handler}, which handles {@code request}, now or at the next write tick. */
+  void scheduleWrite(WriteRequest request, Runnable handler) {
+    updatePeriod();
     requestCount++;
+    writtenShards.set(request.shardIndex());
+    if (periodMillis == 0
+        || request.ids().length > MAX_PACED_ROW_COUNT
+        || request.timeoutMillis() < MIN_TIMEOUT_PERIODS * periodMillis
+        || writeTick.getTaskCount() == MAX_WAITING_COUNT) {
+      handler.run();
+    } else {
+      writeTick.add(handler);
+    }
+  }
+
+  /** Starts a commit of the WAL at the end of the turn, or at the next sync tick. */
+  void scheduleCommit(Runnable commit) {
+    updatePeriod();
+    if (periodMillis == 0) {
+      scheduler.defer(commit);
+    } else {
+      syncTick.add(commit);
+    }
+  }
+
+  private void updatePeriod() {
     long elapsedNanos = scheduler.nanoTime() - measurementStartNanos;
     if (elapsedNanos >= MEASUREMENT_NANOS) {
-      double seconds = (double) elapsedNanos / SECONDS.toNanos(1);
       long scanNanos = scanClock.getAsLong();
-      isPacing =
-          scanNanos - startScanNanos >= MIN_SCAN_CORES * elapsedNanos
-              && requestCount >= MIN_REQUESTS_PER_SECOND * seconds;
+      periodMillis =
+          choosePeriodMillis(
+              (double) (scanNanos - startScanNanos) / elapsedNanos,
+              (double) requestCount * SECONDS.toNanos(1) / elapsedNanos);
       measurementStartNanos += elapsedNanos;
       startScanNanos = scanNanos;
       requestCount = 0;
+      writtenShards.clear();
     }
+  }
+
+  private long choosePeriodMillis(double scanCores, double requestRate) {
+    if (scanCores < MIN_SCAN_CORES || requestRate < MIN_REQUESTS_PER_SECOND) {
+      return 0;
+    }
+    // Ids spread evenly over the shards.
+    double clusterRate = requestRate * shardCount / writtenShards.cardinality();
+    long maxPeriodMillis = (scanCores < BUSY_SCAN_CORES ? 2 : 4) * MIN_WRITE_PERIOD_MILLIS;
+    long chosenMillis = MIN_WRITE_PERIOD_MILLIS;
+    while (chosenMillis < maxPeriodMillis
+        && clusterRate * chosenMillis / 1e3 < TARGET_WRITES_PER_TICK) {
+      chosenMillis *= 2;
+    }
+    return chosenMillis;
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +73,7 @@ public final class WriteAheadLog {
   /** The file that the next record goes to; null until this process first needs one. */
   private @Nullable LogFormat currentFile;
 
+  private Executor commitExecutor;
   private long currentFileBytes;
   private long lastSequence;
   private long durableSequence;
@@ -97,6 +99,7 @@ public final class WriteAheadLog {
       LogRecovery.Result recovered) {
     this.scheduler = scheduler;
     this.workers = workers;
+    commitExecutor = scheduler::defer;
     this.maxFileBytes = maxFileBytes;
     writer = new LogWriter(disk, recovered.range());
     fileSizes = recovered.fileSizes();
@@ -123,6 +126,11 @@ public final class WriteAheadLog {
       Disk disk, Scheduler scheduler, Workers workers, long maxFileBytes, Consumer<Record> replay) {
     return new WriteAheadLog(
         disk, scheduler, workers, maxFileBytes, LogRecovery.recover(disk, replay));
+  }
+
+  /** Sets when a commit starts, instead of the end of the turn. It must never start at once. */
+  public void setCommitExecutor(Executor commitExecutor) {
+    this.commitExecutor = commitExecutor;
   }
 
   /** Appends {@code payload}, which must not be modified afterwards, and returns its sequence. */
@@ -272,7 +280,7 @@ public final class WriteAheadLog {
     isCommitRequested = !queuedBatches.isEmpty();
     if (isCommitRequested && !isCommitDeferred && !isWriting) {
       isCommitDeferred = true;
-      scheduler.defer(this::startCommit);
+      commitExecutor.execute(this::startCommit);
     }
   }
 

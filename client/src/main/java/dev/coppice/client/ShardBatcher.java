@@ -1,0 +1,89 @@
+package dev.coppice.client;
+
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.IntSupplier;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Collects rows into batches that each concern one ID shard. The shard's leader then has many rows
+ * for each message to a cell, which a batch that is spread over all shards would not give it.
+ */
+final class ShardBatcher {
+  /** A shard applies a batch in one turn of its event loop, which this keeps short. */
+  private static final int MAX_BATCH_ROW_COUNT = 8192;
+
+  private static final int MAX_BATCH_COMPONENT_COUNT = 1 << 19;
+
+  /** The limit for the buffers of all shards together. */
+  private static final int MAX_BUFFERED_COMPONENT_COUNT = 1 << 25;
+
+  private static final class Buffer {
+    final LongArrayList ids = new LongArrayList();
+    final FloatArrayList vectors = new FloatArrayList();
+
+    /** The size of the next batch; 0 before the shard's first row. */
+    int targetRowCount;
+  }
+
+  private final int dimension;
+  private final int maxRowCount;
+  private final IntSupplier preferredRowCount;
+  private final ObjIntConsumer<PointBatch> onBatch;
+  private final Buffer[] buffers;
+
+  /** Creates a batcher that passes each batch, with its shard index, to {@code onBatch}. */
+  ShardBatcher(
+      ClusterSettings settings, IntSupplier preferredRowCount, ObjIntConsumer<PointBatch> onBatch) {
+    this.preferredRowCount = preferredRowCount;
+    this.onBatch = onBatch;
+    dimension = settings.dimension();
+    int maxComponentCount =
+        Math.min(MAX_BATCH_COMPONENT_COUNT, MAX_BUFFERED_COMPONENT_COUNT / settings.shardCount());
+    maxRowCount = Math.clamp(maxComponentCount / dimension, 1, MAX_BATCH_ROW_COUNT);
+    buffers = new Buffer[settings.shardCount()];
+    Arrays.setAll(buffers, _ -> new Buffer());
+  }
+
+  void add(long[] ids, float[] vectors) {
+    for (int row = 0; row < ids.length; row++) {
+      int shardIndex = Ids.findShardIndex(ids[row], buffers.length);
+      Buffer buffer = buffers[shardIndex];
+      if (buffer.targetRowCount == 0) {
+        // First batches of different sizes keep the buffers from filling at the same time.
+        buffer.targetRowCount =
+            Math.ceilDiv(computeTargetRowCount() * (shardIndex + 1), buffers.length);
+      }
+      buffer.ids.add(ids[row]);
+      buffer.vectors.addElements(buffer.vectors.size(), vectors, row * dimension, dimension);
+      if (buffer.ids.size() >= buffer.targetRowCount) {
+        emitBatch(shardIndex);
+        buffer.targetRowCount = computeTargetRowCount();
+      }
+    }
+  }
+
+  /** Emits the rows that remain. */
+  void flush() {
+    for (int shardIndex = 0; shardIndex < buffers.length; shardIndex++) {
+      if (!buffers[shardIndex].ids.isEmpty()) {
+        emitBatch(shardIndex);
+      }
+    }
+  }
+
+  private int computeTargetRowCount() {
+    return Math.min(maxRowCount, preferredRowCount.getAsInt());
+  }
+
+  private void emitBatch(int shardIndex) {
+    Buffer buffer = buffers[shardIndex];
+    var batch = new PointBatch(buffer.ids.toLongArray(), buffer.vectors.toFloatArray());
+    buffer.ids.clear();
+    buffer.vectors.clear();
+    onBatch.accept(batch, shardIndex);
+  }
+}

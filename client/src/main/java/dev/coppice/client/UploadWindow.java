@@ -1,0 +1,86 @@
+package dev.coppice.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.message.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches of an import that are in flight. A shard has at most one, so the rows of an id apply
+ * in order. Their number follows the latency, so that any number of importers fill a cluster of any
+ * size without timeouts.
+ */
+final class UploadWindow {
+  /** Starts an upsert. A repeated {@code sequence} marks a retry. */
+  interface Uploader {
+    CompletableFuture<@Nullable Void> upload(PointBatch batch, long sequence);
+  }
+
+  private static final int INITIAL_SIZE = 4;
+  private static final int MAX_SIZE = 64;
+  private static final int MAX_ATTEMPT_COUNT = 6;
+  private static final long TARGET_LATENCY_NANOS = SECONDS.toNanos(1);
+
+  private record Upload(
+      PointBatch batch, int shardIndex, long sequence, CompletableFuture<Long> latencyNanos) {}
+
+  private final Uploader uploader;
+  private final LongConsumer onAcknowledged;
+  private final LongSupplier nanoClock;
+  private final Deque<Upload> uploads = new ArrayDeque<>();
+  private double size = INITIAL_SIZE;
+  private long lastSequence;
+
+  UploadWindow(Uploader uploader, LongConsumer onAcknowledged, LongSupplier nanoClock) {
+    this.uploader = uploader;
+    this.onAcknowledged = onAcknowledged;
+    this.nanoClock = nanoClock;
+  }
+
+  /** Sends a batch, after waiting for room in the window and for the shard's previous batch. */
+  void send(PointBatch batch, int shardIndex) {
+    while (uploads.size() >= (int) size
+        || (!uploads.isEmpty() && uploads.element().latencyNanos().isDone())
+        || uploads.stream().anyMatch(upload -> upload.shardIndex() == shardIndex)) {
+      awaitOldest();
+    }
+    lastSequence++;
+    uploads.add(new Upload(batch, shardIndex, lastSequence, startAttempt(batch, lastSequence)));
+  }
+
+  void awaitAll() {
+    while (!uploads.isEmpty()) {
+      awaitOldest();
+    }
+  }
+
+  private CompletableFuture<Long> startAttempt(PointBatch batch, long sequence) {
+    long startNanos = nanoClock.getAsLong();
+    return uploader.upload(batch, sequence).thenApply(_ -> nanoClock.getAsLong() - startNanos);
+  }
+
+  private void awaitOldest() {
+    Upload upload = uploads.remove();
+    CompletableFuture<Long> latencyNanos = upload.latencyNanos();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        // One window of results changes the size by half.
+        boolean isFast = CoppiceClient.await(latencyNanos) < TARGET_LATENCY_NANOS;
+        size = Math.clamp(size + (isFast ? 0.5 : -0.5), 1, MAX_SIZE);
+        onAcknowledged.accept(upload.batch().ids().length);
+        return;
+      } catch (WriteException e) {
+        if (attempt == MAX_ATTEMPT_COUNT || e.getCode() == ErrorCode.PERMISSION_DENIED) {
+          throw e;
+        }
+        size = Math.max(1, size / 2);
+        latencyNanos = startAttempt(upload.batch(), upload.sequence());
+      }
+    }
+  }
+}
