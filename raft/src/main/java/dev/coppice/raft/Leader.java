@@ -25,6 +25,9 @@ final class Leader {
    */
   private long transferSequence;
 
+  /** The target must also have synced this index: one with a full disk answers, but cannot lead. */
+  private long transferIndex;
+
   private long transferDeadlineNanos;
   private boolean isTransferSent;
 
@@ -89,6 +92,7 @@ final class Leader {
         && replica.getConfiguration().isVoter(memberId)
         && isResponsive(memberId, nowNanos)) {
       transfereeId = memberId;
+      transferIndex = replica.log.getLastIndex();
       transferSequence = replication.startConfirmation(false);
       transferDeadlineNanos = nowNanos + replica.options.maxElectionTimeoutNanos();
       isTransferSent = false;
@@ -156,7 +160,9 @@ final class Leader {
 
   private boolean isTransfereeConfirmed() {
     Progress progress = transfereeId == 0 ? null : replication.findProgress(transfereeId);
-    return progress != null && progress.getAcknowledgedSequence() >= transferSequence;
+    return progress != null
+        && progress.getAcknowledgedSequence() >= transferSequence
+        && progress.getMatchIndex() >= transferIndex;
   }
 
   private void pollTransfer(long nowNanos) {

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -85,9 +86,13 @@ public final class GroupCaller {
     }
   }
 
+  /**
+   * Returns whether a call can never succeed, so that its caller must route again. That includes
+   * the owner of a leaf whose record has not arrived yet.
+   */
   boolean isRetired(long groupId) {
     Placement placement = map.getPlacement(groupId);
-    return placement != null && placement.isRetired();
+    return groupId == TreeNode.NO_OWNER || (placement != null && placement.isRetired());
   }
 
   /** Returns the error of a call that reached its deadline. */

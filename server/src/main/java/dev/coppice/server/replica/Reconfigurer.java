@@ -3,11 +3,15 @@ package dev.coppice.server.replica;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -21,19 +25,27 @@ final class Reconfigurer {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(60);
 
+  /** A voter that answers probes for this long has a working replica. */
+  private static final long PROBE_NANOS = SECONDS.toNanos(2);
+
+  /** With fewer voters, one lost disk stops a group for good. */
+  private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
+
   private final Scheduler scheduler;
+  private final ClusterMap map;
   private final Replica replica;
   private final Reconfigure target;
   private final Runnable onDone;
-  private final long deadlineNanos;
+  private final long startNanos;
   private boolean isCancelled;
 
-  Reconfigurer(Scheduler scheduler, Replica replica, Reconfigure target, Runnable onDone) {
-    this.scheduler = scheduler;
+  Reconfigurer(NodeContext context, Replica replica, Reconfigure target, Runnable onDone) {
+    scheduler = context.scheduler();
+    map = context.map();
     this.replica = replica;
     this.target = target;
     this.onDone = onDone;
-    deadlineNanos = scheduler.nanoTime() + TIMEOUT_NANOS;
+    startNanos = scheduler.nanoTime();
   }
 
   void start() {
@@ -49,7 +61,7 @@ final class Reconfigurer {
       return;
     }
     if (target.voterNodeIds().length == 0
-        || scheduler.nanoTime() > deadlineNanos
+        || scheduler.nanoTime() - startNanos > TIMEOUT_NANOS
         || takeStep(replica.getRaft())) {
       onDone.run();
     } else {
@@ -86,6 +98,11 @@ final class Reconfigurer {
             .min(
                 Comparator.comparing((Long voter) -> voter == raft.getMemberId())
                     .thenComparing(voter -> isResponsive(raft, voter)));
+    if (surplusVoter.isPresent() && isNeededForRedundancy(raft, current, surplusVoter.get())) {
+      // The order rests on old reports, unless the probe shows that the voter is silent.
+      replica.updateRaft(RaftNode::probeLeader);
+      return scheduler.nanoTime() - startNanos > PROBE_NANOS;
+    }
     if (surplusVoter.isPresent() && surplusVoter.get() != raft.getMemberId()) {
       removeVoter(raft, current, surplusVoter.get());
       return false;
@@ -117,6 +134,14 @@ final class Reconfigurer {
             .max(Comparator.comparingLong(raft::getMatchIndex));
     successor.ifPresent(voter -> replica.updateRaft(node -> node.transferLeadership(voter)));
     return successor.isPresent();
+  }
+
+  private boolean isNeededForRedundancy(RaftNode raft, Configuration current, long voter) {
+    NodeRecord node = map.getNode(Ids.getNodeId(voter));
+    return current.voters().length <= MIN_REDUNDANT_VOTER_COUNT
+        && raft.isCaughtUp(voter)
+        && node != null
+        && node.state() == NodeState.UP;
   }
 
   private void removeVoter(RaftNode raft, Configuration current, long voter) {

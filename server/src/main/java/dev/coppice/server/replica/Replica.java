@@ -258,7 +258,7 @@ public final class Replica {
     }
     reconfigurer =
         new Reconfigurer(
-            context.scheduler(),
+            context,
             this,
             target,
             () -> {

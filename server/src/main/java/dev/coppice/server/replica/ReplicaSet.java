@@ -154,6 +154,11 @@ public final class ReplicaSet {
   private void dispatchLeaderRequest(long groupId, Request request) {
     Replica replica = replicas.get(groupId);
     if (replica == null) {
+      // The donor's leader sends CreateGroup only once, and may crash before it does.
+      Placement placement = context.map().getPlacement(groupId);
+      if (placement != null) {
+        bootstrap(placement);
+      }
       request.reply(createRedirect(groupId));
     } else if (isLogBlocked() && replica.getLeaderRole() != null && isWrite(request.getMessage())) {
       request.replyError(
@@ -198,7 +203,7 @@ public final class ReplicaSet {
       replica = null;
     }
     if (replica == null) {
-      replica = createReplica(packet.groupId(), packet.toMemberId(), PersistentState.createEmpty());
+      replica = createAddressedReplica(packet.groupId(), packet.toMemberId());
     }
     if (replica != null && replica.getRaft().getMemberId() == packet.toMemberId()) {
       replica.updateRaft(raft -> raft.step(packet.fromMemberId(), packet.message()));
@@ -355,6 +360,23 @@ public final class ReplicaSet {
                 onCorrupt.run();
               }
             });
+  }
+
+  /**
+   * A founding member must know its first configuration. Empty replicas never campaign, so two of
+   * them could not replace a first leader that has lost its disk.
+   */
+  private @Nullable Replica createAddressedReplica(long groupId, long memberId) {
+    Placement placement = context.map().getPlacement(groupId);
+    if (Ids.getIncarnation(memberId) > 0 || (placement != null && placement.version() > 1)) {
+      return createReplica(groupId, memberId, PersistentState.createEmpty());
+    }
+    if (placement == null) {
+      context.synchronizer().refresh(null);
+    } else {
+      bootstrap(placement);
+    }
+    return replicas.get(groupId);
   }
 
   private @Nullable Replica createReplica(long groupId, long memberId, PersistentState state) {
