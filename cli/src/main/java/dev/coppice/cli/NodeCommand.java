@@ -88,8 +88,20 @@ final class NodeCommand implements Callable<Integer> {
       description = "Split, merge and move cells continuously, for fault tests.")
   private boolean isChurnEnabled;
 
+  @Option(
+      names = "--cpu-capacity",
+      paramLabel = "CORES",
+      description =
+          "The cores that the balancer may count on, if the node shares them or has a CPU quota;"
+              + " may be a fraction (default: all).")
+  private double cpuCapacity = Double.POSITIVE_INFINITY;
+
   @Override
   public Integer call() throws Exception {
+    if (!(cpuCapacity > 0)) {
+      throw new IllegalArgumentException(
+          "--cpu-capacity=%s is not positive".formatted(cpuCapacity));
+    }
     String address = requireNonNullElse(advertiseAddress, listenAddress);
     if (address.startsWith("0.0.0.0:") || address.startsWith("[::]:")) {
       throw new IllegalArgumentException(
@@ -110,7 +122,8 @@ final class NodeCommand implements Callable<Integer> {
                 zone,
                 settings.applyTo(LocalClusterOptions.DEFAULT_SETTINGS),
                 credentialsDirectory,
-                isChurnEnabled));
+                isChurnEnabled,
+                cpuCapacity));
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "coppice-shutdown"));
     node.awaitTermination();
     return ExitCode.OK;

@@ -157,7 +157,7 @@ public final class Node {
     var detector = new RollbackDetector(newContext, store, onRollback);
     context = newContext;
     rollbackDetector = detector;
-    var newServices = new NodeServices(newContext, store, self, detector, config.plannerOptions());
+    var newServices = new NodeServices(newContext, store, self, detector, config);
     List<ReplicaCheckpoint> checkpoints = store.takeRecoveredReplicas();
     Runnable serve =
         () -> {

@@ -9,6 +9,8 @@ import java.util.List;
  * What a node is told at start.
  *
  * @param settings used only if this node founds the cluster
+ * @param cpuCapacity the cores that the node can count on, which may be a fraction; a value above
+ *     its core count stands for all of them
  */
 public record NodeConfig(
     String address,
@@ -17,4 +19,5 @@ public record NodeConfig(
     List<String> seeds,
     ClusterSettings settings,
     NodeTuning tuning,
-    PlannerOptions plannerOptions) {}
+    PlannerOptions plannerOptions,
+    double cpuCapacity) {}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settings used only if this node founds the cluster
  * @param isChurnEnabled orders random splits, merges and moves all the time, for fault tests
+ * @param cpuCapacity see {@link NodeConfig}
  */
 public record NodeOptions(
     Path dataDirectory,
@@ -20,4 +21,5 @@ public record NodeOptions(
     String zone,
     ClusterSettings settings,
     @Nullable Path credentialsDirectory,
-    boolean isChurnEnabled) {}
+    boolean isChurnEnabled,
+    double cpuCapacity) {}

@@ -129,7 +129,8 @@ public final class NodeProcess implements AutoCloseable {
             options.seeds(),
             options.settings(),
             NodeTuning.createDefault(),
-            plannerOptions);
+            plannerOptions,
+            options.cpuCapacity());
     Runnable onRollback =
         () -> {
           LOGGER.error(

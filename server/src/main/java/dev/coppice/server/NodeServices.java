@@ -86,11 +86,11 @@ final class NodeServices implements GroupFactory {
       NodeStore store,
       NodeRecord self,
       RollbackDetector rollbackDetector,
-      PlannerOptions plannerOptions) {
+      NodeConfig config) {
     this.context = context;
     this.store = store;
     this.rollbackDetector = rollbackDetector;
-    this.plannerOptions = plannerOptions;
+    plannerOptions = config.plannerOptions();
     replicas = new ReplicaSet(context, store, this);
     cellWriter = new CellWriter(context, replicas.getContacts());
     var loadMeter =
@@ -100,7 +100,7 @@ final class NodeServices implements GroupFactory {
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, new Scrubber(replicas));
     mapPager = new MapPager(context.map(), context.scheduler());
-    reporter = new LoadReporter(context, store, self, replicas, coordinator);
+    reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(loadMeter::getLoad);
     context.rpc().setDisconnectListener(replicas::onPeerDisconnected);

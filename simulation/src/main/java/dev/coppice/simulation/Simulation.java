@@ -101,7 +101,9 @@ final class Simulation {
         IntStream.range(0, random.nextInt(5, 7)).mapToObj("node%d:1"::formatted).toList();
     trace.accept("nodeCount=%d %s %s %s".formatted(seeds.size(), settings, tuning, planner));
     for (String address : seeds) {
-      var config = new NodeConfig(address, "", "", seeds, settings, tuning, planner);
+      var config =
+          new NodeConfig(
+              address, "", "", seeds, settings, tuning, planner, Double.POSITIVE_INFINITY);
       machines.add(new SimulatedMachine(events, network, config, coverage));
     }
     waitForNodes();

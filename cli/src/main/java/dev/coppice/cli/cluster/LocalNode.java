@@ -196,6 +196,11 @@ public final class LocalNode {
     }
     command.add(launcher);
     command.addAll(getIdentifyingArguments());
+    if (options.coresPerNode() == 0) {
+      command.add(
+          "--cpu-capacity="
+              + (double) Runtime.getRuntime().availableProcessors() / options.nodeCount());
+    }
     ClusterSettings settings = options.settings();
     command.add("--advertise=" + getAddress());
     command.add("--seeds=" + String.join(",", options.getSeeds()));

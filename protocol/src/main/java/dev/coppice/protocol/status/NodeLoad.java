@@ -6,6 +6,8 @@ package dev.coppice.protocol.status;
  * @param cpuUtilization the CPU time of the process as a share of {@code coreCount} cores
  * @param queryRate the queries that the node was asked to coordinate
  * @param shedRate the queries and scans that the node refused as overloaded
+ * @param capacityCores the cores that the planner may count on; less than {@code coreCount} if the
+ *     node shares them
  */
 public record NodeLoad(
     int coreCount,
@@ -16,4 +18,5 @@ public record NodeLoad(
     double queryP50Millis,
     double queryP99Millis,
     long storedPointCount,
-    long storedBytes) {}
+    long storedBytes,
+    double capacityCores) {}

@@ -70,7 +70,7 @@ final class NodeModel {
   }
 
   double getCores() {
-    return load == null ? 1 : Math.max(1, load.coreCount());
+    return load == null ? 1 : load.capacityCores();
   }
 
   /** Returns the node's capacity in cores of average speed, the unit of all demand. */

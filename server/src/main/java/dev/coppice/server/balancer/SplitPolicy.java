@@ -226,7 +226,8 @@ final class SplitPolicy {
     boolean hasWriteLoad =
         cell.writeRate >= MAX_WRITE_RATE
             && leaderLoad != null
-            && leaderLoad.cpuUtilization() >= BUSY_LEADER_UTILIZATION;
+            && leaderLoad.cpuUtilization() * leaderLoad.coreCount()
+                >= BUSY_LEADER_UTILIZATION * leaderLoad.capacityCores();
     boolean hasQueryLoad =
         !cell.members.learners().isEmpty()
             && loadModel.getDemandCores(cell)

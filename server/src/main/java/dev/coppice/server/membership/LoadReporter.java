@@ -50,10 +50,11 @@ public final class LoadReporter {
   private final ReplicaSet replicas;
   private final QueryCoordinator coordinator;
 
+  private final double capacityCores;
   private final RateTable rates = new RateTable();
 
   private Map<Long, ReplicaReport> lastReports = Map.of();
-  private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0);
+  private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1);
   private NodeLoad lastSentLoad = load;
   private long lastSendNanos;
   private long lastMeasurementNanos;
@@ -66,7 +67,9 @@ public final class LoadReporter {
       NodeStore store,
       NodeRecord self,
       ReplicaSet replicas,
-      QueryCoordinator coordinator) {
+      QueryCoordinator coordinator,
+      double cpuCapacity) {
+    capacityCores = Math.min(cpuCapacity, context.workers().getCoreCount());
     this.context = context;
     this.store = store;
     this.self = self;
@@ -157,7 +160,8 @@ public final class LoadReporter {
   private boolean hasNews(Map<Long, ReplicaReport> reports) {
     return context.nanoTime() - lastSendNanos >= MAX_SILENCE_NANOS
         || load.shedRate() > 0
-        || Math.abs(load.cpuUtilization() - lastSentLoad.cpuUtilization()) > UTILIZATION_MARGIN
+        || Math.abs(load.cpuUtilization() - lastSentLoad.cpuUtilization()) * load.coreCount()
+            > UTILIZATION_MARGIN * capacityCores
         || !context.map().getUnpublishedFacts().isEmpty()
         || reports.values().stream()
             .anyMatch(report -> isMaterialChange(lastReports.get(report.groupId()), report));
@@ -167,8 +171,7 @@ public final class LoadReporter {
     return previous == null
         || previous.isServing() != current.isServing()
         || !Objects.equals(getStructure(previous), getStructure(current))
-        || Math.abs(previous.scanCores() - current.scanCores())
-            > UTILIZATION_MARGIN * load.coreCount()
+        || Math.abs(previous.scanCores() - current.scanCores()) > UTILIZATION_MARGIN * capacityCores
         || current.pointCount()
             > Math.max(previous.pointCount(), context.getSettings().maxCellSize());
   }
@@ -220,7 +223,8 @@ public final class LoadReporter {
             latencies[0],
             latencies[1],
             pointCount,
-            store.getSegments().getTotalBytes());
+            store.getSegments().getTotalBytes(),
+            capacityCores);
   }
 
   private ReplicaReport describe(Replica replica) {

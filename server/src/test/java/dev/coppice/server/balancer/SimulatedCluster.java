@@ -352,7 +352,8 @@ final class SimulatedCluster implements ClusterView {
             0,
             0,
             0,
-            0);
+            0,
+            1);
     // The delay is fixed per node, because reports travel over one connection and stay in order.
     return new Report(nowNanos + node.id % 4 * STEP_NANOS, node.id, load, reports);
   }

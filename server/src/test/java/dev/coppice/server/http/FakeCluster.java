@@ -30,7 +30,7 @@ final class FakeCluster implements Cluster, NodeAccess {
   static final int DIMENSION = 3;
   static final SearchResult.Stats STATS = new SearchResult.Stats(2, 1, 100);
 
-  private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000);
+  private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2);
 
   final Map<Long, float[]> points = new ConcurrentHashMap<>();
   volatile boolean isReady = true;
