@@ -103,6 +103,9 @@ final class ClusterModel {
       long reportNanos) {
     NodeModel node = getOrCreateNode(nodeId);
     node.load = load;
+    if (reportNanos - node.lastReportNanos > options.repairDelayNanos() / 2) {
+      node.reportingSinceNanos = reportNanos;
+    }
     node.lastReportNanos = reportNanos;
     if (isComplete) {
       node.hasCompleteReport = true;

@@ -106,7 +106,8 @@ final class MembershipPolicy {
       return null;
     }
     long limitNanos = member.report == null ? delayNanos : model.getCopyTimeoutNanos(group);
-    return model.nowNanos - member.lastHealthyNanos > limitNanos ? Defect.BROKEN : null;
+    long sinceNanos = Math.max(member.lastHealthyNanos, node.reportingSinceNanos);
+    return node.lastReportNanos - sinceNanos > limitNanos ? Defect.BROKEN : null;
   }
 
   /**

@@ -22,6 +22,11 @@ final class NodeModel {
   long lastReportNanos = ClusterModel.NEVER;
   boolean hasCompleteReport;
 
+  /**
+   * The time of the first report after a gap. The node's replicas get time to recover from then.
+   */
+  long reportingSinceNanos;
+
   /** Whether the node is reporting and the directory considers it up or draining. */
   boolean isLive;
 

@@ -278,7 +278,9 @@ final class SplitPolicy {
   /** Returns the new cell's nodes, its leader first, or an empty list if some are out of budget. */
   private List<NodeModel> selectNodes(GroupModel donor, Predicate<NodeModel> hasBudget) {
     List<ReplicaModel> voters = new ArrayList<>();
-    while (voters.size() < Math.min(donor.getDesiredVoterCount(), model.eligibleNodes.size())) {
+    // A node that is down counts: a cell founded on two voters would not survive one lost disk.
+    int nodeCount = model.eligibleNodes.size() + model.downNodeCount;
+    while (voters.size() < Math.min(donor.getDesiredVoterCount(), nodeCount)) {
       NodeModel node = selector.selectVoter(donor, voters, _ -> true, hasBudget);
       if (node == null) {
         return List.of();
