@@ -12,6 +12,12 @@ public final class CorruptSegmentException extends RuntimeException {
     this.fileId = fileId;
   }
 
+  /** Creates an exception whose reason is the message of {@code cause}. */
+  public CorruptSegmentException(long fileId, RuntimeException cause) {
+    super("fileId=%d is corrupt: %s".formatted(fileId, cause.getMessage()), cause);
+    this.fileId = fileId;
+  }
+
   /** Returns the id of the corrupt file. */
   public long getFileId() {
     return fileId;

@@ -48,6 +48,7 @@ final class MaintenancePolicy {
   private long scanCount;
 
   private long scanCountAtLastFlush;
+  private boolean expectsSearches;
 
   MaintenancePolicy(boolean isSearchable, StoreOptions options) {
     this.isSearchable = isSearchable;
@@ -58,13 +59,18 @@ final class MaintenancePolicy {
     scanCount++;
   }
 
+  void expectSearches() {
+    expectsSearches = true;
+  }
+
   /** Returns the next rewrite, or null. Every member must have a live row. */
   @Nullable Plan createPlan(List<StoreMember> members, boolean isIdle) {
     long bufferedRowCount = 0;
     for (StoreMember member : members) {
       bufferedRowCount += member.isBuffer() ? member.source.getRowCount() : 0;
     }
-    boolean isSearched = isSearchable && scanCount + scanCountAtLastFlush >= SCANS_PER_ENCODING;
+    boolean isSearched =
+        isSearchable && (expectsSearches || scanCount + scanCountAtLastFlush >= SCANS_PER_ENCODING);
     Mode mode = isIdle ? Mode.IDLE : isSearched ? Mode.SEARCHED : Mode.WRITE_ONLY;
     boolean needsCodes = isSearchable && mode != Mode.WRITE_ONLY;
     double mergeRatio = isSearchable ? mode.mergeRatio : Mode.WRITE_ONLY.mergeRatio;

@@ -35,18 +35,33 @@ public final class MaintenanceTask implements Runnable {
     return views.stream().mapToInt(RowView::getLiveRowCount).sum();
   }
 
-  /** Builds and writes a segment, once, on any thread. Throws what the storage throws. */
+  /**
+   * Builds and writes a segment, once, on any thread. Throws what the storage throws.
+   *
+   * @throws CorruptSegmentException if an input is damaged, which a new checksum would conceal
+   */
   @Override
   public void run() {
     if (isCancelled) {
       return;
     }
+    // Before, since damaged values can derail the build; after, for damage done meanwhile.
+    verifyInputs();
     var writer = new SegmentWriter(dimension, views);
     // The automatic arena would free the memory late, and closing a shared one stops every thread.
     try (Arena arena = Arena.ofConfined()) {
       var contents = writer.buildFile(plan.hasCodes(), arena);
+      verifyInputs();
       int[][] rowMapping = writer.createRowMapping();
       result = new Result(catalog.createSegment(contents), rowMapping);
+    }
+  }
+
+  private void verifyInputs() {
+    for (RowView view : views) {
+      if (view.source() instanceof Segment segment) {
+        segment.verifyFile();
+      }
     }
   }
 

@@ -28,11 +28,13 @@ final class PartQueue {
   private float[] centroidDistances = FloatArrays.EMPTY_ARRAY;
   private int[] remainingParts = IntArrays.EMPTY_ARRAY;
   private int remainingCount;
+  private int takenCount;
   private float minCentroidDistance;
 
   /** Fills the queue with all parts of {@code views}. */
   void addParts(List<RowView> views, float[] query) {
     remainingCount = 0;
+    takenCount = 0;
     minCentroidDistance = Float.POSITIVE_INFINITY;
     for (int index = 0; index < views.size(); index++) {
       if (views.get(index).source() instanceof Segment segment) {
@@ -85,6 +87,12 @@ final class PartQueue {
   boolean takePart(int part, double squaredRadius) {
     boolean isNeeded = lowerBounds[part] <= squaredRadius;
     lowerBounds[part] = Double.NaN;
+    takenCount += isNeeded ? 1 : 0;
     return isNeeded;
+  }
+
+  /** Returns how often {@link #takePart} has returned true. */
+  int getTakenCount() {
+    return takenCount;
   }
 }

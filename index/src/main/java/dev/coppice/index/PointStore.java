@@ -3,6 +3,7 @@ package dev.coppice.index;
 import static dev.coppice.index.segment.RowSource.NO_ROW;
 
 import dev.coppice.index.segment.DeletionBitmap;
+import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -30,6 +31,7 @@ public final class PointStore {
   private final SegmentCatalog catalog;
   private final StoreOptions options;
   private final MaintenancePolicy policy;
+  private final RowChecksum rowChecksum = new RowChecksum();
 
   /** Each member that is a segment owns one reference in the catalog. */
   private final List<StoreMember> members = new ArrayList<>();
@@ -131,7 +133,11 @@ public final class PointStore {
     return false;
   }
 
-  /** Returns the highest version of an id, or null. */
+  /**
+   * Returns the highest version of an id, or null.
+   *
+   * @throws CorruptSegmentException if that row fails its checksum
+   */
   public @Nullable Row find(long id) {
     RowSource bestSource = null;
     int bestRow = NO_ROW;
@@ -149,6 +155,7 @@ public final class PointStore {
     }
     float[] vector = new float[dimension];
     bestSource.copyVector(bestRow, vector, 0);
+    bestSource.verifyRow(bestRow, rowChecksum);
     return new Row(id, bestSource.getVersion(bestRow), vector);
   }
 
@@ -192,6 +199,14 @@ public final class PointStore {
     }
     currentTask = new MaintenanceTask(dimension, catalog, plan);
     return currentTask;
+  }
+
+  /**
+   * Has maintenance build codes from now on, for a store that nothing scans yet but that will be
+   * searched as soon as it is complete.
+   */
+  public void expectSearches() {
+    policy.expectSearches();
   }
 
   /** Installs the result of a task, or discards a task that failed. Valid after {@link #close}. */

@@ -1,85 +1,101 @@
 package dev.coppice.index;
 
+import static dev.coppice.index.Shortlist.BATCH_SIZE;
+
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
+import java.util.List;
 
 /**
  * The last two stages of a scan: a float32 distance for each candidate, then the exact distance for
- * those that may be within the radius. Every entry of a collector comes from here.
+ * those that remain on the shortlist. Every entry of a collector comes from here.
  */
 final class Reranker {
-  private static final int BATCH_SIZE = 64;
-
   private final float[] estimates = new float[BATCH_SIZE];
-  private final int[] passedRows = new int[BATCH_SIZE];
   private final long[] ids = new long[BATCH_SIZE];
-  private final int[] consecutiveRows = new int[BATCH_SIZE];
+  private final int[] liveRows = new int[BATCH_SIZE];
   private final float[] vector;
+  private final RowChecksum checksum = new RowChecksum();
+  private List<RowView> views = List.of();
 
   Reranker(int dimension) {
     vector = new float[dimension];
   }
 
-  /** Offers the live rows {@code rows[0..count)} of a segment. */
-  void rerankRows(
-      Segment segment, int[] rows, int count, float[] query, NeighborCollector collector) {
+  /** Sets the views to which view indexes refer. */
+  void setViews(List<RowView> newViews) {
+    views = newViews;
+  }
+
+  /** Puts the live rows {@code rows[0..count)} of a segment on the shortlist, if they qualify. */
+  void rerankRows(QueryScan scan, Segment segment, int viewIndex, int[] rows, int count) {
     for (int from = 0; from < count; from += BATCH_SIZE) {
       int to = Math.min(count, from + BATCH_SIZE);
+      FloatKernels.estimateSquaredDistances(
+          scan.getQuery(), segment.getVectors(), rows, from, to, estimates);
+      addToShortlist(scan, viewIndex, rows, from, to);
+    }
+  }
 
-      FloatKernels.estimateSquaredDistances(query, segment.getVectors(), rows, from, to, estimates);
-      int passedCount = 0;
-      for (int index = 0; index < to - from; index++) {
-        float estimate = estimates[index];
-        passedRows[passedCount] = rows[from + index];
-        estimates[passedCount] = estimate;
-        passedCount += isCandidate(estimate, collector) ? 1 : 0;
+  /** Does the same for the live rows in {@code [from, to)} of a view, without using codes. */
+  void rerankRange(QueryScan scan, RowView view, int viewIndex, int from, int to) {
+    for (int row = from; row < to; ) {
+      int count = 0;
+      for (; row < to && count < BATCH_SIZE; row++) {
+        liveRows[count] = row;
+        count += 1 - view.deletions().getBit(row);
       }
+      if (view.source() instanceof Segment segment) {
+        rerankRows(scan, segment, viewIndex, liveRows, count);
+      } else {
+        var buffer = (WriteBuffer) view.source();
+        buffer.estimateSquaredDistances(scan.getQuery(), liveRows, count, estimates);
+        addToShortlist(scan, viewIndex, liveRows, 0, count);
+      }
+    }
+  }
+
+  private void addToShortlist(QueryScan scan, int viewIndex, int[] rows, int from, int to) {
+    scan.getShortlist().addRows(viewIndex, rows, from, to, estimates, scan.getSquaredRadius());
+    if (scan.getShortlist().isFull()) {
+      offerShortlist(scan);
+    }
+  }
+
+  /**
+   * Moves the shortlist to the collector.
+   *
+   * @throws CorruptSegmentException if a row fails its checksum
+   */
+  void offerShortlist(QueryScan scan) {
+    Shortlist shortlist = scan.getShortlist();
+    shortlist.prune();
+    for (int from = 0; from < shortlist.size(); from += BATCH_SIZE) {
+      int count = Math.min(shortlist.size() - from, BATCH_SIZE);
       // In a loop of their own, the cache misses on the ids overlap.
-      for (int index = 0; index < passedCount; index++) {
-        ids[index] = segment.getId(passedRows[index]);
+      for (int index = 0; index < count; index++) {
+        ids[index] = getSource(shortlist, from + index).getId(shortlist.getRow(from + index));
       }
-      for (int index = 0; index < passedCount; index++) {
-        if (isCandidate(estimates[index], collector)) {
-          offerRow(segment, passedRows[index], ids[index], query, collector);
-        }
-      }
-    }
-  }
-
-  /** Offers the live rows in {@code [from, to)} of a view, without using codes. */
-  void rerankRange(RowView view, int from, int to, float[] query, NeighborCollector collector) {
-    if (view.source() instanceof Segment segment) {
-      for (int row = from; row < to; ) {
-        int count = 0;
-        for (; row < to && count < BATCH_SIZE; row++) {
-          consecutiveRows[count] = row;
-          count += view.deletions().contains(row) ? 0 : 1;
-        }
-        rerankRows(segment, consecutiveRows, count, query, collector);
-      }
-    } else {
-      var buffer = (WriteBuffer) view.source();
-      for (int row = from; row < to; row++) {
-        if (isCandidate(buffer.estimateSquaredDistance(query, row), collector)
-            && !view.deletions().contains(row)) {
-          offerRow(buffer, row, buffer.getId(row), query, collector);
-        }
+      for (int index = 0; index < count; index++) {
+        offerRow(
+            scan, getSource(shortlist, from + index), shortlist.getRow(from + index), ids[index]);
       }
     }
+    shortlist.clear();
   }
 
-  private boolean isCandidate(float estimate, NeighborCollector collector) {
-    return FloatKernels.getLowerBound(estimate, vector.length) <= collector.getSquaredRadius();
+  private RowSource getSource(Shortlist shortlist, int index) {
+    return views.get(shortlist.getViewIndex(index)).source();
   }
 
-  private void offerRow(
-      RowSource source, int row, long id, float[] query, NeighborCollector collector) {
-
+  private void offerRow(QueryScan scan, RowSource source, int row, long id) {
     source.copyVector(row, vector, 0);
-    collector.offer(id, Distance.computeSquaredDistance(query, vector));
+    source.verifyRow(row, checksum);
+    scan.getCollector().offer(id, Distance.computeSquaredDistance(scan.getQuery(), vector));
   }
 }

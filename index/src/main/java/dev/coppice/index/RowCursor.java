@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.List;
 /** Iterates over the rows of a snapshot, until that snapshot is released. Not thread-safe. */
 public final class RowCursor {
   private final List<RowView> views;
+  private final RowChecksum checksum = new RowChecksum();
   private int viewIndex;
   private int row = -1;
 
@@ -37,9 +39,14 @@ public final class RowCursor {
     return getSource().getVersion(row);
   }
 
-  /** Copies the vector of the current row to {@code target} at {@code offset}. */
+  /**
+   * Copies the vector of the current row to {@code target} at {@code offset}.
+   *
+   * @throws CorruptSegmentException if the row fails its checksum
+   */
   public void copyVector(float[] target, int offset) {
     getSource().copyVector(row, target, offset);
+    getSource().verifyRow(row, checksum);
   }
 
   private RowSource getSource() {

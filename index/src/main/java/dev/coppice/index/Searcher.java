@@ -11,24 +11,22 @@ import java.util.List;
  */
 public final class Searcher {
   /** The largest {@code queryCount} of one {@link #search}. */
-  public static final int MAX_QUERY_COUNT = 32;
+  public static final int MAX_QUERY_COUNT = 64;
 
-  /** How many queries share a pass. The scores of more would evict the codes from the L2 cache. */
-  private static final int PASS_QUERY_COUNT = 8;
-
-  private static final int SEED_PART_COUNT = 3;
+  private static final int SEED_PART_COUNT = 2;
+  private static final int NO_LEADER = -1;
 
   /** Rows without codes are scanned in ranges of this many components, which stay in the cache. */
   private static final int RANGE_COMPONENT_COUNT = 1 << 16;
 
-  private final PartQueue[] queues = new PartQueue[PASS_QUERY_COUNT];
-  private final PartScanner[] scanners = new PartScanner[PASS_QUERY_COUNT];
+  private final QueryScan[] scans = new QueryScan[MAX_QUERY_COUNT];
   private Reranker reranker = new Reranker(0);
+  private PartScanner scanner = new PartScanner(0, reranker);
   private int dimension;
 
   /** Creates a searcher for snapshots of any dimension. */
   public Searcher() {
-    Arrays.setAll(queues, _ -> new PartQueue());
+    Arrays.setAll(scans, _ -> new QueryScan());
   }
 
   /**
@@ -46,6 +44,7 @@ public final class Searcher {
    * Components of queries must be finite.
    *
    * @return the number of rows whose codes or vectors were read, summed over the queries
+   * @throws CorruptSegmentException if a row that would enter a collector fails its checksum
    */
   public long search(
       Snapshot snapshot, float[][] queries, NeighborCollector[] collectors, int queryCount) {
@@ -54,21 +53,40 @@ public final class Searcher {
       allocateBuffers(snapshot.getDimension());
     }
     List<RowView> views = snapshot.getViews();
+    reranker.setViews(views);
+    for (int index = 0; index < queryCount; index++) {
+      scans[index].start(queries[index], collectors[index], collectors[index].getCapacity());
+    }
     long scannedCount = 0;
-    for (int first = 0; first < queryCount; first += PASS_QUERY_COUNT) {
-      int count = Math.min(PASS_QUERY_COUNT, queryCount - first);
+    for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
       for (int index = 0; index < count; index++) {
-        queues[index].addParts(views, queries[first + index]);
-        scanners[index].startQuery(queries[first + index], collectors[first + index]);
+        scans[index].getParts().addParts(views, scans[index].getQuery());
       }
-      scannedCount += scanParts(views, collectors, first, count, /* isSeeding= */ true);
-      scannedCount += scanParts(views, collectors, first, count, /* isSeeding= */ false);
-      scannedCount += scanRowsWithoutCodes(views, queries, collectors, first, count);
+      scannedCount += scanParts(views, count, /* isSeeding= */ true);
+      scannedCount += scanParts(views, count, /* isSeeding= */ false);
+      scannedCount += scanRowsWithoutCodes(views, count);
       for (int index = 0; index < count; index++) {
-        scanners[index].finishQuery();
+        scans[index].getDeferredRows().rerankRows(scans[index], views, reranker);
+        reranker.offerShortlist(scans[index]);
       }
     }
+    // An idle searcher must not keep deleted files mapped.
+    reranker.setViews(List.of());
     return scannedCount;
+  }
+
+  /** Moves the incomplete scans to the front, doubles their rank and returns their number. */
+  private int restartIncompleteScans(int count) {
+    int incompleteCount = 0;
+    for (int index = 0; index < count; index++) {
+      QueryScan scan = scans[index];
+      if (!scan.isComplete()) {
+        scan.start(scan.getQuery(), scan.getCollector(), 2 * scan.getRank());
+        scans[index] = scans[incompleteCount];
+        scans[incompleteCount++] = scan;
+      }
+    }
+    return incompleteCount;
   }
 
   private static void checkQueries(int dimension, float[][] queries, int queryCount) {
@@ -88,68 +106,69 @@ public final class Searcher {
   private void allocateBuffers(int newDimension) {
     dimension = newDimension;
     reranker = new Reranker(dimension);
-    Arrays.setAll(scanners, _ -> new PartScanner(dimension, reranker));
+    scanner = new PartScanner(dimension, reranker);
   }
 
   /**
    * Each query in turn takes its parts nearest first, and the other queries scan them while they
-   * are cached. While seeding, a query takes only a few parts and joins only those near it, so that
-   * no query reaches its distant parts with a large radius.
+   * are cached. While seeding, a query that came without a radius takes only a few parts and joins
+   * only those near it, so that it does not reach its distant parts with a large radius.
    */
-  private long scanParts(
-      List<RowView> views,
-      NeighborCollector[] collectors,
-      int first,
-      int count,
-      boolean isSeeding) {
+  private long scanParts(List<RowView> views, int count, boolean isSeeding) {
     long scannedCount = 0;
     for (int leader = 0; leader < count; leader++) {
-      for (int taken = 0; !isSeeding || taken < SEED_PART_COUNT; taken++) {
-        int part = queues[leader].findNearestPart(collectors[first + leader].getSquaredRadius());
+      QueryScan scan = scans[leader];
+      int partLimit = !isSeeding ? Integer.MAX_VALUE : scan.needsSeeding() ? SEED_PART_COUNT : 0;
+      while (scan.getParts().getTakenCount() < partLimit) {
+        int part = scan.getParts().findNearestPart(scan.getSquaredRadius());
         if (part == PartQueue.NO_PART) {
           break;
         }
-        for (int index = 0; index < count; index++) {
-          if ((!isSeeding || index == leader || queues[index].isNear(part))
-              && queues[index].takePart(part, collectors[first + index].getSquaredRadius())) {
-            scannedCount += scanPart(scanners[index], views, part);
-          }
+        scannedCount += scanPart(views, part, count, isSeeding ? leader : NO_LEADER);
+      }
+    }
+    return scannedCount;
+  }
+
+  private long scanPart(List<RowView> views, int part, int count, int seedingLeader) {
+    int viewIndex = 0;
+    int partIndex = part;
+    while (partIndex >= views.get(viewIndex).source().getPartCount()) {
+      partIndex -= views.get(viewIndex++).source().getPartCount();
+    }
+    RowView view = views.get(viewIndex);
+    Segment.Part segmentPart = ((Segment) view.source()).getPart(partIndex);
+    long scannedCount = 0;
+    for (int index = 0; index < count; index++) {
+      QueryScan scan = scans[index];
+      boolean joins =
+          seedingLeader == NO_LEADER
+              || index == seedingLeader
+              || !scan.needsSeeding()
+              || scan.getParts().getTakenCount() >= SEED_PART_COUNT
+              || scan.getParts().isNear(part);
+      if (joins && scan.getParts().takePart(part, scan.getSquaredRadius())) {
+        scannedCount += scanner.scanPart(scan, view, viewIndex, segmentPart);
+        if (scan.getDeferredRows().isFull()) {
+          scan.getDeferredRows().rerankRows(scan, views, reranker);
         }
       }
     }
     return scannedCount;
   }
 
-  private static int scanPart(PartScanner scanner, List<RowView> views, int part) {
-    int remaining = part;
-    for (int index = 0; ; index++) {
-      RowView view = views.get(index);
-      if (view.source() instanceof Segment segment) {
-        if (remaining < segment.getPartCount()) {
-          return scanner.scanPart(view, segment.getPart(remaining));
-        }
-        remaining -= segment.getPartCount();
-      }
-    }
-  }
-
-  private long scanRowsWithoutCodes(
-      List<RowView> views,
-      float[][] queries,
-      NeighborCollector[] collectors,
-      int first,
-      int count) {
+  private long scanRowsWithoutCodes(List<RowView> views, int count) {
     int rangeRowCount = RANGE_COMPONENT_COUNT / dimension;
     long scannedCount = 0;
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       RowView view = views.get(viewIndex);
-      if (view.source() instanceof Segment segment && segment.getPartCount() > 0) {
+      if (view.source().getPartCount() > 0) {
         continue;
       }
       for (int from = 0; from < view.rowCount(); from += rangeRowCount) {
         int to = Math.min(view.rowCount(), from + rangeRowCount);
-        for (int index = first; index < first + count; index++) {
-          reranker.rerankRange(view, from, to, queries[index], collectors[index]);
+        for (int index = 0; index < count; index++) {
+          reranker.rerankRange(scans[index], view, viewIndex, from, to);
         }
       }
       scannedCount += (long) view.rowCount() * count;

@@ -42,7 +42,7 @@ public final class SegmentCatalog {
     Segment segment = retainIfOpen(fileId);
     if (segment != null) {
       try {
-        parseFile(fileId, segment.getFile());
+        segment.verifyFile();
       } finally {
         release(segment);
       }
@@ -98,9 +98,7 @@ public final class SegmentCatalog {
     } catch (IllegalArgumentException
         | IndexOutOfBoundsException
         | BufferUnderflowException cause) {
-      var exception = new CorruptSegmentException(fileId, String.valueOf(cause.getMessage()));
-      exception.initCause(cause);
-      throw exception;
+      throw new CorruptSegmentException(fileId, cause);
     }
   }
 

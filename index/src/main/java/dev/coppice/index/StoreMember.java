@@ -3,7 +3,6 @@ package dev.coppice.index;
 import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
-import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ final class StoreMember {
   }
 
   boolean hasCodes() {
-    return source instanceof Segment segment && segment.getPartCount() > 0;
+    return source.getPartCount() > 0;
   }
 
   int getLiveRowCount() {

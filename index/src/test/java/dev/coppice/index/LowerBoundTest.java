@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.part.PartModel;
 import dev.coppice.index.part.PartQuery;
+import dev.coppice.index.part.RowScorer;
 import dev.coppice.index.part.ScoreBound;
 import dev.coppice.index.segment.Segment;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -30,7 +30,7 @@ class LowerBoundTest {
   void noFilterExcludesRowOnTheBoundary(VectorFamily family, int dimension) {
     var store = new PointStore(dimension, true, new SegmentCatalog(new InMemorySegmentStorage()));
     Supplier<float[]> sampler = family.createSampler(dimension, 1, SEED);
-    float[] stored = StoreFixtures.insertRows(store, sampler, 0, 700).getFirst().vector();
+    float[] stored = StoreFixtures.insertRows(store, sampler, 0, 1200).getFirst().vector();
     StoreFixtures.runMaintenance(store, true);
     var segment = (Segment) store.acquireSnapshot().getViews().getFirst().source();
 
@@ -49,15 +49,12 @@ class LowerBoundTest {
     if (!partQuery.project(model, query)) {
       return;
     }
-    int blockCount = model.getBlockCount();
-    var rowBound = new ScoreBound();
+    var scorer = new RowScorer(query.length, partQuery);
     var boxBound = new ScoreBound();
-    short[] rowScores = new short[blockCount * BLOCK_SIZE];
-    short[] boxScores = new short[blockCount + BLOCK_SIZE];
-    partQuery.computeWeights(model, rowBound);
-    int[] blocks = IntStream.range(0, blockCount).toArray();
-    partQuery.scoreBlocks(model, part.codes(), blocks, 0, blockCount, rowScores);
-    partQuery.scoreBoxes(model, part.boxes(), boxScores, boxBound);
+    short[] rowScores = new short[BLOCK_SIZE];
+    short[] boxScores = new short[model.getBlockCount() + BLOCK_SIZE];
+    int[] blocks = new int[1];
+    scorer.startPart(model);
 
     float[] vector = new float[query.length];
     for (int row = 0; row < model.rowCount(); row++) {
@@ -65,10 +62,16 @@ class LowerBoundTest {
       double squaredDistance = Distance.computeSquaredDistance(query, vector);
       assertThat(Distance.computeSquaredDistance(model.featureMap().centroid(), vector))
           .isLessThanOrEqualTo(model.radius() * model.radius());
+      partQuery.project(model, query);
       assertThat(partQuery.isPartExcluded(model, squaredDistance)).isFalse();
+      partQuery.scoreBoxes(model, part.boxes(), boxScores, boxBound);
       assertThat(boxBound.getThreshold(squaredDistance))
           .isGreaterThanOrEqualTo(boxScores[row / BLOCK_SIZE]);
-      assertThat(rowBound.getThreshold(squaredDistance)).isGreaterThanOrEqualTo(rowScores[row]);
+      blocks[0] = row / BLOCK_SIZE;
+      assertThat(scorer.scoreBlocks(model, part.codes(), squaredDistance, blocks, 1, rowScores))
+          .isOne();
+      assertThat(scorer.getBound(model).getThreshold(squaredDistance))
+          .isGreaterThanOrEqualTo(rowScores[row % BLOCK_SIZE]);
     }
   }
 }

@@ -1,5 +1,10 @@
 package dev.coppice.index;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
+
+import dev.coppice.geometry.Distance;
 import dev.coppice.index.part.PartModel;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -20,9 +25,11 @@ import java.util.stream.Stream;
 
 /**
  * Times segment builds and searches on one thread. The arguments are either the name of a {@link
- * VectorFamily}, or two float32 .npy files (base and queries) that become one store. System
- * properties: runs, dimension, cells, rows, clusters (per cell), k, deleted (percent of rows),
- * writes (inserted after the build, while the store is searched).
+ * VectorFamily}, which each cell samples with its own seed, or two float32 .npy files (base and
+ * queries). A base is divided into cells by k-means, and each query searches its nearest cell and
+ * then, with that radius, all others. System properties: runs, dimension, cells, rows, clusters
+ * (per cell), k, deleted (percent of rows), writes (inserted after the build, while the store is
+ * searched), batches (comma-separated sizes).
  */
 final class ScanBenchmark {
   private static final int DIMENSION = Integer.getInteger("dimension", 64);
@@ -42,6 +49,9 @@ final class ScanBenchmark {
   private final SegmentCatalog catalog;
   private double buildNanosPerRow;
 
+  /** The centers of the cells of a base file; empty for a {@link VectorFamily}. */
+  private float[][] centers = new float[0][];
+
   private ScanBenchmark(Path directory) {
     catalog = new SegmentCatalog(new MappedFileStorage(directory));
   }
@@ -53,11 +63,8 @@ final class ScanBenchmark {
     Searcher.warmUp(DIMENSION, benchmark.catalog);
     System.out.printf("Searcher.warmUp %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
     if (arguments.length == 2) {
-      FloatBuffer base = readVectors(Path.of(arguments[0]));
-      benchmark.addCell(
-          createReader(base),
-          base.remaining() / DIMENSION,
-          createReader(readVectors(Path.of(arguments[1]))));
+      float[][] base = readVectors(Path.of(arguments[0]));
+      benchmark.divideIntoCells(base, readVectors(Path.of(arguments[1])));
     } else {
       for (int seed = 0; seed < Integer.getInteger("cells", 40); seed++) {
         Supplier<float[]> sampler =
@@ -75,17 +82,50 @@ final class ScanBenchmark {
     Files.delete(directory);
   }
 
-  private static FloatBuffer readVectors(Path file) throws IOException {
+  private static float[][] readVectors(Path file) throws IOException {
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
-    return bytes.position(10 + bytes.getShort(8)).asFloatBuffer();
+    FloatBuffer components = bytes.position(10 + bytes.getShort(8)).asFloatBuffer();
+    float[][] vectors = new float[components.remaining() / DIMENSION][DIMENSION];
+    for (float[] vector : vectors) {
+      components.get(vector);
+    }
+    return vectors;
   }
 
-  private static Supplier<float[]> createReader(FloatBuffer vectors) {
-    return () -> {
-      float[] vector = new float[DIMENSION];
-      vectors.get(vector);
-      return vector;
-    };
+  private void divideIntoCells(float[][] base, float[][] queries) {
+    var random = new SplittableRandom(3);
+    centers = new float[Integer.getInteger("cells", 13)][];
+    Arrays.setAll(centers, _ -> base[random.nextInt(base.length)].clone());
+    int[] sampleCounts = new int[centers.length];
+    for (int step = 0; step < 2000 * centers.length; step++) {
+      float[] vector = base[random.nextInt(base.length)];
+      int cell = findNearestCell(vector);
+      sampleCounts[cell]++;
+      for (int index = 0; index < DIMENSION; index++) {
+        centers[cell][index] += (vector[index] - centers[cell][index]) / (float) sampleCounts[cell];
+      }
+    }
+    for (List<float[]> rows :
+        Arrays.stream(base)
+            .collect(groupingBy(this::findNearestCell, TreeMap::new, toList()))
+            .values()) {
+      var queryRandom = new SplittableRandom(4);
+      addCell(
+          rows.iterator()::next, rows.size(), () -> queries[queryRandom.nextInt(queries.length)]);
+    }
+  }
+
+  private int findNearestCell(float[] vector) {
+    int nearest = 0;
+    double minDistance = Double.POSITIVE_INFINITY;
+    for (int cell = 0; cell < centers.length; cell++) {
+      double distance = Distance.computeSquaredDistance(vector, centers[cell]);
+      if (distance < minDistance) {
+        nearest = cell;
+        minDistance = distance;
+      }
+    }
+    return nearest;
   }
 
   private void addCell(Supplier<float[]> base, int rowCount, Supplier<float[]> querySource) {
@@ -116,14 +156,18 @@ final class ScanBenchmark {
 
   private void printLayout() {
     Cell cell = cells.getLast();
-    Map<Integer, Integer> rowCountByCodeBytes = new TreeMap<>();
+    Map<String, Integer> rowCountByCodeBytes = new TreeMap<>();
     int partCount = 0;
     for (RowView view : cell.snapshot().getViews()) {
       if (view.source() instanceof Segment segment) {
         for (int index = 0; index < segment.getPartCount(); index++, partCount++) {
           PartModel model = segment.getPart(index).model();
           rowCountByCodeBytes.merge(
-              2 * model.codebook().layout().getWordCount(), model.rowCount(), Integer::sum);
+              Arrays.stream(model.codebook().stages())
+                  .map(stage -> String.valueOf(2 * stage.layout().getWordCount()))
+                  .collect(joining("+")),
+              model.rowCount(),
+              Integer::sum);
         }
       }
     }
@@ -139,19 +183,21 @@ final class ScanBenchmark {
   /** Interleaves the scenarios, so that a change in the machine's load affects all of them. */
   private void printSearchTimes() {
     List<Scenario> scenarios = new ArrayList<>();
-    if (cells.size() > 1) {
+    if (centers.length == 0) {
       scenarios.add(new Scenario("hot", 1, 1, false));
       scenarios.add(new Scenario("miss", cells.size(), 1, true));
     }
-    for (int batchSize = 1; batchSize <= 8; batchSize *= 2) {
-      scenarios.add(new Scenario("cold", cells.size(), batchSize, false));
+    for (String batchSize : System.getProperty("batches", "1,4,16,64").split(",", -1)) {
+      scenarios.add(new Scenario("cold", cells.size(), Integer.parseInt(batchSize), false));
     }
     double[][] micros = new double[scenarios.size()][RUN_COUNT];
     long[] scannedCounts = new long[scenarios.size()];
     for (int run = -WARM_UP_RUN_COUNT; run < RUN_COUNT; run++) {
       for (int index = 0; index < scenarios.size(); index++) {
         long startNanos = System.nanoTime();
-        scannedCounts[index] = runSearches(scenarios.get(index));
+        Scenario scenario = scenarios.get(index);
+        scannedCounts[index] =
+            centers.length == 0 ? runSearches(scenario) : searchAllCells(scenario.batchSize());
         micros[index][Math.max(0, run)] = (System.nanoTime() - startNanos) / 1e3 / RUN_QUERY_COUNT;
       }
     }
@@ -185,6 +231,44 @@ final class ScanBenchmark {
       }
       scannedCount +=
           searcher.search(cells.get(cell).snapshot(), queries, collectors, queries.length);
+    }
+    return scannedCount;
+  }
+
+  /** Searches as a cluster does, {@code batchSize} queries at a time; returns the rows scanned. */
+  private long searchAllCells(int batchSize) {
+    long scannedCount = 0;
+    for (int first = 0; first + batchSize <= RUN_QUERY_COUNT; first += batchSize) {
+      float[][] queries = Arrays.copyOfRange(cells.getFirst().queries(), first, first + batchSize);
+      int[] homeCells = Arrays.stream(queries).mapToInt(this::findNearestCell).toArray();
+      double[] squaredRadii = new double[batchSize];
+      Arrays.fill(squaredRadii, Double.POSITIVE_INFINITY);
+      for (boolean isHome : new boolean[] {true, false}) {
+        for (int cell = 0; cell < cells.size(); cell++) {
+          scannedCount += searchCell(cell, isHome, queries, homeCells, squaredRadii);
+        }
+      }
+    }
+    return scannedCount;
+  }
+
+  private long searchCell(
+      int cell, boolean isHome, float[][] queries, int[] homeCells, double[] squaredRadii) {
+    float[][] batch = new float[queries.length][];
+    var collectors = new NeighborCollector[queries.length];
+    int[] queryIndexes = new int[queries.length];
+    int count = 0;
+    for (int index = 0; index < queries.length; index++) {
+      if ((homeCells[index] == cell) == isHome) {
+        batch[count] = queries[index];
+        collectors[count] = new NeighborCollector(K);
+        collectors[count].limitRadius(squaredRadii[index]);
+        queryIndexes[count++] = index;
+      }
+    }
+    long scannedCount = searcher.search(cells.get(cell).snapshot(), batch, collectors, count);
+    for (int index = 0; isHome && index < count; index++) {
+      squaredRadii[queryIndexes[index]] = collectors[index].getSquaredRadius();
     }
     return scannedCount;
   }

@@ -178,6 +178,17 @@ public final class FloatKernels {
     }
   }
 
+  /** Returns an upper bound on the squared distance of which {@code estimate} is the estimate. */
+  public static double getUpperBound(float estimate, int dimension) {
+    return (estimate + dimension * (double) Float.MIN_VALUE) * (1 + getRelativeError(dimension));
+  }
+
+  /** Returns at least the estimate of any squared distance up to {@code squaredDistance}. */
+  public static float getMaxEstimate(double squaredDistance, int dimension) {
+    double relativeError = getRelativeError(dimension);
+    return (float) (squaredDistance * (1 + relativeError) + dimension * (double) Float.MIN_VALUE);
+  }
+
   /** Returns a lower bound on the squared distance of which {@code estimate} is the estimate. */
   public static double getLowerBound(float estimate, int dimension) {
     double finite = estimate < Float.MAX_VALUE ? estimate : Float.MAX_VALUE;

@@ -1,7 +1,6 @@
 package dev.coppice.index.kernel;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import java.lang.foreign.MemorySegment;
@@ -10,8 +9,8 @@ import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Computes and selects 16-bit scores. A block holds 32 items word by word: 32 first words, then 32
- * second words, and so on. That layout is the same for every vector width.
+ * Computes 16-bit scores. A block holds 32 items word by word: 32 first words, then 32 second
+ * words, and so on. That layout is the same for every vector width.
  */
 public final class ScoreKernels {
   /** The number of items in a block. */
@@ -23,7 +22,10 @@ public final class ScoreKernels {
   /** The number of blocks that {@link #scoreBlocks} reads together. */
   public static final int GROUP_SIZE = 4;
 
-  /** The number of elements of {@code terms} per word: four multipliers, then four 4-bit shifts. */
+  /**
+   * The number of elements of {@code terms} per word: four packed multipliers, then four 4-bit
+   * shifts.
+   */
   public static final int TERM_STRIDE = 5;
 
   /** Set in the shifts of the last word. */
@@ -38,12 +40,12 @@ public final class ScoreKernels {
   private static final short MAX_BOX_GAP = 127;
   private static final short MAX_BOX_SCORE = MAX_THRESHOLD - MAX_BOX_GAP * MAX_BOX_GAP;
 
-  private static final VectorSpecies<Short> SHORTS =
+  static final VectorSpecies<Short> SHORTS =
       ShortVector.SPECIES_PREFERRED.length() > BLOCK_SIZE
           ? ShortVector.SPECIES_512
           : ShortVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Integer> INTS = SHORTS.withLanes(int.class);
-  private static final int LANES = SHORTS.length();
+  static final VectorSpecies<Integer> INTS = SHORTS.withLanes(int.class);
+  static final int LANES = SHORTS.length();
 
   private ScoreKernels() {}
 
@@ -52,9 +54,11 @@ public final class ScoreKernels {
     return Math.ceilDiv(itemCount, BLOCK_SIZE);
   }
 
-  /** Returns the element of {@code terms} that multiplies by {@code multiplier} modulo 2^16. */
-  public static int packMultiplier(int multiplier) {
-    return (multiplier & 0xFFFF) * 0x10001;
+  /**
+   * Returns the low 16 bits of {@code value} twice, since an int broadcasts straight from memory.
+   */
+  public static int packPair(int value) {
+    return (value & 0xFFFF) * 0x10001;
   }
 
   /**
@@ -145,85 +149,32 @@ public final class ScoreKernels {
   /**
    * Scores {@code blockCount} blocks of boxes. A word holds the lower edge of a box on one axis in
    * its low byte and the upper edge in its high byte. A score is at most the squared distance from
-   * the box to the query box, whose edges are {@code queryEdges[2 * axis]} and the next element.
+   * the box to the query box, whose edges are {@code queryEdges[2 * axis]} and the next element, in
+   * the form of {@link #packPair}.
    */
   public static void scoreBoxes(
-      MemorySegment boxes, int axisCount, short[] queryEdges, int blockCount, short[] scores) {
+      MemorySegment boxes, int axisCount, int[] queryEdges, int blockCount, short[] scores) {
+    var zero = ShortVector.zero(SHORTS);
+    var lowByte = ShortVector.broadcast(SHORTS, (short) 0xFF);
+    var maxGap = ShortVector.broadcast(SHORTS, MAX_BOX_GAP);
+    var maxScore = ShortVector.broadcast(SHORTS, MAX_BOX_SCORE);
     for (int item = 0; item < blockCount * BLOCK_SIZE; item += LANES) {
       long offset =
           (long) (item / BLOCK_SIZE) * axisCount * WORD_BYTES
               + (long) (item % BLOCK_SIZE) * Short.BYTES;
-      ShortVector sum = ShortVector.zero(SHORTS);
+      ShortVector sum = zero;
       for (int axis = 0; axis < axisCount; axis++) {
         ShortVector edges =
             ShortVector.fromMemorySegment(
                 SHORTS, boxes, offset + (long) axis * WORD_BYTES, LITTLE_ENDIAN);
-        ShortVector below = edges.and((short) 0xFF).sub(queryEdges[2 * axis + 1]);
-        ShortVector above =
-            ShortVector.broadcast(SHORTS, queryEdges[2 * axis]).sub(edges.lanewise(LSHR, 8));
-        ShortVector gap = below.max(above).max((short) 0).min(MAX_BOX_GAP);
-        sum = gap.mul(gap).add(sum).min(MAX_BOX_SCORE);
+        var lower = IntVector.broadcast(INTS, queryEdges[2 * axis]).reinterpretAsShorts();
+        var upper = IntVector.broadcast(INTS, queryEdges[2 * axis + 1]).reinterpretAsShorts();
+        ShortVector below = edges.and(lowByte).sub(upper);
+        ShortVector above = lower.sub(edges.lanewise(LSHR, 8));
+        ShortVector gap = below.max(above).max(zero).min(maxGap);
+        sum = gap.mul(gap).add(sum).min(maxScore);
       }
       sum.intoArray(scores, item);
     }
-  }
-
-  /**
-   * Returns {@code threshold} if it selects about {@code limit} of {@code scores[from..to)} or
-   * fewer, and otherwise a lower threshold that selects about {@code limit}, and no fewer.
-   */
-  public static int limitThreshold(short[] scores, int from, int to, int threshold, int limit) {
-    int tolerated = limit + limit / 2;
-    if (to - from <= tolerated || countScores(scores, from, to, threshold) <= tolerated) {
-      return threshold;
-    }
-    int tooLow = Short.MIN_VALUE - 1;
-    int sufficient = threshold;
-    while (sufficient - tooLow > 1) {
-      int middle = (tooLow + sufficient) >> 1;
-      int count = countScores(scores, from, to, middle);
-      if (count < limit) {
-        tooLow = middle;
-      } else if (count <= tolerated) {
-        return middle;
-      } else {
-        sufficient = middle;
-      }
-    }
-    return sufficient;
-  }
-
-  private static int countScores(short[] scores, int from, int to, int threshold) {
-    if (threshold < Short.MIN_VALUE) {
-      return 0;
-    }
-    int count = 0;
-    for (int index = from; index < to; index += LANES) {
-      count +=
-          ShortVector.fromArray(SHORTS, scores, index).compare(LE, (short) threshold).trueCount();
-    }
-    return count;
-  }
-
-  /**
-   * Appends to {@code target}, at {@code targetOffset}, the indexes in {@code [from, to)} whose
-   * score is at most {@code threshold}, and marks them {@link #EXCLUDED}. Returns their number.
-   */
-  public static int takeScores(
-      short[] scores, int from, int to, int threshold, int[] target, int targetOffset) {
-    if (threshold < Short.MIN_VALUE) {
-      return 0;
-    }
-    int end = targetOffset;
-    for (int index = from; index < to; index += LANES) {
-      long mask =
-          ShortVector.fromArray(SHORTS, scores, index).compare(LE, (short) threshold).toLong();
-      for (; mask != 0; mask &= mask - 1) {
-        int selected = index + Long.numberOfTrailingZeros(mask);
-        scores[selected] = EXCLUDED;
-        target[end++] = selected;
-      }
-    }
-    return end - targetOffset;
   }
 }

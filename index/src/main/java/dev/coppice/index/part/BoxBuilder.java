@@ -21,15 +21,15 @@ final class BoxBuilder {
   private final BoxGrid grid;
   private final long[] keys;
 
-  BoxBuilder(FeatureTable table, CodeLayout layout) {
+  BoxBuilder(FeatureTable table, int[] features) {
     this.table = table;
-    axisFeatures = Arrays.copyOf(layout.features(), chooseAxisCount(table, layout.features()));
+    axisFeatures = Arrays.copyOf(features, chooseAxisCount(table, features));
     double maxRange = 0x1p-20;
     for (int feature : axisFeatures) {
       maxRange = Math.max(maxRange, (double) table.maxima()[feature] - table.minima()[feature]);
     }
     double step = maxRange / (BoxGrid.MAX_EDGE - 0.01);
-    grid = new BoxGrid(table.minima(), table.maxima(), axisFeatures.length, step);
+    grid = new BoxGrid(table.minima(), table.maxima(), axisFeatures, step);
     keys = new long[table.rowCount()];
     Arrays.setAll(keys, row -> row);
   }
@@ -100,21 +100,16 @@ final class BoxBuilder {
   }
 
   /** Returns the boxes in the layout of {@link ScoreKernels#scoreBoxes}. */
-  short[] encodeBoxes(int[] order) {
+  short[] encodeBoxes(float[][] columns) {
     int axisCount = axisFeatures.length;
-    int boxCount = ScoreKernels.getBlockCount(order.length);
+    int boxCount = ScoreKernels.getBlockCount(keys.length);
     short[] words = new short[ScoreKernels.getBlockCount(boxCount) * axisCount * BLOCK_SIZE];
     for (int box = 0; box < boxCount; box++) {
-      int end = Math.min(order.length, (box + 1) * BLOCK_SIZE);
+      int end = Math.min(keys.length, (box + 1) * BLOCK_SIZE);
       for (int axis = 0; axis < axisCount; axis++) {
         int feature = axisFeatures[axis];
-        float minimum = Float.POSITIVE_INFINITY;
-        float maximum = Float.NEGATIVE_INFINITY;
-        for (int position = box * BLOCK_SIZE; position < end; position++) {
-          float value = table.getValue(order[position], feature);
-          minimum = Math.min(minimum, value);
-          maximum = Math.max(maximum, value);
-        }
+        float minimum = Matrices.findMinimum(columns[feature], box * BLOCK_SIZE, end);
+        float maximum = Matrices.findMaximum(columns[feature], box * BLOCK_SIZE, end);
         int lowerEdge = (int) grid.getCoordinate(feature, minimum);
         int upperEdge = (int) Math.ceil(grid.getCoordinate(feature, maximum));
         words[(box / BLOCK_SIZE * axisCount + axis) * BLOCK_SIZE + box % BLOCK_SIZE] =

@@ -1,15 +1,19 @@
 package dev.coppice.index.part;
 
 /**
- * The range of each feature in a part, and the grid on which its blocks' bounding boxes lie. A box
- * covers the first {@code axisCount} features of the code layout; edge {@code e} on feature {@code
- * i} is at {@code minima[i] + e * step}.
+ * The range of each feature in a part, and the grid on which its blocks' bounding boxes lie. Edge
+ * {@code e} on feature {@code i} is at {@code minima[i] + e * step}.
  *
- * @param axisCount 0 if the part has no boxes
+ * @param features the features that a box covers; empty if the part has no boxes
  */
-public record BoxGrid(float[] minima, float[] maxima, int axisCount, double step) {
+public record BoxGrid(float[] minima, float[] maxima, int[] features, double step) {
   static final int MAX_AXIS_COUNT = 16;
   static final int MAX_EDGE = 255;
+
+  /** Returns the number of features that a box covers. */
+  public int getAxisCount() {
+    return features.length;
+  }
 
   /** Returns the grid coordinate of a feature value. */
   double getCoordinate(int feature, float value) {

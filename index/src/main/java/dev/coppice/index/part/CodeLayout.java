@@ -1,10 +1,12 @@
 package dev.coppice.index.part;
 
+import dev.coppice.index.kernel.ShortCodeKernel;
+
 /**
- * Assigns features to the bit fields of 16-bit words. Word 0 holds a row's squared norm and
- * quantization error. Then come {@code wideWordCount} words of two fields (8 + 8 bits), {@code
- * mediumWordCount} of three (6 + 5 + 5) and {@code narrowWordCount} of four (4 bits each). Fields
- * are filled from the low bits; the last may stay empty.
+ * Assigns the features of a stage to the bit fields of 16-bit words. Word 0 holds a row's squared
+ * norm and quantization error. Then come {@code wideWordCount} words of two fields (8 + 8 bits),
+ * {@code mediumWordCount} of three (6 + 5 + 5) and {@code narrowWordCount} of four (4 bits each).
+ * Fields are filled from the low bits; the last ones may stay empty.
  *
  * @param features the feature in each field, by descending variance
  */
@@ -16,9 +18,21 @@ public record CodeLayout(
   static final int MAX_NORM_CODE = (1 << NORM_BITS) - 1;
   static final int MAX_ERROR_CODE = (1 << (Short.SIZE - NORM_BITS)) - 1;
 
+  static final int SHORT_FIELD_COUNT = 3 * ShortCodeKernel.FEATURE_WORD_COUNT;
+
   private static final int[] WIDE_FIELD_BITS = {8, 8};
   private static final int[] MEDIUM_FIELD_BITS = {6, 5, 5};
   private static final int[] NARROW_FIELD_BITS = {4, 4, 4, 4};
+
+  /** Returns the layout that {@link ShortCodeKernel} scores, for up to 12 features. */
+  static CodeLayout createShort(int[] features) {
+    return new CodeLayout(features, 0, ShortCodeKernel.FEATURE_WORD_COUNT, 0);
+  }
+
+  boolean isShort() {
+    return mediumWordCount == ShortCodeKernel.FEATURE_WORD_COUNT
+        && wideWordCount + narrowWordCount == 0;
+  }
 
   /** Returns the number of words per row. */
   public int getWordCount() {

@@ -1,17 +1,19 @@
 package dev.coppice.index.part;
 
 import dev.coppice.index.kernel.FloatKernels;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Chooses the axes and the code width of a part by the bytes that a query is expected to read: a
- * shorter code has a looser bound, which sends more rows to re-ranking. How many more is measured,
- * with some of the part's rows as queries.
+ * Chooses the axes, the stages and the code width of a part by the bytes that a query is expected
+ * to read: a shorter code has a looser bound, which sends more rows to re-ranking. How many more is
+ * measured, with some of the part's rows as queries.
  */
 final class CodePlanner {
   /** A choice and its cost in bytes per row. {@code axes} is empty if the part is not rotated. */
-  record Plan(float[] axes, CodeLayout layout, double cost) {}
+  record Plan(float[] axes, int[] features, List<CodeLayout> stages, double cost) {}
 
   private static final int MIN_ROTATED_ROW_COUNT = 256;
   private static final int AXIS_SAMPLE_COUNT = 768;
@@ -29,6 +31,17 @@ final class CodePlanner {
   private static final double RERANK_COST_FACTOR = 2;
 
   private static final double RERANK_LATENCY_BYTES = 1024;
+
+  /** A byte of a short stage costs this much, because its kernel is faster. */
+  private static final double SHORT_STAGE_COST = 0.75;
+
+  /**
+   * Blocks pass a stage this many times as often as rows; less than 32, as their rows are close.
+   */
+  private static final double BLOCK_SURVIVAL_FACTOR = 6;
+
+  /** The cost of setting up a stage for a query. */
+  private static final double STAGE_BYTES = 2048;
 
   private final float[] rows;
   private final int rowCount;
@@ -55,7 +68,7 @@ final class CodePlanner {
   /** Returns the cheapest plan for normalized rows. */
   static Plan createPlan(float[] rows, int rowCount, int dimension) {
     var planner = new CodePlanner(rows, rowCount, dimension);
-    Plan plan = planner.planWords(planner.variances, sortDescending(planner.variances), 0, 0);
+    Plan plan = planner.planCode(planner.variances, sortDescending(planner.variances), 0, 0);
     return rowCount < MIN_ROTATED_ROW_COUNT ? plan : planner.tryRotation(plan);
   }
 
@@ -118,18 +131,18 @@ final class CodePlanner {
       featureVariances[count] = (float) (residualVariance / 16);
       double axisBytes = (double) count * dimension * Float.BYTES / rowCount;
       int[] order = IntStream.rangeClosed(0, count).toArray();
-      Plan plan = planWords(featureVariances, order, residualVariance, axisBytes);
+      Plan plan = planCode(featureVariances, order, residualVariance, axisBytes);
       best = plan.cost() < best.cost() ? plan : best;
     }
     if (best.cost() >= unrotated.cost()) {
       return unrotated;
     }
-    float[] chosenAxes = new float[(best.layout().features().length - 1) * dimension];
+    float[] chosenAxes = new float[(best.features().length - 1) * dimension];
     for (int axis = 0; axis < chosenAxes.length / dimension; axis++) {
       System.arraycopy(axes, axisOrder[axis] * dimension, chosenAxes, axis * dimension, dimension);
     }
     return PrincipalAxes.isOrthonormal(chosenAxes, dimension)
-        ? new Plan(chosenAxes, best.layout(), best.cost())
+        ? new Plan(chosenAxes, best.features(), best.stages(), best.cost())
         : unrotated;
   }
 
@@ -145,15 +158,51 @@ final class CodePlanner {
         Matrices.computeMeanSquares(coordinates, varianceSampleCount, stride), axisCount);
   }
 
-  /** Returns the cheapest division of the features, taken in {@code order}, into words. */
-  private Plan planWords(
+  /** Returns the cheapest code for the features, taken in {@code order}. */
+  private Plan planCode(
       float[] featureVariances, int[] order, double residualVariance, double fixedCost) {
-    int featureCount = order.length;
-    double[] prefixSums = new double[featureCount + 1];
-    for (int index = 0; index < featureCount; index++) {
+    double[] prefixSums = new double[order.length + 1];
+    for (int index = 0; index < order.length; index++) {
       prefixSums[index + 1] = prefixSums[index] + featureVariances[order[index]];
     }
-    double rerankCost = RERANK_COST_FACTOR * dimension * Float.BYTES + RERANK_LATENCY_BYTES;
+    Plan single = planSingleStage(prefixSums, order, residualVariance, fixedCost);
+    if (order.length > Codebook.MAX_STAGE_COUNT * CodeLayout.SHORT_FIELD_COUNT) {
+      return single;
+    }
+    Plan staged = planShortStages(prefixSums, order, residualVariance, fixedCost);
+    return staged.cost() < single.cost() ? staged : single;
+  }
+
+  private Plan planShortStages(
+      double[] prefixSums, int[] order, double residualVariance, double fixedCost) {
+    List<CodeLayout> stages = new ArrayList<>();
+    double cost = fixedCost;
+    double rowFraction = 1;
+    for (int from = 0; from < order.length; from += CodeLayout.SHORT_FIELD_COUNT) {
+      int to = Math.min(order.length, from + CodeLayout.SHORT_FIELD_COUNT);
+      stages.add(CodeLayout.createShort(Arrays.copyOfRange(order, from, to)));
+      double blockFraction = Math.min(1, BLOCK_SURVIVAL_FACTOR * rowFraction);
+      cost += SHORT_STAGE_COST * Short.BYTES * stages.getLast().getWordCount() * blockFraction;
+      cost += from == 0 ? 0 : STAGE_BYTES / rowCount;
+      double remainingVariance = residualVariance + prefixSums[order.length] - prefixSums[to];
+      rowFraction = estimateSurvivors(MEDIUM_DISTORTION * prefixSums[to], remainingVariance);
+    }
+    return new Plan(new float[0], order, stages, cost + getRerankCost() * rowFraction);
+  }
+
+  /** Returns the fraction of rows that pass a code with this error, which leaves out a variance. */
+  private double estimateSurvivors(double squaredError, double omittedVariance) {
+    double slack = 2 * Math.sqrt(totalVariance * squaredError) + 2 * omittedVariance;
+    return survivorFractions[(int) Math.min(BIN_COUNT, slack / totalVariance * BIN_COUNT)];
+  }
+
+  private double getRerankCost() {
+    return RERANK_COST_FACTOR * dimension * Float.BYTES + RERANK_LATENCY_BYTES;
+  }
+
+  private Plan planSingleStage(
+      double[] prefixSums, int[] order, double residualVariance, double fixedCost) {
+    int featureCount = order.length;
     int stride = Math.max(1, featureCount / 64);
     CodeLayout best = new CodeLayout(order, 0, 0, Math.ceilDiv(featureCount, 4));
     double bestCost = Double.POSITIVE_INFINITY;
@@ -166,19 +215,17 @@ final class CodePlanner {
             WIDE_DISTORTION * prefixSums[wideEnd]
                 + MEDIUM_DISTORTION * (prefixSums[mediumEnd] - prefixSums[wideEnd])
                 + NARROW_DISTORTION * (prefixSums[featureCount] - prefixSums[mediumEnd]);
-        double slack = 2 * Math.sqrt(totalVariance * squaredError) + 2 * residualVariance;
-        int bin = (int) Math.min(BIN_COUNT, slack / totalVariance * BIN_COUNT);
         double cost =
             fixedCost
-                + Short.BYTES * (wide + medium + narrow)
-                + rerankCost * survivorFractions[bin];
+                + Short.BYTES * (1 + wide + medium + narrow)
+                + getRerankCost() * estimateSurvivors(squaredError, residualVariance);
         if (cost < bestCost) {
           bestCost = cost;
           best = new CodeLayout(order, wide, medium, narrow);
         }
       }
     }
-    return new Plan(new float[0], best, bestCost);
+    return new Plan(new float[0], order, List.of(best), bestCost);
   }
 
   private static int[] sortDescending(float[] values) {

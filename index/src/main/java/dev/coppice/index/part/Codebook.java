@@ -1,22 +1,28 @@
 package dev.coppice.index.part;
 
 /**
- * The meaning of a part's codes. Feature {@code i} with code {@code c} decodes to {@code steps[i] *
- * (c - zeroCodes[i])}. With norm code {@code a} and error code {@code b}, a row's features have a
- * squared norm of at least {@code minSquaredNorm + a * normStep} and lie within {@code b *
- * errorStep} of the decoded features.
+ * The meaning of a part's codes. Each feature belongs to one stage. A scan adds up the stages in
+ * order, and drops a block as soon as the sum excludes all of its rows. Where there are several
+ * stages, all are {@link CodeLayout#isShort short}.
  *
+ * @param normStep the unit of the norm codes, which for any row sum to at most 511 over all stages
  * @param maxDecodedNorm at least the norm of any row's decoded features
- * @param maxCodeNorm at least the norm of any row's codes less the zero codes
- * @param meanError the mean distance from features to decoded features; not used in any bound
  */
-public record Codebook(
-    CodeLayout layout,
-    float[] steps,
-    int[] zeroCodes,
-    double minSquaredNorm,
-    double normStep,
-    double errorStep,
-    double maxDecodedNorm,
-    double maxCodeNorm,
-    double meanError) {}
+public record Codebook(CodeStage[] stages, double normStep, double maxDecodedNorm) {
+  /** The most stages of a part. */
+  public static final int MAX_STAGE_COUNT = 6;
+
+  /** Returns the number of words per row in the first {@code stageCount} stages. */
+  public int getWordCount(int stageCount) {
+    int wordCount = 0;
+    for (int stage = 0; stage < stageCount; stage++) {
+      wordCount += stages[stage].layout().getWordCount();
+    }
+    return wordCount;
+  }
+
+  /** Returns the number of words per row. */
+  public int getWordCount() {
+    return getWordCount(stages.length);
+  }
+}

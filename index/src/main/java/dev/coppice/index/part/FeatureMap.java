@@ -11,20 +11,35 @@ import dev.coppice.index.kernel.FloatKernels;
  * the axes leave out, less {@code meanResidual}.
  *
  * @param scale a power of two that brings the largest normalized component of the part to [1, 2)
- * @param axes row-major orthonormal rows; may be empty
+ * @param axisColumns a row-major matrix whose first {@code axisCount} columns are orthonormal
  */
-public record FeatureMap(float[] centroid, double scale, float[] axes, float meanResidual) {
-  int getAxisCount() {
-    return axes.length / centroid.length;
+public record FeatureMap(
+    float[] centroid, double scale, int axisCount, float[] axisColumns, float meanResidual) {
+  /** Creates a map from row-major orthonormal {@code axes}, which may be empty. */
+  public static FeatureMap create(
+      float[] centroid, double scale, float[] axes, float meanResidual) {
+    int axisCount = axes.length / centroid.length;
+    float[] columns = Matrices.transpose(axes, axisCount, centroid.length);
+    return new FeatureMap(centroid, scale, axisCount, columns, meanResidual);
+  }
+
+  /** Returns the {@code axes} argument of {@link #create}. */
+  public float[] copyAxes() {
+    int dimension = centroid.length;
+    int stride = Matrices.padColumnCount(axisCount);
+    float[] axes = new float[axisCount * dimension];
+    for (int index = 0; index < axes.length; index++) {
+      axes[index] = axisColumns[index % dimension * stride + index / dimension];
+    }
+    return axes;
   }
 
   int getFeatureCount() {
-    return axes.length == 0 ? centroid.length : getAxisCount() + 1;
+    return axisCount == 0 ? centroid.length : axisCount + 1;
   }
 
   /** Bounds the error of computed features, relative to the norm of the normalized vector. */
   double getRelativeError() {
-    int axisCount = getAxisCount();
     double roundoffCount = 4 * (Math.sqrt(axisCount) + 1) * (centroid.length + axisCount + 4);
     return 4 * PrincipalAxes.MAX_DEFECT + roundoffCount * FloatKernels.UNIT_ROUNDOFF;
   }
@@ -36,28 +51,30 @@ public record FeatureMap(float[] centroid, double scale, float[] axes, float mea
     }
   }
 
-  /** Returns the norm of {@code normalized} less its projection, given its coordinates. */
-  static float computeResidual(
-      float[] axes, float[] normalized, int dimension, float[] coordinates, float[] scratch) {
-    FloatKernels.combineRows(axes, axes.length / dimension, dimension, coordinates, 0, scratch, 0);
-    for (int column = 0; column < dimension; column++) {
-      scratch[column] -= normalized[column];
-    }
-    return (float) Math.sqrt(Matrices.computeSquaredNorm(scratch, 0, dimension));
-  }
-
-  /** Writes the features of a normalized vector. */
-  void computeFeatures(float[] normalized, float[] features, float[] scratch) {
-    int dimension = centroid.length;
-    int axisCount = getAxisCount();
+  /**
+   * Writes the features of a normalized query, and returns a bound on the error that it adds by
+   * taking the residual from a difference of squares. That spares a second pass over the axes.
+   */
+  double computeQueryFeatures(float[] normalized, float squaredNorm, float[] features) {
     if (axisCount == 0) {
-      System.arraycopy(normalized, 0, features, 0, dimension);
-      return;
+      System.arraycopy(normalized, 0, features, 0, centroid.length);
+      return 0;
     }
+    FloatKernels.combineRows(
+        axisColumns,
+        centroid.length,
+        Matrices.padColumnCount(axisCount),
+        normalized,
+        0,
+        features,
+        0);
+    double squaredResidual = squaredNorm;
     for (int axis = 0; axis < axisCount; axis++) {
-      features[axis] = FloatKernels.computeDot(axes, axis * dimension, normalized, 0, dimension);
+      squaredResidual -= (double) features[axis] * features[axis];
     }
-    features[axisCount] =
-        computeResidual(axes, normalized, dimension, features, scratch) - meanResidual;
+    double squaredError = getRelativeError() * squaredNorm + Float.MIN_NORMAL;
+    double residual = Math.sqrt(Math.max(0, squaredResidual));
+    features[axisCount] = (float) (residual - meanResidual);
+    return squaredError / Math.max(residual, Math.sqrt(squaredError));
   }
 }

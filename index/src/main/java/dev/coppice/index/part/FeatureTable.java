@@ -10,6 +10,9 @@ record FeatureTable(
     float[] minima,
     float[] maxima,
     float[] meanSquares) {
+  /** So many rows stay in the L1 cache while their features are read one at a time. */
+  private static final int TILE_ROW_COUNT = 32;
+
   static FeatureTable create(float[] values, int rowCount, int featureCount) {
     float[] minima = Arrays.copyOf(values, featureCount);
     float[] maxima = minima.clone();
@@ -27,6 +30,24 @@ record FeatureTable(
     for (int index = 0; index < minima.length; index++) {
       minima[index] = Math.min(minima[index], values[index]);
       maxima[index] = Math.max(maxima[index], values[index]);
+    }
+  }
+
+  /** Returns one array per feature, with the rows in the given order. */
+  float[][] createColumns(int[] order) {
+    float[][] columns = new float[featureCount][rowCount];
+    for (int from = 0; from < rowCount; from += TILE_ROW_COUNT) {
+      int to = Math.min(rowCount, from + TILE_ROW_COUNT);
+      for (int feature = 0; feature < featureCount; feature++) {
+        copyColumn(feature, order, from, to, columns[feature]);
+      }
+    }
+    return columns;
+  }
+
+  private void copyColumn(int feature, int[] order, int from, int to, float[] column) {
+    for (int position = from; position < to; position++) {
+      column[position] = getValue(order[position], feature);
     }
   }
 

@@ -1,67 +1,109 @@
 package dev.coppice.index.part;
 
 import static dev.coppice.index.kernel.ScoreKernels.TERM_STRIDE;
+import static dev.coppice.index.kernel.ScoreKernels.packPair;
 
 import dev.coppice.index.kernel.ScoreKernels;
+import dev.coppice.index.kernel.ShortCodeKernel;
 import java.lang.foreign.MemorySegment;
 
-/** A linear function of a row's codes with integer weights, in the form that the kernel takes. */
+/**
+ * A linear function of one stage's codes with integer weights, as the kernels take it. A shifted
+ * word still holds its higher fields, so each multiplier cancels the one before it.
+ */
 final class IntegerWeights {
+  /** Adding this rounds a float64 below 2^31 to an integer, which the low bits then hold. */
+  private static final double ROUNDING_BIAS = 0x1.8p52;
+
+  /** By field. An empty field holds 0, so its weight does not matter. */
+  private final int[] fieldWeights;
+
   private final int[] terms;
   private int wordCount;
+  private boolean isShort;
   private short bias;
 
   IntegerWeights(int maxFeatureCount) {
-    terms = new int[(maxFeatureCount / 2 + 2) * TERM_STRIDE];
-    terms[TERM_STRIDE - 1] = CodeLayout.NORM_BITS << 4;
+    fieldWeights = new int[maxFeatureCount + CodeLayout.SHORT_FIELD_COUNT];
+    terms = new int[(fieldWeights.length / 2 + 1) * TERM_STRIDE];
   }
 
   /** Sets the weights of the two fields of word 0, which are 0 at first. */
   void setRowWeights(int normWeight, int errorWeight) {
-    terms[0] = ScoreKernels.packMultiplier(normWeight);
-    terms[1] = ScoreKernels.packMultiplier(errorWeight - (normWeight << CodeLayout.NORM_BITS));
+    terms[0] = packPair(normWeight);
+    terms[1] = packPair(errorWeight - (normWeight << CodeLayout.NORM_BITS));
   }
 
   /**
-   * Rounds {@code weights}, one per feature, into the weights of the levels. Leaves the rounding
+   * Rounds {@code weights}, one per field, into the weights of the levels. Leaves the rounding
    * errors in {@code weights} and returns their norm.
    */
-  double roundFeatureWeights(Codebook codebook, double[] weights, int constant) {
-    CodeLayout layout = codebook.layout();
-    int[] order = layout.features();
-    wordCount = layout.getWordCount();
+  double roundFeatureWeights(CodeStage stage, double[] weights, int constant) {
+    int[] zeroCodes = stage.zeroCodes();
     double squaredError = 0;
     int biasSum = constant;
+    for (int field = 0; field < zeroCodes.length; field++) {
+      double biased = weights[field] + ROUNDING_BIAS;
+      double error = weights[field] - (biased - ROUNDING_BIAS);
+      weights[field] = error;
+      squaredError += error * error;
+      fieldWeights[field] = (int) Double.doubleToRawLongBits(biased);
+      biasSum -= fieldWeights[field] * zeroCodes[field];
+    }
+    bias = (short) biasSum;
+    isShort = stage.layout().isShort();
+    if (isShort) {
+      writeShortMultipliers();
+    } else {
+      writeTerms(stage.layout());
+    }
+    return Math.sqrt(squaredError);
+  }
+
+  private void writeShortMultipliers() {
+    for (int field = 0; field < CodeLayout.SHORT_FIELD_COUNT; field += 3) {
+      terms[field + 2] = packPair(fieldWeights[field]);
+      terms[field + 3] = packPair(fieldWeights[field + 1] - (fieldWeights[field] << 6));
+      terms[field + 4] = packPair(fieldWeights[field + 2] - (fieldWeights[field + 1] << 5));
+    }
+  }
+
+  private void writeTerms(CodeLayout layout) {
+    wordCount = layout.getWordCount();
+    terms[TERM_STRIDE - 1] = CodeLayout.NORM_BITS << 4;
     int field = 0;
     for (int word = 1; word < wordCount; word++) {
       int[] fieldBits = layout.getFieldBits(word);
-      int term = word * TERM_STRIDE;
       int shift = 0;
-      int shifts = word == wordCount - 1 ? ScoreKernels.LAST_WORD_FLAG : 0;
-      // A shifted word still holds its higher fields, so each multiplier cancels the one before.
+      int shifts = 0;
       int carried = 0;
-      terms[term] = 0;
-      terms[term + 1] = 0;
-      for (int index = 0; index < fieldBits.length && field < order.length; index++) {
-        int feature = order[field++];
-        double rounded = Math.rint(weights[feature]);
-        weights[feature] -= rounded;
-        squaredError += weights[feature] * weights[feature];
-        int weight = (int) (long) rounded;
-        biasSum -= weight * codebook.zeroCodes()[feature];
-        terms[term + index] = ScoreKernels.packMultiplier(weight - carried);
+      for (int index = 0; index < fieldBits.length; index++) {
+        int weight = fieldWeights[field++];
+        terms[word * TERM_STRIDE + index] = packPair(weight - carried);
         shifts |= shift << (4 * index);
         carried = weight << fieldBits[index];
         shift += fieldBits[index];
       }
-      terms[term + TERM_STRIDE - 1] = shifts;
+      terms[(word + 1) * TERM_STRIDE - 1] = shifts;
     }
-    bias = (short) biasSum;
-    return Math.sqrt(squaredError);
+    terms[wordCount * TERM_STRIDE - 1] |= ScoreKernels.LAST_WORD_FLAG;
   }
 
-  /** Evaluates the function modulo 2^16 on the rows of {@code blocks[from..to)}. */
-  void scoreBlocks(MemorySegment codes, int[] blocks, int from, int to, short[] scores) {
+  /**
+   * Evaluates the function modulo 2^16 on the rows of {@code blocks[0..blockCount)}. For a stage
+   * after the first, whose {@code offset} in {@code codes} is positive, it adds to {@code scores}.
+   */
+  void scoreBlocks(MemorySegment codes, long offset, int[] blocks, int blockCount, short[] scores) {
+    if (isShort) {
+      ShortCodeKernel.scoreBlocks(
+          codes, offset, terms, bias, blocks, blockCount, offset > 0, scores);
+    } else {
+      scoreBlockRange(codes, blocks, 0, blockCount, scores);
+    }
+  }
+
+  /** Evaluates the function of a code with one stage on the rows of {@code blocks[from..to)}. */
+  void scoreBlockRange(MemorySegment codes, int[] blocks, int from, int to, short[] scores) {
     ScoreKernels.scoreBlocks(codes, wordCount, terms, bias, blocks, from, to, scores);
   }
 }

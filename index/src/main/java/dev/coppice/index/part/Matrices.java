@@ -53,6 +53,24 @@ final class Matrices {
     return FloatKernels.computeDot(values, offset, values, offset, length);
   }
 
+  /** Returns the smallest of {@code values[from..to)}. */
+  static float findMinimum(float[] values, int from, int to) {
+    float minimum = Float.POSITIVE_INFINITY;
+    for (int index = from; index < to; index++) {
+      minimum = Math.min(minimum, values[index]);
+    }
+    return minimum;
+  }
+
+  /** Returns the largest of {@code values[from..to)}. */
+  static float findMaximum(float[] values, int from, int to) {
+    float maximum = Float.NEGATIVE_INFINITY;
+    for (int index = from; index < to; index++) {
+      maximum = Math.max(maximum, values[index]);
+    }
+    return maximum;
+  }
+
   /** Returns the sum of the elements. */
   static double computeSum(float[] values) {
     double sum = 0;

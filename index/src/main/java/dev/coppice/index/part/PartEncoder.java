@@ -64,7 +64,7 @@ public final class PartEncoder {
     int rowCount = rows.length;
     float meanResidual = 0;
     if (plan.axes().length > 0) {
-      int featureCount = plan.layout().features().length;
+      int featureCount = plan.features().length;
       projectRows(rowCount, plan.axes());
       if (outliers != null) {
         rowCount = removeOutliers(rows, featureCount, outliers);
@@ -74,17 +74,18 @@ public final class PartEncoder {
         projectedFeatures[row * featureCount - 1] -= meanResidual;
       }
     }
-    var featureMap = new FeatureMap(centroid, scale, plan.axes(), meanResidual);
+    var featureMap = FeatureMap.create(centroid, scale, plan.axes(), meanResidual);
     FeatureTable table =
         FeatureTable.create(
             plan.axes().length == 0 ? matrix : projectedFeatures,
             rowCount,
             featureMap.getFeatureCount());
 
-    var boxBuilder = new BoxBuilder(table, plan.layout());
+    var boxBuilder = new BoxBuilder(table, plan.features());
     int[] order = boxBuilder.orderRows();
-    var quantizer = new Quantizer(table, plan.layout());
-    Codebook codebook = quantizer.encodeRows(order);
+    float[][] columns = table.createColumns(order);
+    var quantizer = new Quantizer(table, columns, plan.stages());
+    Codebook codebook = quantizer.encodeRows();
     var model =
         new PartModel(
             rowCount,
@@ -95,7 +96,8 @@ public final class PartEncoder {
             boxBuilder.getGrid());
     int[] orderedRows = new int[rowCount];
     Arrays.setAll(orderedRows, position -> rows[order[position]]);
-    return new EncodedPart(model, orderedRows, boxBuilder.encodeBoxes(order), quantizer.getWords());
+    return new EncodedPart(
+        model, orderedRows, boxBuilder.encodeBoxes(columns), quantizer.getWords());
   }
 
   /** Fills the matrix and {@code centroid}, and returns the scale of the part. */
@@ -143,9 +145,17 @@ public final class PartEncoder {
       System.arraycopy(matrix, row * dimension, vector, 0, dimension);
       FloatKernels.combineRows(columns, dimension, coordinates.length, vector, 0, coordinates, 0);
       System.arraycopy(coordinates, 0, projectedFeatures, row * featureCount, axisCount);
-      projectedFeatures[row * featureCount + axisCount] =
-          FeatureMap.computeResidual(axes, vector, dimension, coordinates, scratch);
+      projectedFeatures[row * featureCount + axisCount] = computeResidual(axes, coordinates);
     }
+  }
+
+  /** Returns the norm of {@code vector} less its projection, given its coordinates. */
+  private float computeResidual(float[] axes, float[] coordinates) {
+    FloatKernels.combineRows(axes, axes.length / dimension, dimension, coordinates, 0, scratch, 0);
+    for (int column = 0; column < dimension; column++) {
+      scratch[column] -= vector[column];
+    }
+    return (float) Math.sqrt(Matrices.computeSquaredNorm(scratch, 0, dimension));
   }
 
   private float computeMeanResidual(int rowCount, int featureCount) {

@@ -22,13 +22,18 @@ public record PartModel(
 
   /** Returns the size of the codes. */
   public long getCodeBytes() {
-    return (long) getBlockCount() * codebook.layout().getWordCount() * ScoreKernels.WORD_BYTES;
+    return getStageOffset(codebook.stages().length);
+  }
+
+  /** Returns the offset of a stage within the codes. All blocks of a stage are contiguous. */
+  long getStageOffset(int stage) {
+    return (long) getBlockCount() * codebook.getWordCount(stage) * ScoreKernels.WORD_BYTES;
   }
 
   /** Returns the size of the boxes. */
   public long getBoxBytes() {
     return (long) ScoreKernels.getBlockCount(getBlockCount())
-        * boxGrid.axisCount()
+        * boxGrid.getAxisCount()
         * ScoreKernels.WORD_BYTES;
   }
 }

@@ -4,8 +4,13 @@ import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.kernel.ScoreKernels;
+import java.util.Arrays;
+import java.util.List;
 
-/** Encodes the features of one part into blocks of words. */
+/**
+ * Encodes the features of one part into blocks of words. It works one feature at a time, so that
+ * its loops run over rows, where the compiler vectorizes them without changing any result.
+ */
 final class Quantizer {
   /** By field width: the half range in standard deviations that is best for a normal feature. */
   private static final float[] CLIP_DEVIATIONS = {0, 0, 0, 0, 2.55f, 3.0f, 3.4f, 0, 4.5f};
@@ -16,144 +21,180 @@ final class Quantizer {
    */
   private static final double MIN_RELATIVE_STEP = 1.0 / 256;
 
-  /** Adding this and subtracting it again rounds a small float32 to an integer. */
+  /** Adding this rounds a small float32 to an integer, which the low bits then hold. */
   private static final float ROUNDING_BIAS = 0x1.8p23f;
 
   private final FeatureTable table;
-  private final CodeLayout layout;
-  private final int featureCount;
-  private final float[] steps;
-  private final int[] zeroCodes;
-  private final float[] minLevels;
-  private final float[] maxLevels;
+  private final float[][] columns;
+  private final List<CodeLayout> layouts;
+  private final int rowCount;
+  private final double roundoff;
   private final short[] words;
+  private int wordOffset;
 
-  Quantizer(FeatureTable table, CodeLayout layout) {
+  // By row. The decoded norms cover all stages so far; the others cover the current stage or word.
+  private final float[] squaredDecodedNorms;
+  private final float[] squaredErrors;
+  private final float[] squaredLevelNorms;
+  private final float[] levels;
+  private final int[] rowWords;
+
+  /** Prepares to encode {@code columns}, the features of {@code table} in their stored order. */
+  Quantizer(FeatureTable table, float[][] columns, List<CodeLayout> layouts) {
     this.table = table;
-    this.layout = layout;
-    featureCount = table.featureCount();
-    steps = new float[featureCount];
-    zeroCodes = new int[featureCount];
-    minLevels = new float[featureCount];
-    maxLevels = new float[featureCount];
-    int blockCount = ScoreKernels.getBlockCount(table.rowCount());
-    words = new short[blockCount * layout.getWordCount() * BLOCK_SIZE];
+    this.columns = columns;
+    this.layouts = layouts;
+    rowCount = table.rowCount();
+    roundoff = FloatKernels.getRelativeError(columns.length);
+    int paddedRowCount = ScoreKernels.getBlockCount(rowCount) * BLOCK_SIZE;
+    int wordCount = 0;
+    for (CodeLayout layout : layouts) {
+      wordCount += layout.getWordCount();
+    }
+    words = new short[paddedRowCount * wordCount];
+    squaredDecodedNorms = new float[rowCount];
+    squaredErrors = new float[rowCount];
+    squaredLevelNorms = new float[rowCount];
+    levels = new float[rowCount];
+    rowWords = new int[paddedRowCount];
   }
 
-  /** Returns the words that {@link #encodeRows} wrote. */
+  /** Returns the words that {@link #encodeRows} wrote, stage after stage. */
   short[] getWords() {
     return words;
   }
 
-  /** Encodes the rows of the table in the given order. */
-  Codebook encodeRows(int[] order) {
-    int rowCount = order.length;
-    double roundoff = FloatKernels.getRelativeError(featureCount);
+  /** Encodes all stages. */
+  Codebook encodeRows() {
     float[] squaredNorms = new float[rowCount];
-    float minSquaredNorm = Float.POSITIVE_INFINITY;
-    float maxSquaredNorm = 0;
-    for (int row = 0; row < rowCount; row++) {
-      squaredNorms[row] =
-          Matrices.computeSquaredNorm(table.values(), row * featureCount, featureCount);
-      minSquaredNorm = Math.min(minSquaredNorm, squaredNorms[row]);
-      maxSquaredNorm = Math.max(maxSquaredNorm, squaredNorms[row]);
+    float[][] stageSquaredNorms = new float[layouts.size()][rowCount];
+    double[] normBases = new double[layouts.size()];
+    double normBaseSum = 0;
+    for (int stage = 0; stage < layouts.size(); stage++) {
+      for (int feature : layouts.get(stage).features()) {
+        addSquares(columns[feature], 1, stageSquaredNorms[stage]);
+        addSquares(columns[feature], 1, squaredNorms);
+      }
+      normBases[stage] =
+          Matrices.findMinimum(stageSquaredNorms[stage], 0, rowCount) * (1 - roundoff);
+      normBaseSum += normBases[stage];
     }
     // The floor of 1 covers underflow, and parts whose features are all nearly zero.
-    double maxNorm = Math.max(1, Math.sqrt(maxSquaredNorm * (1 + roundoff)));
-    chooseSteps((float) (MIN_RELATIVE_STEP * maxNorm));
-
-    float[] features = new float[featureCount];
-    float[] levels = new float[featureCount];
-    float[] decoded = new float[featureCount];
-    double[] errors = new double[rowCount];
-    double maxError = 0;
-    double errorSum = 0;
-    float maxSquaredLevelNorm = 0;
-    float maxSquaredDecodedNorm = 0;
-    for (int position = 0; position < rowCount; position++) {
-      System.arraycopy(table.values(), order[position] * featureCount, features, 0, featureCount);
-      quantizeRow(features, levels, decoded);
-      packRow(position, levels);
-      errors[position] =
-          Math.sqrt(Matrices.computeSquaredNorm(features, 0, featureCount) * (1 + roundoff))
-              + 4 * FloatKernels.UNIT_ROUNDOFF * maxNorm;
-      maxError = Math.max(maxError, errors[position]);
-      errorSum += errors[position];
-      maxSquaredLevelNorm =
-          Math.max(maxSquaredLevelNorm, Matrices.computeSquaredNorm(levels, 0, featureCount));
-      maxSquaredDecodedNorm =
-          Math.max(maxSquaredDecodedNorm, Matrices.computeSquaredNorm(decoded, 0, featureCount));
+    double maxNorm = Math.max(1, findMaxNorm(squaredNorms));
+    double normStep = (maxNorm * maxNorm - normBaseSum) / CodeLayout.MAX_NORM_CODE;
+    var stages = new CodeStage[layouts.size()];
+    for (int stage = 0; stage < stages.length; stage++) {
+      stages[stage] = encodeFeatures(layouts.get(stage), normBases[stage], maxNorm);
+      encodeNormsAndErrors(stages[stage], stageSquaredNorms[stage], normStep, maxNorm);
+      wordOffset += rowWords.length * layouts.get(stage).getWordCount();
     }
-
-    double normBase = minSquaredNorm * (1 - roundoff);
-    double normStep = (maxNorm * maxNorm - normBase) / CodeLayout.MAX_NORM_CODE;
-    double errorStep = maxError / (CodeLayout.MAX_ERROR_CODE - 0.01);
-    for (int position = 0; position < rowCount; position++) {
-      int normCode = (int) ((squaredNorms[order[position]] * (1 - roundoff) - normBase) / normStep);
-      int errorCode = (int) (errors[position] / errorStep) + 1;
-      words[getWordIndex(position)] = (short) (normCode | errorCode << CodeLayout.NORM_BITS);
-    }
-    return new Codebook(
-        layout,
-        steps,
-        zeroCodes,
-        normBase,
-        normStep,
-        errorStep,
-        Math.sqrt(maxSquaredDecodedNorm * (1 + roundoff)),
-        Math.sqrt(maxSquaredLevelNorm * (1 + roundoff)),
-        errorSum / rowCount);
+    return new Codebook(stages, normStep, findMaxNorm(squaredDecodedNorms));
   }
 
-  private void chooseSteps(float minStep) {
+  private CodeStage encodeFeatures(CodeLayout layout, double normBase, double maxNorm) {
+    int[] features = layout.features();
+    float[] steps = new float[features.length];
+    int[] zeroCodes = new int[features.length];
+    Arrays.fill(squaredErrors, 0);
+    Arrays.fill(squaredLevelNorms, 0);
     int field = 0;
     for (int word = 1; word < layout.getWordCount(); word++) {
+      int shift = 0;
       for (int bits : layout.getFieldBits(word)) {
-        if (field < featureCount) {
-          int feature = layout.features()[field++];
+        if (field < features.length) {
+          int feature = features[field];
           int maxCode = (1 << bits) - 1;
           float limit = CLIP_DEVIATIONS[bits] * (float) Math.sqrt(table.meanSquares()[feature]);
           float low = Math.clamp(table.minima()[feature], -limit, 0);
           float high = Math.clamp(table.maxima()[feature], 0, limit);
-          float step = Math.max(minStep, (high - low) / maxCode);
-          steps[feature] = step;
-          zeroCodes[feature] =
-              Math.clamp(Math.round((maxCode - (low + high) / step) / 2), 0, maxCode);
-          minLevels[feature] = (float) -zeroCodes[feature];
-          maxLevels[feature] = (float) (maxCode - zeroCodes[feature]);
-        }
-      }
-    }
-  }
-
-  /** Writes the levels and their decoded values, and leaves the errors in {@code features}. */
-  private void quantizeRow(float[] features, float[] levels, float[] decoded) {
-    for (int feature = 0; feature < featureCount; feature++) {
-      float level = features[feature] / steps[feature] + ROUNDING_BIAS - ROUNDING_BIAS;
-      levels[feature] = Math.min(Math.max(level, minLevels[feature]), maxLevels[feature]);
-      decoded[feature] = levels[feature] * steps[feature];
-      features[feature] -= decoded[feature];
-    }
-  }
-
-  private void packRow(int position, float[] levels) {
-    int wordIndex = getWordIndex(position);
-    int field = 0;
-    for (int word = 1; word < layout.getWordCount(); word++) {
-      int packed = 0;
-      int shift = 0;
-      for (int bits : layout.getFieldBits(word)) {
-        if (field < featureCount) {
-          int feature = layout.features()[field++];
-          packed |= ((int) levels[feature] + zeroCodes[feature]) << shift;
+          float step = Math.max((float) (MIN_RELATIVE_STEP * maxNorm), (high - low) / maxCode);
+          int zeroCode = Math.clamp(Math.round((maxCode - (low + high) / step) / 2), 0, maxCode);
+          computeLevels(columns[feature], step, (float) -zeroCode, (float) (maxCode - zeroCode));
+          addSquaredErrors(columns[feature], step);
+          addSquares(levels, 1, squaredLevelNorms);
+          addSquares(levels, step, squaredDecodedNorms);
+          packLevels(zeroCode, shift);
+          steps[field] = step;
+          zeroCodes[field++] = zeroCode;
           shift += bits;
         }
       }
-      words[wordIndex + word * BLOCK_SIZE] = (short) packed;
+      storeWord(layout, word);
+    }
+    double maxError = boundError(Matrices.findMaximum(squaredErrors, 0, rowCount), maxNorm);
+    return new CodeStage(
+        layout,
+        steps,
+        zeroCodes,
+        normBase,
+        maxError / (CodeLayout.MAX_ERROR_CODE - 0.01),
+        findMaxNorm(squaredLevelNorms),
+        computeMeanError());
+  }
+
+  private void encodeNormsAndErrors(
+      CodeStage stage, float[] squaredNorms, double normStep, double maxNorm) {
+    for (int row = 0; row < rowCount; row++) {
+      int normCode =
+          (int) ((squaredNorms[row] * (1 - roundoff) - stage.minSquaredNorm()) / normStep);
+      int errorCode = (int) (boundError(squaredErrors[row], maxNorm) / stage.errorStep()) + 1;
+      rowWords[row] = normCode | errorCode << CodeLayout.NORM_BITS;
+    }
+    storeWord(stage.layout(), 0);
+  }
+
+  private double boundError(float squaredError, double maxNorm) {
+    return Math.sqrt(squaredError * (1 + roundoff)) + 4 * FloatKernels.UNIT_ROUNDOFF * maxNorm;
+  }
+
+  private double findMaxNorm(float[] squaredNorms) {
+    return Math.sqrt(Matrices.findMaximum(squaredNorms, 0, rowCount) * (1 + roundoff));
+  }
+
+  private double computeMeanError() {
+    double sum = 0;
+    for (float squaredError : squaredErrors) {
+      sum += Math.sqrt(squaredError);
+    }
+    return sum / rowCount;
+  }
+
+  private void computeLevels(float[] column, float step, float minLevel, float maxLevel) {
+    float inverseStep = 1 / step;
+    for (int row = 0; row < levels.length; row++) {
+      float level = column[row] * inverseStep + ROUNDING_BIAS - ROUNDING_BIAS;
+      levels[row] = Math.min(Math.max(level, minLevel), maxLevel);
     }
   }
 
-  private int getWordIndex(int position) {
-    return position / BLOCK_SIZE * layout.getWordCount() * BLOCK_SIZE + position % BLOCK_SIZE;
+  private void addSquaredErrors(float[] column, float step) {
+    for (int row = 0; row < levels.length; row++) {
+      float error = column[row] - levels[row] * step;
+      squaredErrors[row] += error * error;
+    }
+  }
+
+  private static void addSquares(float[] values, float factor, float[] sums) {
+    for (int row = 0; row < sums.length; row++) {
+      float value = values[row] * factor;
+      sums[row] += value * value;
+    }
+  }
+
+  private void packLevels(int zeroCode, int shift) {
+    float bias = ROUNDING_BIAS + (float) zeroCode;
+    for (int row = 0; row < levels.length; row++) {
+      rowWords[row] |= (Float.floatToRawIntBits(levels[row] + bias) & 0xFF) << shift;
+    }
+  }
+
+  /** Moves {@code rowWords} to one word of the current stage. */
+  private void storeWord(CodeLayout layout, int word) {
+    int blockStride = layout.getWordCount() * BLOCK_SIZE;
+    int start = wordOffset + word * BLOCK_SIZE;
+    for (int row = 0; row < rowWords.length; row++) {
+      words[start + row / BLOCK_SIZE * blockStride + row % BLOCK_SIZE] = (short) rowWords[row];
+    }
+    Arrays.fill(rowWords, 0);
   }
 }

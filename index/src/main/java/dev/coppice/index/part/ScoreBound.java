@@ -37,6 +37,16 @@ public final class ScoreBound {
     this.expectedSlack = expectedSlack;
   }
 
+  /** Makes this bound equal to {@code other}. */
+  public void copyFrom(ScoreBound other) {
+    set(
+        other.featureScale,
+        other.featureError,
+        other.scoreScale,
+        other.scoreOffset,
+        other.expectedSlack);
+  }
+
   /** Returns the threshold that selects every item within the radius. */
   public int getThreshold(double squaredRadius) {
     return computeThreshold(squaredRadius, 0);
@@ -51,6 +61,6 @@ public final class ScoreBound {
     double squaredFeatureRadius =
         getSquaredFeatureRadius(squaredRadius, featureScale, featureError);
     double threshold = Math.floor(scoreScale * squaredFeatureRadius + scoreOffset - slack);
-    return Math.clamp((long) threshold, Short.MIN_VALUE - 1, ScoreKernels.MAX_THRESHOLD);
+    return Math.clamp((long) threshold, Short.MIN_VALUE, ScoreKernels.MAX_THRESHOLD);
   }
 }

@@ -1,7 +1,7 @@
 package dev.coppice.index.part;
 
 /** Packs a float and a non-negative payload into a long that sorts by the float. */
-final class SortKeys {
+public final class SortKeys {
   private SortKeys() {}
 
   static long createKey(float value, int payload) {
@@ -14,7 +14,7 @@ final class SortKeys {
   }
 
   /** Reorders the distinct {@code keys[from..to)} so that the smallest precede {@code split}. */
-  static void partitionAt(long[] keys, int from, int to, int split) {
+  public static void partitionAt(long[] keys, int from, int to, int split) {
     int low = from;
     int high = to;
     while (low < split && split < high) {

@@ -56,7 +56,12 @@ public final class DeletionBitmap {
 
   /** Returns whether a row is deleted. */
   public boolean contains(int row) {
-    return (getWord(row >>> 6) >>> row & 1) != 0;
+    return getBit(row) != 0;
+  }
+
+  /** Returns 1 if a row is deleted and otherwise 0, for loops without branches. */
+  public int getBit(int row) {
+    return (int) (getWord(row >>> 6) >>> row) & 1;
   }
 
   /** Returns the bits of rows {@code 64 * index} and up. */

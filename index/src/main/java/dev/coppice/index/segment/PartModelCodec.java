@@ -2,70 +2,129 @@ package dev.coppice.index.segment;
 
 import dev.coppice.index.part.BoxGrid;
 import dev.coppice.index.part.CodeLayout;
+import dev.coppice.index.part.CodeStage;
 import dev.coppice.index.part.Codebook;
 import dev.coppice.index.part.FeatureMap;
 import dev.coppice.index.part.PartModel;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Stores a {@link PartModel} as its components in declaration order, depth first, little-endian. An
- * array is an int32 length and its elements.
+ * array is an int32 length and its elements. The axes are stored as one array of rows.
  */
 final class PartModelCodec {
-  /** Seven int32 array lengths, six other 32-bit values and ten float64 values. */
-  private static final int FIXED_BYTES = 13 * Integer.BYTES + 10 * Double.BYTES;
+  /** Six int32 array lengths, two other 32-bit values and six float64 values. */
+  private static final int FIXED_BYTES = 8 * Integer.BYTES + 6 * Double.BYTES;
+
+  /** Three int32 array lengths, three word counts and four float64 values. */
+  private static final int FIXED_STAGE_BYTES = 6 * Integer.BYTES + 4 * Double.BYTES;
 
   private PartModelCodec() {}
 
   static int getByteCount(PartModel model) {
     FeatureMap map = model.featureMap();
-    int featureCount = model.codebook().steps().length;
+    BoxGrid grid = model.boxGrid();
+    int elementCount =
+        (1 + map.axisCount()) * map.centroid().length
+            + 5 * grid.minima().length
+            + grid.getAxisCount();
     return FIXED_BYTES
-        + Float.BYTES * (map.centroid().length + map.axes().length + 5 * featureCount);
+        + FIXED_STAGE_BYTES * model.codebook().stages().length
+        + Float.BYTES * elementCount;
   }
 
   static void writeModel(PartModel model, ByteBuffer buffer) {
     buffer.putInt(model.rowCount()).putDouble(model.radius()).putDouble(model.residualVariance());
     FeatureMap map = model.featureMap();
     writeFloats(map.centroid(), buffer).putDouble(map.scale());
-    writeFloats(map.axes(), buffer).putFloat(map.meanResidual());
+    writeFloats(map.copyAxes(), buffer).putFloat(map.meanResidual());
     Codebook codebook = model.codebook();
-    CodeLayout layout = codebook.layout();
+    buffer.putInt(codebook.stages().length);
+    for (CodeStage stage : codebook.stages()) {
+      writeStage(stage, buffer);
+    }
+    buffer.putDouble(codebook.normStep()).putDouble(codebook.maxDecodedNorm());
+    BoxGrid grid = model.boxGrid();
+    writeFloats(grid.minima(), buffer);
+    writeFloats(grid.maxima(), buffer);
+    writeInts(grid.features(), buffer).putDouble(grid.step());
+  }
+
+  private static void writeStage(CodeStage stage, ByteBuffer buffer) {
+    CodeLayout layout = stage.layout();
     writeInts(layout.features(), buffer)
         .putInt(layout.wideWordCount())
         .putInt(layout.mediumWordCount())
         .putInt(layout.narrowWordCount());
-    writeFloats(codebook.steps(), buffer);
-    writeInts(codebook.zeroCodes(), buffer)
-        .putDouble(codebook.minSquaredNorm())
-        .putDouble(codebook.normStep())
-        .putDouble(codebook.errorStep())
-        .putDouble(codebook.maxDecodedNorm())
-        .putDouble(codebook.maxCodeNorm())
-        .putDouble(codebook.meanError());
-    BoxGrid grid = model.boxGrid();
-    writeFloats(grid.minima(), buffer);
-    writeFloats(grid.maxima(), buffer).putInt(grid.axisCount()).putDouble(grid.step());
+    writeFloats(stage.steps(), buffer);
+    writeInts(stage.zeroCodes(), buffer)
+        .putDouble(stage.minSquaredNorm())
+        .putDouble(stage.errorStep())
+        .putDouble(stage.maxCodeNorm())
+        .putDouble(stage.meanError());
   }
 
-  static PartModel readModel(ByteBuffer buffer) {
-    return new PartModel(
-        buffer.getInt(),
-        buffer.getDouble(),
-        buffer.getDouble(),
-        new FeatureMap(
-            readFloats(buffer), buffer.getDouble(), readFloats(buffer), buffer.getFloat()),
-        new Codebook(
-            new CodeLayout(readInts(buffer), buffer.getInt(), buffer.getInt(), buffer.getInt()),
-            readFloats(buffer),
-            readInts(buffer),
-            buffer.getDouble(),
-            buffer.getDouble(),
-            buffer.getDouble(),
-            buffer.getDouble(),
-            buffer.getDouble(),
-            buffer.getDouble()),
-        new BoxGrid(readFloats(buffer), readFloats(buffer), buffer.getInt(), buffer.getDouble()));
+  /** Reads a model and leaves {@code buffer} at its end. */
+  static PartModel readModel(int formatVersion, ByteBuffer buffer) {
+    int rowCount = buffer.getInt();
+    double radius = buffer.getDouble();
+    double residualVariance = buffer.getDouble();
+    FeatureMap map =
+        FeatureMap.create(
+            readFloats(buffer), buffer.getDouble(), readFloats(buffer), buffer.getFloat());
+    Codebook codebook = formatVersion == 2 ? readVersion2Codebook(buffer) : readCodebook(buffer);
+    float[] minima = readFloats(buffer);
+    float[] maxima = readFloats(buffer);
+    int[] boxFeatures =
+        formatVersion == 2
+            ? Arrays.copyOf(codebook.stages()[0].layout().features(), buffer.getInt())
+            : readInts(buffer);
+    var grid = new BoxGrid(minima, maxima, boxFeatures, buffer.getDouble());
+    return new PartModel(rowCount, radius, residualVariance, map, codebook, grid);
+  }
+
+  private static Codebook readCodebook(ByteBuffer buffer) {
+    var stages = new CodeStage[Objects.checkIndex(buffer.getInt(), Codebook.MAX_STAGE_COUNT + 1)];
+    for (int index = 0; index < stages.length; index++) {
+      stages[index] =
+          new CodeStage(
+              readLayout(buffer),
+              readFloats(buffer),
+              readInts(buffer),
+              buffer.getDouble(),
+              buffer.getDouble(),
+              buffer.getDouble(),
+              buffer.getDouble());
+    }
+    return new Codebook(stages, buffer.getDouble(), buffer.getDouble());
+  }
+
+  /** Version 2 has one stage, whose steps and zero codes are in feature order. */
+  private static Codebook readVersion2Codebook(ByteBuffer buffer) {
+    CodeLayout layout = readLayout(buffer);
+    float[] stepsByFeature = readFloats(buffer);
+    int[] zeroCodesByFeature = readInts(buffer);
+    float[] steps = new float[stepsByFeature.length];
+    int[] zeroCodes = new int[steps.length];
+    for (int field = 0; field < steps.length; field++) {
+      steps[field] = stepsByFeature[layout.features()[field]];
+      zeroCodes[field] = zeroCodesByFeature[layout.features()[field]];
+    }
+    double minSquaredNorm = buffer.getDouble();
+    double normStep = buffer.getDouble();
+    double errorStep = buffer.getDouble();
+    double maxDecodedNorm = buffer.getDouble();
+    double maxCodeNorm = buffer.getDouble();
+    double meanError = buffer.getDouble();
+    var stage =
+        new CodeStage(layout, steps, zeroCodes, minSquaredNorm, errorStep, maxCodeNorm, meanError);
+    return new Codebook(new CodeStage[] {stage}, normStep, maxDecodedNorm);
+  }
+
+  private static CodeLayout readLayout(ByteBuffer buffer) {
+    return new CodeLayout(readInts(buffer), buffer.getInt(), buffer.getInt(), buffer.getInt());
   }
 
   private static ByteBuffer writeFloats(float[] values, ByteBuffer buffer) {

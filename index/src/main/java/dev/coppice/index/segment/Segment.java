@@ -2,11 +2,12 @@ package dev.coppice.index.segment;
 
 import static dev.coppice.index.segment.SegmentLayout.FLOAT;
 import static dev.coppice.index.segment.SegmentLayout.INT;
-import static dev.coppice.index.segment.SegmentLayout.KEY_BYTES;
 import static dev.coppice.index.segment.SegmentLayout.LONG;
 
+import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.part.PartModel;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,9 @@ public final class Segment implements RowSource {
   private final long maxId;
   private final long hashSeed;
   private final MemorySegment vectors;
-  private final MemorySegment keys;
+  private final SegmentLayout layout;
+  private final long keysOffset;
+  private final long keyBytes;
   private final MemorySegment idTable;
   private final MemorySegment filter;
   private final int filterWordCount;
@@ -49,10 +52,11 @@ public final class Segment implements RowSource {
     minId = file.get(LONG, SegmentLayout.MIN_ID_OFFSET);
     maxId = file.get(LONG, SegmentLayout.MAX_ID_OFFSET);
     hashSeed = file.get(LONG, SegmentLayout.HASH_SEED_OFFSET);
-    var layout = new SegmentLayout(dimension, rowCount);
+    layout = new SegmentLayout(file.get(INT, SegmentLayout.VERSION_OFFSET), dimension, rowCount);
     slotCount = layout.getSlotCount();
-    vectors = file.asSlice(SegmentLayout.HEADER_BYTES, rowCount * layout.getVectorBytes());
-    keys = file.asSlice(layout.getKeysOffset(), (long) rowCount * KEY_BYTES);
+    vectors = file.asSlice(SegmentLayout.HEADER_BYTES, (long) rowCount * layout.getVectorBytes());
+    keysOffset = layout.getKeysOffset();
+    keyBytes = layout.getKeyBytes();
     idTable = file.asSlice(layout.getIdTableOffset(), (long) slotCount * Integer.BYTES);
     filterWordCount = layout.getFilterWordCount();
     filter = file.asSlice(layout.getFilterOffset(), (long) filterWordCount * Long.BYTES);
@@ -70,10 +74,9 @@ public final class Segment implements RowSource {
     long offset = partsOffset;
     int firstRow = 0;
     for (int index = 0; index < file.get(INT, SegmentLayout.PART_COUNT_OFFSET); index++) {
-      PartModel model =
-          PartModelCodec.readModel(
-              file.asSlice(offset).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN));
-      offset = SegmentLayout.alignOffset(offset + PartModelCodec.getByteCount(model));
+      ByteBuffer buffer = file.asSlice(offset).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+      PartModel model = PartModelCodec.readModel(layout.formatVersion(), buffer);
+      offset = SegmentLayout.alignOffset(offset + buffer.position());
       MemorySegment boxes = file.asSlice(offset, model.getBoxBytes());
       MemorySegment codes = file.asSlice(offset + boxes.byteSize(), model.getCodeBytes());
       parts.add(new Part(model, firstRow, boxes, codes));
@@ -93,13 +96,28 @@ public final class Segment implements RowSource {
           "size=%d is less than a header".formatted(file.byteSize()));
     }
     checkField("magic", file.get(INT, SegmentLayout.MAGIC_OFFSET), SegmentLayout.MAGIC);
-    checkField(
-        "formatVersion", file.get(INT, SegmentLayout.VERSION_OFFSET), SegmentLayout.FORMAT_VERSION);
+    int formatVersion = file.get(INT, SegmentLayout.VERSION_OFFSET);
+    if (formatVersion != SegmentLayout.MIN_FORMAT_VERSION) {
+      checkField("formatVersion", formatVersion, SegmentLayout.FORMAT_VERSION);
+    }
     checkField("size", file.byteSize(), file.get(LONG, SegmentLayout.FILE_SIZE_OFFSET));
     checkField(
         "checksum",
         SegmentLayout.computeChecksum(file),
         file.get(INT, SegmentLayout.CHECKSUM_OFFSET));
+  }
+
+  /**
+   * Reads the whole file again.
+   *
+   * @throws CorruptSegmentException if it has changed
+   */
+  public void verifyFile() {
+    try {
+      checkFile(file);
+    } catch (IllegalArgumentException cause) {
+      throw new CorruptSegmentException(fileId, cause);
+    }
   }
 
   private static void checkField(String name, long actual, long expected) {
@@ -133,7 +151,7 @@ public final class Segment implements RowSource {
     return vectors;
   }
 
-  /** Returns the number of parts, which is 0 if the segment has no codes. */
+  @Override
   public int getPartCount() {
     return radii.length;
   }
@@ -165,12 +183,32 @@ public final class Segment implements RowSource {
 
   @Override
   public long getId(int row) {
-    return keys.get(LONG, (long) row * KEY_BYTES);
+    return file.get(LONG, getKeyOffset(row));
   }
 
   @Override
   public long getVersion(int row) {
-    return keys.get(LONG, (long) row * KEY_BYTES + Long.BYTES);
+    return file.get(LONG, getKeyOffset(row) + Long.BYTES);
+  }
+
+  private long getKeyOffset(int row) {
+    return keysOffset + row * keyBytes;
+  }
+
+  @Override
+  public void verifyRow(int row, RowChecksum rowChecksum) {
+    if (!layout.hasRowChecksums()) {
+      return;
+    }
+    long keyOffset = getKeyOffset(row);
+    int actual =
+        rowChecksum.computeChecksum(
+            file, layout.getVectorOffset(row), layout.getVectorBytes(), keyOffset);
+    int expected = file.get(INT, keyOffset + SegmentLayout.ROW_CHECKSUM_OFFSET);
+    if (actual != expected) {
+      throw new CorruptSegmentException(
+          fileId, "row=%d has checksum=%d, expected %d".formatted(row, actual, expected));
+    }
   }
 
   @Override

@@ -17,14 +17,16 @@ import java.util.zip.CRC32C;
  *          24 int64 file size       32 int64 lowest id (signed)
  *          40 int64 highest id      48 int64 hash seed
  * vectors  float32[row count][dimension]
- * keys     {int64 id, int64 version}[row count]
+ * keys     {int64 id, int64 version, int32 CRC32C of the vector, id and version}[row count]
  * id table int32[row count * 3 / 2 + 1], linear probing: 0 is empty, else the low 22 bits are
  *          the row plus 1 and the high 10 bits are those bits of the id's hash
  * filter   int64[row count / 5 + 1], a Bloom filter in which each id sets four bits of one word
  * per part its model ({@link PartModelCodec}), its boxes, its codes; parts own consecutive rows
  * </pre>
+ *
+ * <p>Format version 2 is still read. Its keys have no checksum, and its codes have one stage.
  */
-record SegmentLayout(int dimension, int rowCount) {
+record SegmentLayout(int formatVersion, int dimension, int rowCount) {
   static final ValueLayout.OfShort SHORT =
       ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   static final ValueLayout.OfInt INT =
@@ -35,7 +37,8 @@ record SegmentLayout(int dimension, int rowCount) {
       ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   static final int MAGIC = 0x47455343;
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
+  static final int MIN_FORMAT_VERSION = 2;
   static final int ALIGNMENT_BYTES = 64;
 
   static final int MAGIC_OFFSET = 0;
@@ -50,7 +53,7 @@ record SegmentLayout(int dimension, int rowCount) {
   static final int HASH_SEED_OFFSET = 48;
   static final int HEADER_BYTES = 64;
 
-  static final int KEY_BYTES = 2 * Long.BYTES;
+  static final int ROW_CHECKSUM_OFFSET = 2 * Long.BYTES;
   static final int SLOT_ROW_MASK = (1 << 22) - 1;
 
   /** The checksum is computed in slices, so that no single call delays a safepoint. */
@@ -91,16 +94,28 @@ record SegmentLayout(int dimension, int rowCount) {
     return rowCount + rowCount / 2 + 1;
   }
 
-  long getVectorBytes() {
-    return (long) dimension * Float.BYTES;
+  int getVectorBytes() {
+    return dimension * Float.BYTES;
+  }
+
+  long getVectorOffset(int row) {
+    return HEADER_BYTES + (long) row * getVectorBytes();
+  }
+
+  boolean hasRowChecksums() {
+    return formatVersion > 2;
+  }
+
+  int getKeyBytes() {
+    return ROW_CHECKSUM_OFFSET + (hasRowChecksums() ? Integer.BYTES : 0);
   }
 
   long getKeysOffset() {
-    return alignOffset(HEADER_BYTES + rowCount * getVectorBytes());
+    return alignOffset(getVectorOffset(rowCount));
   }
 
   long getIdTableOffset() {
-    return alignOffset(getKeysOffset() + (long) rowCount * KEY_BYTES);
+    return alignOffset(getKeysOffset() + (long) rowCount * getKeyBytes());
   }
 
   int getFilterWordCount() {

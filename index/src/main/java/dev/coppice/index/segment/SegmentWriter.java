@@ -2,7 +2,6 @@ package dev.coppice.index.segment;
 
 import static dev.coppice.index.segment.SegmentLayout.FLOAT;
 import static dev.coppice.index.segment.SegmentLayout.INT;
-import static dev.coppice.index.segment.SegmentLayout.KEY_BYTES;
 import static dev.coppice.index.segment.SegmentLayout.LONG;
 import static dev.coppice.index.segment.SegmentLayout.SHORT;
 
@@ -30,7 +29,7 @@ public final class SegmentWriter {
   public SegmentWriter(int dimension, List<RowView> views) {
     this.views = views;
     int rowCount = views.stream().mapToInt(RowView::getLiveRowCount).sum();
-    layout = new SegmentLayout(dimension, rowCount);
+    layout = new SegmentLayout(SegmentLayout.FORMAT_VERSION, dimension, rowCount);
     viewIndexes = new int[rowCount];
     sourceRows = new int[rowCount];
     order = new int[rowCount];
@@ -100,17 +99,22 @@ public final class SegmentWriter {
   private long[] writeRows(MemorySegment file) {
     float[] vector = new float[layout.dimension()];
     long[] ids = new long[order.length];
+    var checksum = new RowChecksum();
     long keysOffset = layout.getKeysOffset();
     for (int row = 0; row < order.length; row++) {
       RowSource source = getSource(order[row]);
       int sourceRow = sourceRows[order[row]];
       source.copyVector(sourceRow, vector, 0);
-      long vectorOffset = SegmentLayout.HEADER_BYTES + row * layout.getVectorBytes();
+      long vectorOffset = layout.getVectorOffset(row);
       MemorySegment.copy(vector, 0, file, FLOAT, vectorOffset, vector.length);
       ids[row] = source.getId(sourceRow);
-      long keyOffset = keysOffset + (long) row * KEY_BYTES;
+      long keyOffset = keysOffset + (long) row * layout.getKeyBytes();
       file.set(LONG, keyOffset, ids[row]);
       file.set(LONG, keyOffset + Long.BYTES, source.getVersion(sourceRow));
+      file.set(
+          INT,
+          keyOffset + SegmentLayout.ROW_CHECKSUM_OFFSET,
+          checksum.computeChecksum(file, vectorOffset, layout.getVectorBytes(), keyOffset));
     }
     return ids;
   }

@@ -52,10 +52,25 @@ public final class WriteBuffer implements RowSource {
     previousRows.add(lastRowById.put(id, row));
   }
 
-  /** Returns the float32 squared distance from {@code query} to a row. */
-  public float estimateSquaredDistance(float[] query, int row) {
-    return FloatKernels.estimateSquaredDistance(
-        query, getChunk(row).vectors(), (row & chunkMask) * dimension);
+  /** Writes the float32 squared distances from {@code query} to {@code rows[0..count)}. */
+  public void estimateSquaredDistances(float[] query, int[] rows, int count, float[] estimates) {
+    Chunk[] currentChunks = chunks;
+    for (int index = 0; index < count; index++) {
+      float[] vectors = currentChunks[rows[index] >>> chunkShift].vectors();
+      estimates[index] =
+          FloatKernels.estimateSquaredDistance(
+              query, vectors, (rows[index] & chunkMask) * dimension);
+    }
+  }
+
+  @Override
+  public int getPartCount() {
+    return 0;
+  }
+
+  @Override
+  public void verifyRow(int row, RowChecksum checksum) {
+    // Rows on the heap have no checksum.
   }
 
   @Override

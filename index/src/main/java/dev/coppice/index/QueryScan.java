@@ -1,0 +1,79 @@
+package dev.coppice.index;
+
+/** The state of one query during a search. Reused from search to search. */
+final class QueryScan {
+  private static final int MIN_BLOCK_LIMIT = 8;
+  private static final int MAX_BLOCK_LIMIT = 1 << 20;
+
+  private final PartQueue parts = new PartQueue();
+  private final DeferredRows deferredRows = new DeferredRows();
+  private final Shortlist shortlist = new Shortlist();
+  private float[] query = new float[0];
+  private NeighborCollector collector = new NeighborCollector(1);
+  private boolean needsSeeding;
+  private int blockLimit;
+
+  /**
+   * Starts a scan whose radius shrinks to that of the {@code rank} nearest rows, which is at least
+   * the capacity of the collector.
+   */
+  void start(float[] newQuery, NeighborCollector newCollector, int rank) {
+    query = newQuery;
+    collector = newCollector;
+    needsSeeding = collector.getSquaredRadius() == Double.POSITIVE_INFINITY;
+    blockLimit = needsSeeding ? Math.max(MIN_BLOCK_LIMIT, rank / 4) : MAX_BLOCK_LIMIT;
+    deferredRows.clear();
+    shortlist.reset(rank, query.length);
+  }
+
+  float[] getQuery() {
+    return query;
+  }
+
+  NeighborCollector getCollector() {
+    return collector;
+  }
+
+  PartQueue getParts() {
+    return parts;
+  }
+
+  DeferredRows getDeferredRows() {
+    return deferredRows;
+  }
+
+  Shortlist getShortlist() {
+    return shortlist;
+  }
+
+  int getRank() {
+    return shortlist.getRank();
+  }
+
+  /** Returns whether the query came without a radius, so that the order of its parts matters. */
+  boolean needsSeeding() {
+    return needsSeeding;
+  }
+
+  /** Returns the radius beyond which the scan drops rows. It only shrinks. */
+  double getSquaredRadius() {
+    return Math.min(collector.getSquaredRadius(), shortlist.getSquaredRadius());
+  }
+
+  /**
+   * Returns, once the shortlist has been offered, whether no dropped row belongs in the collector.
+   * The shortlist counts rows and the collector counts ids, so two versions of an id can fail this.
+   */
+  boolean isComplete() {
+    return collector.getSquaredRadius() <= shortlist.getSquaredRadius();
+  }
+
+  /** Returns how many of the nearest blocks to score before the radius is read again. */
+  int getBlockLimit() {
+    return blockLimit;
+  }
+
+  void raiseBlockLimit() {
+    blockLimit = Math.min(MAX_BLOCK_LIMIT, 4 * blockLimit);
+  }
+}
