@@ -40,6 +40,9 @@ final class CodePlanner {
    */
   private static final double BLOCK_SURVIVAL_FACTOR = 6;
 
+  /** With less of the variance in the first stage, the rows of a block are not close. */
+  private static final double MIN_FIRST_STAGE_SHARE = 0.4;
+
   /** The cost of setting up a stage for a query. */
   private static final double STAGE_BYTES = 2048;
 
@@ -166,7 +169,9 @@ final class CodePlanner {
       prefixSums[index + 1] = prefixSums[index] + featureVariances[order[index]];
     }
     Plan single = planSingleStage(prefixSums, order, residualVariance, fixedCost);
-    if (order.length > Codebook.MAX_STAGE_COUNT * CodeLayout.SHORT_FIELD_COUNT) {
+    double firstStageVariance = prefixSums[Math.min(order.length, CodeLayout.SHORT_FIELD_COUNT)];
+    if (order.length > Codebook.MAX_STAGE_COUNT * CodeLayout.SHORT_FIELD_COUNT
+        || firstStageVariance < MIN_FIRST_STAGE_SHARE * totalVariance) {
       return single;
     }
     Plan staged = planShortStages(prefixSums, order, residualVariance, fixedCost);
