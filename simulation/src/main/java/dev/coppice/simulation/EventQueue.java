@@ -3,21 +3,33 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The virtual clock and the only source of randomness of a run. */
 final class EventQueue {
   /** Far above the event count of a normal run; exceeding it indicates a livelock. */
   private static final long MAX_EVENT_COUNT = 20_000_000;
 
-  private record Event(long timeNanos, long sequence, Runnable task) {}
+  private static final long NEAR_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private record Event(long timeNanos, long sequence, Runnable task) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos != other.timeNanos
+          ? Long.compare(timeNanos, other.timeNanos)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+
+  // Most events are due within milliseconds. Their heap stays shallow without the long timers.
+  private final PriorityQueue<Event> nearEvents = new PriorityQueue<>();
+  private final PriorityQueue<Event> farEvents = new PriorityQueue<>();
   private final SplittableRandom random;
   private long nowNanos = SECONDS.toNanos(1);
   private long eventCount;
@@ -38,36 +50,61 @@ final class EventQueue {
     return eventCount;
   }
 
-  /** Returns a log-uniform duration in nanoseconds, so that each order of magnitude occurs. */
-  long drawDuration(double minMillis, double maxMillis) {
-    double millis =
-        StrictMath.exp(random.nextDouble(StrictMath.log(minMillis), StrictMath.log(maxMillis)));
-    return (long) (millis * MILLISECONDS.toNanos(1));
+  long draw(DurationRange range) {
+    return range.drawNanos(random);
+  }
+
+  <T> T choose(List<T> values) {
+    return values.get(random.nextInt(values.size()));
   }
 
   void schedule(long delayNanos, Runnable task) {
     if (eventCount == MAX_EVENT_COUNT) {
       throw new AssertionError("the run exceeds eventCount=" + MAX_EVENT_COUNT);
     }
-    events.add(new Event(nowNanos + Math.max(1, delayNanos), eventCount++, task));
+    (delayNanos < NEAR_DELAY_NANOS ? nearEvents : farEvents)
+        .add(new Event(nowNanos + Math.max(1, delayNanos), eventCount++, task));
   }
 
   void runFor(long durationNanos) {
-    runUntil(() -> false, durationNanos);
+    long endNanos = nowNanos + Math.max(0, durationNanos);
+    while (true) {
+      Event near = nearEvents.peek();
+      Event far = farEvents.peek();
+      boolean isNear = near != null && (far == null || near.compareTo(far) < 0);
+      Event event = isNear ? near : far;
+      if (event == null || event.timeNanos() > endNanos) {
+        nowNanos = endNanos;
+        return;
+      }
+      (isNear ? nearEvents : farEvents).remove();
+      nowNanos = event.timeNanos();
+      event.task().run();
+    }
   }
 
   /** Runs events until {@code condition} holds; returns false after {@code timeoutNanos}. */
   boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
     long deadlineNanos = nowNanos + timeoutNanos;
     while (!condition.getAsBoolean()) {
-      if (events.isEmpty() || events.element().timeNanos() > deadlineNanos) {
-        nowNanos = deadlineNanos;
+      if (nowNanos >= deadlineNanos) {
         return false;
       }
-      Event event = events.remove();
-      nowNanos = event.timeNanos();
-      event.task().run();
+      runFor(POLL_INTERVAL_NANOS);
     }
     return true;
+  }
+
+  /**
+   * Runs events until {@code findDefect} returns null.
+   *
+   * @throws AssertionError with the defect that remains after {@code timeoutNanos}
+   */
+  void waitUntilResolved(Supplier<@Nullable String> findDefect, long timeoutNanos) {
+    if (!runUntil(() -> findDefect.get() == null, timeoutNanos)) {
+      throw new AssertionError(
+          "after timeoutSeconds=%d: %s"
+              .formatted(timeoutNanos / SECONDS.toNanos(1), findDefect.get()));
+    }
   }
 }

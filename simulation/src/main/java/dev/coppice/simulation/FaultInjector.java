@@ -1,133 +1,237 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.server.runtime.Workers.Lane;
 import dev.coppice.server.storage.InMemoryDisk;
-import dev.coppice.simulation.SimulatedNetwork.Partition;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
- * Injects faults that overlap and end by themselves. Any number of nodes may fail at once, but at
- * most one disk per run loses synced data: two could hold the only copies of a committed write.
+ * Injects faults, which may overlap. Any number of nodes may fail at once, but at most one disk per
+ * run loses synced data: two could hold the only copies of a committed write.
  */
 final class FaultInjector {
-  static final long MAX_FAULT_MILLIS = 6000;
+  private static final DurationRange REORDERING_DELAY = new DurationRange(1, 2000);
+  private static final DurationRange RELEASE_DELAY = new DurationRange(0.1, 1000);
+  private static final long MAX_LATE_DELIVERY_NANOS = SECONDS.toNanos(2);
 
-  private enum Fault {
-    KILL,
-    POWER_LOSS,
-    CLUSTER_POWER_LOSS,
-    CRASH_IN_DISK_OPERATION,
-    PAUSE,
-    PARTITION,
-    ONE_WAY_PARTITION,
-    CONNECTION_RESET,
-    DISK_WIPE,
-    DISK_ROLLBACK
-  }
-
+  private final Environment environment;
   private final EventQueue events;
   private final RandomGenerator random;
   private final SimulatedNetwork network;
-  private final List<SimulatedMachine> machines;
-  private final Coverage coverage;
-  private final Consumer<String> trace;
-  private final List<Fault> enabledFaults = new ArrayList<>();
-  private final double maxIntervalMillis;
-  private boolean isStopped;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final Map<String, InMemoryDisk> oldDisksByAddress = new HashMap<>();
+  private boolean mayDestroyData;
+  private long endNanos;
 
-  FaultInjector(
-      EventQueue events,
-      SimulatedNetwork network,
-      List<SimulatedMachine> machines,
-      Coverage coverage,
-      Consumer<String> trace) {
-    this.events = events;
-    this.network = network;
-    this.machines = machines;
-    this.coverage = coverage;
-    this.trace = trace;
+  FaultInjector(Environment environment, SimulatedCluster cluster, Workload workload) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.workload = workload;
+    events = environment.events();
     random = events.getRandom();
-    maxIntervalMillis = random.nextDouble(1000, 6000);
-    // A random subset per run reaches states that the full mix masks.
-    for (Fault fault : Fault.values()) {
-      if (random.nextBoolean()) {
-        enabledFaults.add(fault);
-      }
+    network = environment.network();
+    mayDestroyData = environment.parameters().nodeCount() >= 3;
+  }
+
+  /** Returns the time by which every fault so far has ended. */
+  long getEndNanos() {
+    return endNanos;
+  }
+
+  void waitUntilEnded() {
+    events.runFor(endNanos - events.getNowNanos());
+  }
+
+  /** Takes the copy that a later {@link Fault#OLD_DISK} of {@code machine} restores. */
+  void saveDisk(SimulatedMachine machine) {
+    InMemoryDisk copy = machine.getDisk().copy();
+    copy.crash(random);
+    copy.setCapacityBytes(Long.MAX_VALUE);
+    oldDisksByAddress.put(machine.getAddress(), copy);
+  }
+
+  void addRule(Rule rule, long durationNanos) {
+    network.addRule(rule, durationNanos);
+    extendEnd(durationNanos);
+  }
+
+  /** Injects {@code fault}, unless it is impossible now. Returns whether it did. */
+  boolean inject(Fault fault, SimulatedMachine victim, long durationNanos) {
+    if (!victim.isRunning()
+        || (fault.isDestructive() && !mayDestroyData)
+        || !tryInject(fault, victim, durationNanos)) {
+      return false;
     }
+    mayDestroyData &= !fault.isDestructive();
+    extendEnd(durationNanos);
+    environment.coverage().increment("fault", fault);
+    environment.trace(
+        fault + " address=" + victim.getAddress() + " durationNanos=" + durationNanos);
+    return true;
   }
 
-  void start() {
-    network.setFaultProbability(random.nextBoolean() ? 0 : random.nextDouble(0.02));
-    scheduleFault();
-  }
-
-  /** Injects no further fault. The active ones end within {@link #MAX_FAULT_MILLIS}. */
-  void stop() {
-    isStopped = true;
-    network.setFaultProbability(0);
-  }
-
-  private void scheduleFault() {
-    SimulatedMachine machine = machines.get(random.nextInt(machines.size()));
-    InMemoryDisk oldDisk = machine.copyDisk();
-    events.schedule(
-        events.drawDuration(100, maxIntervalMillis),
-        () -> {
-          if (isStopped || enabledFaults.isEmpty()) {
-            return;
-          }
-          if (machine.isRunning()) {
-            injectFault(enabledFaults.get(random.nextInt(enabledFaults.size())), machine, oldDisk);
-          }
-          scheduleFault();
-        });
-  }
-
-  private void injectFault(Fault fault, SimulatedMachine machine, InMemoryDisk oldDisk) {
-    long durationNanos = events.drawDuration(50, MAX_FAULT_MILLIS);
-    coverage.increment("fault_" + fault.name().toLowerCase(Locale.ROOT));
-    trace.accept(
-        "%s address=%s durationNanos=%d".formatted(fault, machine.getAddress(), durationNanos));
+  private boolean tryInject(Fault fault, SimulatedMachine victim, long durationNanos) {
     switch (fault) {
-      case KILL, POWER_LOSS -> machine.crash(durationNanos, fault == Fault.POWER_LOSS);
-      case CLUSTER_POWER_LOSS -> {
-        enabledFaults.remove(fault);
-        machines.stream()
-            .filter(SimulatedMachine::isRunning)
-            .forEach(
-                running ->
-                    running.crash(
-                        events.drawDuration(50, MAX_FAULT_MILLIS), /* isPowerLoss= */ true));
-      }
+      case KILL, POWER_LOSS -> victim.crash(durationNanos, fault == Fault.POWER_LOSS);
+      case CLUSTER_POWER_LOSS ->
+          cluster
+              .getMachines()
+              .forEach(
+                  machine ->
+                      machine.crash(random.nextLong(durationNanos), /* isPowerLoss= */ true));
       case CRASH_IN_DISK_OPERATION ->
-          machine.crashDuringDiskOperation(durationNanos / 2, durationNanos / 2);
-      case PAUSE -> machine.pause(durationNanos);
-      case CONNECTION_RESET -> network.closeConnections(machine.getAddress());
-      case PARTITION, ONE_WAY_PARTITION ->
-          partitionNetwork(durationNanos, fault == Fault.PARTITION);
-      case DISK_WIPE, DISK_ROLLBACK -> {
-        enabledFaults.removeAll(List.of(Fault.DISK_WIPE, Fault.DISK_ROLLBACK));
-        machine.crash(durationNanos, /* isPowerLoss= */ false);
-        machine.replaceDisk(fault == Fault.DISK_WIPE ? new InMemoryDisk() : oldDisk);
+          victim.crashDuringDiskOperation(durationNanos / 2, durationNanos / 2);
+      case PAUSE -> victim.getProcess().pause(durationNanos);
+      case ISOLATION -> isolate(victim, durationNanos);
+      case PARTITION, ONE_WAY_PARTITION -> partition(durationNanos, fault == Fault.PARTITION);
+      case SLOW_LINK -> slowLinks(victim.getAddress(), durationNanos);
+      case MESSAGE_LOSS -> loseMessages(durationNanos);
+      case HELD_MESSAGES -> holdMessages(events.choose(network.getMessageTypes()), durationNanos);
+      case CONNECTION_RESET -> network.closeConnections(victim.getAddress());
+      case CLOCK_JUMP -> {
+        victim.getProcess().shiftWallClock(random.nextLong(-DAYS.toNanos(9), DAYS.toNanos(9)));
+        workload.chooseClient().getProcess().advanceMonotonicClock(4 * durationNanos);
+      }
+      case STALLED_WORKER ->
+          victim.getWorkers().stall(events.choose(List.of(Lane.values())), durationNanos);
+      case FULL_DISK -> fillDisk(victim, durationNanos);
+      case EMPTY_DISK -> restartWithDisk(victim, new InMemoryDisk(), durationNanos);
+      case OLD_DISK -> {
+        InMemoryDisk oldDisk = oldDisksByAddress.remove(victim.getAddress());
+        if (oldDisk == null) {
+          return false;
+        }
+        restartWithDisk(victim, oldDisk, durationNanos);
+      }
+      case CORRUPT_LOG, CORRUPT_SEGMENT, CORRUPT_OPEN_SEGMENT -> {
+        return corruptFile(fault, victim, durationNanos);
       }
     }
+    return true;
+  }
+
+  /** Holds each message of {@code type}, or every second one, until the fault has ended. */
+  void holdMessages(String type, long durationNanos) {
+    environment.trace("held type=" + type);
+    long releaseNanos = events.getNowNanos() + durationNanos;
+    boolean isEveryMessageHeld = random.nextInt(3) == 0;
+    network.addRule(
+        (_, _, messageType) ->
+            messageType.equals(type) && (isEveryMessageHeld || random.nextBoolean())
+                ? releaseNanos - events.getNowNanos() + events.draw(RELEASE_DELAY)
+                : 0,
+        durationNanos);
+    extendEnd(durationNanos + MAX_LATE_DELIVERY_NANOS);
+  }
+
+  private void extendEnd(long durationNanos) {
+    endNanos = Math.max(endNanos, events.getNowNanos() + durationNanos);
+  }
+
+  private void isolate(SimulatedMachine victim, long durationNanos) {
+    List<String> nodes = cluster.getMachines().stream().map(SimulatedMachine::getAddress).toList();
+    dropMessages(List.of(victim.getAddress()), nodes, durationNanos);
+    dropMessages(nodes, List.of(victim.getAddress()), durationNanos);
   }
 
   /** Separates two random sets of processes. Those in neither set reach both. */
-  private void partitionNetwork(long durationNanos, boolean isSymmetric) {
+  private void partition(long durationNanos, boolean isSymmetric) {
     var addresses = new ArrayList<>(network.getAddresses());
     Collections.shuffle(addresses, random);
     int splitIndex = random.nextInt(1, addresses.size() - 1);
     List<String> sources = addresses.subList(0, splitIndex);
     List<String> destinations = addresses.subList(splitIndex + random.nextInt(2), addresses.size());
-    trace.accept("sources=%s destinations=%s".formatted(sources, destinations));
-    network.addPartition(new Partition(sources, destinations), durationNanos);
+    environment.trace("sources=" + sources + " destinations=" + destinations);
+    dropMessages(sources, destinations, durationNanos);
     if (isSymmetric) {
-      network.addPartition(new Partition(destinations, sources), durationNanos);
+      dropMessages(destinations, sources, durationNanos);
     }
+  }
+
+  private void dropMessages(List<String> sources, List<String> destinations, long durationNanos) {
+    Set<String> sourceSet = Set.copyOf(sources);
+    Set<String> destinationSet = Set.copyOf(destinations);
+    network.addRule(
+        (source, destination, _) ->
+            sourceSet.contains(source) && destinationSet.contains(destination) ? Rule.DROP : 0,
+        durationNanos);
+  }
+
+  /** Delays one direction of the link to one peer, or of all links. */
+  private void slowLinks(String address, long durationNanos) {
+    long delayNanos = Math.max(MILLISECONDS.toNanos(5), durationNanos >> random.nextInt(6));
+    boolean isOutbound = random.nextBoolean();
+    String peer = random.nextBoolean() ? cluster.chooseMachine().getAddress() : address;
+    environment.trace("delayNanos=" + delayNanos + " isOutbound=" + isOutbound + " peer=" + peer);
+    network.addRule(
+        (source, destination, _) ->
+            address.equals(isOutbound ? source : destination)
+                    && (peer.equals(address) || peer.equals(isOutbound ? destination : source))
+                ? delayNanos
+                : 0,
+        durationNanos);
+    extendEnd(durationNanos + delayNanos);
+  }
+
+  private void loseMessages(long durationNanos) {
+    double lossProbability = random.nextDouble(0.2) * random.nextDouble();
+    double delayProbability = random.nextDouble(0.2) * random.nextDouble();
+    network.addRule(
+        (_, _, _) -> {
+          double sample = random.nextDouble();
+          if (sample < lossProbability) {
+            return Rule.DROP;
+          }
+          return sample < lossProbability + delayProbability ? events.draw(REORDERING_DELAY) : 0;
+        },
+        durationNanos);
+    extendEnd(durationNanos + MAX_LATE_DELIVERY_NANOS);
+  }
+
+  private void fillDisk(SimulatedMachine victim, long durationNanos) {
+    InMemoryDisk disk = victim.getDisk();
+    long usedBytes = disk.list().stream().mapToLong(disk::getSize).sum();
+    // With capacityBytes=0, another program takes whatever space the node frees.
+    disk.setCapacityBytes(random.nextInt(4) == 0 ? 0 : usedBytes + random.nextInt(2000));
+    events.schedule(durationNanos, () -> victim.getDisk().setCapacityBytes(Long.MAX_VALUE));
+  }
+
+  private static void restartWithDisk(
+      SimulatedMachine victim, InMemoryDisk disk, long downtimeNanos) {
+    victim.crash(downtimeNanos, /* isPowerLoss= */ false);
+    victim.replaceDisk(disk);
+  }
+
+  private boolean corruptFile(Fault fault, SimulatedMachine victim, long downtimeNanos) {
+    InMemoryDisk disk = victim.getDisk();
+    String suffix = fault == Fault.CORRUPT_LOG ? ".log" : ".seg";
+    List<String> names =
+        disk.list().stream()
+            .filter(name -> name.endsWith(suffix) && disk.getSize(name) > 0)
+            .toList();
+    if (names.isEmpty()) {
+      return false;
+    }
+    String name = events.choose(names);
+    int offset = fault == Fault.CORRUPT_OPEN_SEGMENT ? 0 : random.nextInt((int) disk.getSize(name));
+    environment.trace("file=" + name + " offset=" + offset);
+    if (fault == Fault.CORRUPT_LOG) {
+      restartWithDisk(victim, disk, downtimeNanos);
+    } else if (fault == Fault.CORRUPT_SEGMENT) {
+      victim.crash(downtimeNanos, /* isPowerLoss= */ false);
+    }
+    disk.corruptByte(name, offset);
+    return true;
   }
 }

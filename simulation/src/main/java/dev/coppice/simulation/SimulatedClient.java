@@ -1,139 +1,164 @@
 package dev.coppice.simulation;
 
-import dev.coppice.bench.oracle.Write;
-import dev.coppice.bench.oracle.Write.Outcome;
+import dev.coppice.bench.history.HistoryEvent.Get;
+import dev.coppice.bench.history.HistoryEvent.Search;
+import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
-import dev.coppice.client.WriteException;
 import dev.coppice.protocol.message.CoppiceException;
-import java.util.Arrays;
-import java.util.Locale;
+import dev.coppice.protocol.runtime.Role;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests through the production {@link ClientCore} and records their outcomes. */
 final class SimulatedClient {
+  private static final Duration PINNED_TIMEOUT = Duration.ofSeconds(2);
+
   private final EventQueue events;
-  private final SimulatedProcess process;
-  private final ClientCore core;
-  private final History history;
   private final Coverage coverage;
+  private final History history;
+  private final int clientIndex;
+  private final SimulatedProcess process;
+  private CompletableFuture<ClientCore> core = new CompletableFuture<>();
   private int pendingCount;
-  private @Nullable Throwable firstFailure;
+  private long maxLatencyNanos;
+  private @Nullable String firstFailure;
 
+  /**
+   * Starts to connect.
+   *
+   * @param pinnedAddress if not null, the client sends everything to this node, as a client with
+   *     the stalest possible map might
+   */
   SimulatedClient(
-      EventQueue events,
-      SimulatedProcess process,
-      ClientCore core,
+      Environment environment,
       History history,
-      Coverage coverage) {
-    this.events = events;
-    this.process = process;
-    this.core = core;
+      int clientIndex,
+      List<String> seeds,
+      @Nullable String pinnedAddress) {
     this.history = history;
-    this.coverage = coverage;
+    this.clientIndex = clientIndex;
+    events = environment.events();
+    coverage = environment.coverage();
+    process = new SimulatedProcess(environment);
+    var transport =
+        environment
+            .network()
+            .createTransport(
+                pinnedAddress == null ? "client" + clientIndex : "pinned-" + pinnedAddress,
+                process,
+                Role.READ_WRITE,
+                peerAddress -> pinnedAddress == null ? peerAddress : pinnedAddress);
+    Duration timeout =
+        pinnedAddress == null ? environment.parameters().requestTimeout() : PINNED_TIMEOUT;
+    process.execute(() -> core = ClientCore.connect(process, transport, seeds, timeout));
   }
 
-  int getPendingCount() {
-    return pendingCount;
+  SimulatedProcess getProcess() {
+    return process;
   }
 
-  /** Returns the first failure of a request since the previous call, if any. */
-  @Nullable Throwable takeFailure() {
-    Throwable failure = firstFailure;
+  long getMaxLatencyNanos() {
+    return maxLatencyNanos;
+  }
+
+  boolean isIdle() {
+    return core.isDone() && pendingCount == 0;
+  }
+
+  /** Describes the first error or partial result since the previous call, if any. */
+  @Nullable String takeFailure() {
+    String failure = firstFailure;
     firstFailure = null;
     return failure;
   }
 
   /** Upserts the distinct {@code ids}, or deletes them if {@code vectors} is empty. */
-  void write(long[] ids, float[] vectors) {
+  void write(long[] ids, float[] vectors, Consumer<WriteRequest> onDone) {
     long startNanos = events.getNowNanos();
-    int dimension = vectors.length / ids.length;
     this.<@Nullable Void>send(
-        () -> dimension == 0 ? core.delete(ids, null) : core.upsert(ids, vectors, null),
+        client ->
+            vectors.length == 0 ? client.delete(ids, null) : client.upsert(ids, vectors, null),
         (_, failure) -> {
-          for (int row = 0; row < ids.length; row++) {
-            Outcome outcome = getOutcome(ids[row], failure);
-            coverage.increment("client_writes_" + outcome.name().toLowerCase(Locale.ROOT));
-            float[] vector =
-                dimension == 0
-                    ? null
-                    : Arrays.copyOfRange(vectors, row * dimension, (row + 1) * dimension);
-            long endNanos = outcome == Outcome.UNKNOWN ? Long.MAX_VALUE : events.getNowNanos();
-            history.addWrite(new Write(ids[row], vector, startNanos, endNanos, outcome));
-          }
+          var write =
+              WriteRequest.create(
+                  startNanos, events.getNowNanos(), clientIndex, ids, vectors, failure);
+          history.add(write);
+          onDone.accept(write);
         });
   }
 
   void getPoint(long id) {
     long startNanos = events.getNowNanos();
     send(
-        () -> core.get(id),
+        client -> client.get(id),
         (vector, failure) -> {
-          coverage.increment(failure == null ? "client_gets" : "client_gets_failed");
           if (failure == null) {
-            history.addLookup(id, vector.orElse(null), startNanos, events.getNowNanos());
+            history.add(new Get(startNanos, events.getNowNanos(), id, vector.orElse(new float[0])));
           }
         });
   }
 
   void search(Query query) {
+    search(query, _ -> {});
+  }
+
+  /** {@code onDone} receives null if the query fails. */
+  void search(Query query, Consumer<@Nullable SearchResult> onDone) {
     long startNanos = events.getNowNanos();
     send(
-        () -> core.search(query),
+        client -> client.search(query),
         (result, failure) -> {
-          if (failure == null) {
-            boolean isExact = result instanceof SearchResult.Exact;
-            coverage.increment(isExact ? "client_searches_exact" : "client_searches_partial");
-            history.addSearch(query, result, startNanos, events.getNowNanos());
-          } else {
-            coverage.increment("client_searches_failed");
+          if (failure != null) {
+            onDone.accept(null);
+            return;
           }
+          if (result instanceof SearchResult.Partial partial) {
+            recordFailure(startNanos, "partial result, missingCells=" + partial.missingCells());
+          }
+          history.add(Search.create(startNanos, events.getNowNanos(), query, result));
+          onDone.accept(result);
         });
   }
 
   private <T extends @Nullable Object> void send(
-      Supplier<CompletableFuture<T>> request, BiConsumer<T, @Nullable Throwable> onDone) {
+      Function<ClientCore, CompletableFuture<T>> request,
+      BiConsumer<T, @Nullable Throwable> onDone) {
+    long startNanos = events.getNowNanos();
     pendingCount++;
+    BiConsumer<T, @Nullable Throwable> complete =
+        (result, failure) -> {
+          pendingCount--;
+          maxLatencyNanos = Math.max(maxLatencyNanos, events.getNowNanos() - startNanos);
+          if (failure instanceof CoppiceException) {
+            coverage.increment("client_requests_failed");
+            recordFailure(startNanos, failure.toString());
+          } else if (failure != null) {
+            throw new AssertionError("a request failed without an error code", failure);
+          }
+          onDone.accept(result, failure);
+        };
     process.execute(
         () -> {
           // The callback is deferred because a future would swallow its exceptions.
           var _ =
               request
-                  .get()
+                  .apply(core.resultNow())
                   .whenComplete(
-                      (result, failure) ->
-                          process.defer(
-                              () -> {
-                                recordCompletion(failure);
-                                onDone.accept(result, failure);
-                              }));
+                      (result, failure) -> process.defer(() -> complete.accept(result, failure)));
         });
   }
 
-  private void recordCompletion(@Nullable Throwable failure) {
-    if (failure != null && !(failure instanceof CoppiceException)) {
-      throw new AssertionError("a request failed without an error code", failure);
-    }
-    pendingCount--;
+  private void recordFailure(long startNanos, String description) {
     if (firstFailure == null) {
-      firstFailure = failure;
+      firstFailure =
+          "startNanos=%d endNanos=%d %s".formatted(startNanos, events.getNowNanos(), description);
     }
-  }
-
-  private static Outcome getOutcome(long id, @Nullable Throwable failure) {
-    if (failure == null) {
-      return Outcome.ACKNOWLEDGED;
-    }
-    var exception = (WriteException) failure;
-    if (Arrays.stream(exception.getUnknownIds()).anyMatch(unknownId -> unknownId == id)) {
-      return Outcome.UNKNOWN;
-    }
-    return Arrays.stream(exception.getRefusedIds()).anyMatch(refusedId -> refusedId == id)
-        ? Outcome.REFUSED
-        : Outcome.ACKNOWLEDGED;
   }
 }

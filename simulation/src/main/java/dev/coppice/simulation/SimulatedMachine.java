@@ -1,35 +1,54 @@
 package dev.coppice.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.Node;
 import dev.coppice.server.NodeConfig;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.InMemoryDisk;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An address and a disk, on which successive processes run the production {@link Node}. */
 final class SimulatedMachine {
   private static final int MEAN_OPERATIONS_BEFORE_CRASH = 10;
 
+  private final Environment environment;
   private final EventQueue events;
-  private final SimulatedNetwork network;
   private final NodeConfig config;
-  private final Coverage coverage;
   private InMemoryDisk disk = new InMemoryDisk();
   private SimulatedProcess process;
+  private SimulatedWorkers workers;
   private @Nullable Node node;
-  private boolean isDiskReplaced;
+  private @Nullable StepDetector stepDetector;
+  private @Nullable Consumer<StepDetector.Occurrence> stepListener;
+  private boolean isResetAllowed;
 
-  SimulatedMachine(
-      EventQueue events, SimulatedNetwork network, NodeConfig config, Coverage coverage) {
-    this.events = events;
-    this.network = network;
+  SimulatedMachine(Environment environment, NodeConfig config) {
+    this.environment = environment;
     this.config = config;
-    this.coverage = coverage;
-    process = startProcess();
+    events = environment.events();
+    startProcess();
   }
 
   String getAddress() {
     return config.address();
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  SimulatedWorkers getWorkers() {
+    return workers;
+  }
+
+  InMemoryDisk getDisk() {
+    return disk;
   }
 
   boolean isRunning() {
@@ -37,31 +56,54 @@ final class SimulatedMachine {
   }
 
   boolean isReady() {
-    return isRunning() && node != null && node.isReady();
+    return node != null && node.isReady();
   }
 
-  void pause(long durationNanos) {
-    process.pause(durationNanos);
+  /** Returns the node of a machine that is ready. */
+  Node getNode() {
+    return requireNonNull(node);
   }
 
-  InMemoryDisk copyDisk() {
-    return disk.copy();
+  long getNodeId() {
+    return getNode().getContext().nodeId();
+  }
+
+  List<Replica> getReplicas() {
+    return isReady() ? getNode().getReplicas() : List.of();
+  }
+
+  @Nullable Replica findReplica(long groupId) {
+    for (Replica replica : getReplicas()) {
+      if (replica.getGroupId() == groupId) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  void setStepListener(@Nullable Consumer<StepDetector.Occurrence> stepListener) {
+    this.stepListener = stepListener;
+    stepDetector = null;
   }
 
   /**
-   * Kills the running process and starts another after {@code downtimeNanos}. A power loss drops
-   * unsynced writes and closes no connection.
+   * Kills the running process, if any, and starts another after {@code downtimeNanos}. A power loss
+   * drops unsynced writes and closes no connection.
    */
   void crash(long downtimeNanos, boolean isPowerLoss) {
+    if (!isRunning()) {
+      return;
+    }
     recordCounters();
     process.kill();
     node = null;
+    stepDetector = null;
     if (isPowerLoss) {
-      disk.crash(events.getRandom());
+      environment.coverage().add("files_torn", disk.crash(events.getRandom()));
     } else {
-      network.closeConnections(getAddress());
+      environment.network().closeConnections(getAddress());
     }
-    events.schedule(downtimeNanos, () -> process = startProcess());
+    events.schedule(downtimeNanos, this::startProcess);
   }
 
   /**
@@ -70,49 +112,89 @@ final class SimulatedMachine {
    */
   void crashDuringDiskOperation(long windowNanos, long downtimeNanos) {
     long deadlineNanos = events.getNowNanos() + windowNanos;
-    disk.setOperationListener(
+    InMemoryDisk armedDisk = disk;
+    armedDisk.setOperationListener(
         () -> {
           if (isRunning()
+              && disk.equals(armedDisk)
               && events.getNowNanos() < deadlineNanos
               && events.getRandom().nextInt(MEAN_OPERATIONS_BEFORE_CRASH) == 0) {
-            coverage.increment("disk_operations_interrupted");
+            environment.coverage().increment("disk_operations_interrupted");
             disk = disk.copy();
             crash(downtimeNanos, /* isPowerLoss= */ events.getRandom().nextInt(4) > 0);
           }
         });
   }
 
-  /** Gives the next process {@code newDisk}, as it would be after a power loss. */
+  /** Gives the next process a disk that lacks synced data, which it may set aside once. */
   void replaceDisk(InMemoryDisk newDisk) {
-    newDisk.crash(events.getRandom());
     disk = newDisk;
-    isDiskReplaced = true;
+    isResetAllowed = true;
   }
 
   /** Adds the counters of the running node to the coverage. Call it once per process. */
   void recordCounters() {
-    if (node != null && node.isReady()) {
-      node.getStats().counters().forEach(counter -> coverage.add(counter.name(), counter.value()));
+    if (isReady()) {
+      getNode()
+          .getStats()
+          .counters()
+          .forEach(counter -> environment.coverage().add(counter.name(), counter.value()));
     }
   }
 
-  private SimulatedProcess startProcess() {
-    var newProcess = new SimulatedProcess(events);
-    var transport = network.createTransport(getAddress(), newProcess, Role.NODE);
-    var workers = new SimulatedWorkers(events, newProcess);
+  private void startProcess() {
+    var newProcess = new SimulatedProcess(environment);
+    process = newProcess;
+    workers = new SimulatedWorkers(environment, newProcess);
+    var transport = environment.network().createTransport(getAddress(), newProcess, Role.NODE);
+    newProcess.setTurnListener(this::reportSteps);
     newProcess.execute(
-        () -> node = new Node(config, newProcess, transport, workers, disk, this::resetDisk));
-    return newProcess;
+        () -> {
+          try {
+            var newNode =
+                new Node(
+                    config,
+                    newProcess,
+                    transport,
+                    workers,
+                    disk,
+                    () -> resetDisk("rollbacks_detected"));
+            node = newProcess.isAlive() ? newNode : null;
+          } catch (CorruptLogException e) {
+            if (!isResetAllowed) {
+              throw e;
+            }
+            resetDisk("corrupt_logs_detected");
+          }
+        });
   }
 
-  private void resetDisk() {
-    if (!isDiskReplaced) {
+  private void reportSteps() {
+    if (stepListener != null && isReady()) {
+      if (stepDetector == null) {
+        stepDetector = new StepDetector(getNode());
+      }
+      stepDetector.detectSteps().forEach(stepListener);
+    }
+  }
+
+  private void resetDisk(String counterName) {
+    if (!isRunning()) {
+      return;
+    }
+    if (!isResetAllowed) {
       throw new AssertionError(
           "address=%s reports a rollback of an intact disk".formatted(getAddress()));
     }
-    isDiskReplaced = false;
-    coverage.increment("rollbacks_detected");
+    isResetAllowed = false;
+    environment.coverage().increment(counterName);
+    environment.trace(counterName + " address=" + getAddress());
     crash(0, /* isPowerLoss= */ false);
-    Node.resetDisk(disk);
+    try {
+      Node.resetDisk(disk);
+    } catch (UncheckedIOException _) {
+      // On a full disk the process exits here, and its supervisor starts it again.
+      environment.coverage().increment("resets_on_full_disk");
+    }
   }
 }

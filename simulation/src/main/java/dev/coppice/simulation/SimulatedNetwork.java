@@ -11,8 +11,12 @@ import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.message.NodeMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Carries encoded messages with delay, loss and reordering. It never duplicates one. */
@@ -20,35 +24,52 @@ final class SimulatedNetwork {
   private static final MessageCodec CODEC =
       MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class));
 
-  /** Drops the messages from any of {@code sources} to any of {@code destinations}. */
-  record Partition(List<String> sources, List<String> destinations) {}
+  private static final DurationRange LATENCY = new DurationRange(0.1, 3);
+
+  /** A fault of the network. */
+  interface Rule {
+    long DROP = -1;
+
+    /**
+     * Returns the extra delay of a message, or {@link #DROP}.
+     *
+     * @param type the simple name of the message's class, or the empty string for a disconnect
+     */
+    long getDelayNanos(String source, String destination, String type);
+  }
 
   private final EventQueue events;
   private final Map<String, Endpoint> endpoints = new LinkedHashMap<>();
-  private final List<Partition> partitions = new ArrayList<>();
-  private double faultProbability;
+  private final List<Rule> rules = new ArrayList<>();
+  private final Set<String> messageTypes = new LinkedHashSet<>();
 
   SimulatedNetwork(EventQueue events) {
     this.events = events;
   }
 
-  /** Sets the probability that a message is lost, which is also that of a long delay. */
-  void setFaultProbability(double faultProbability) {
-    this.faultProbability = faultProbability;
-  }
-
-  void addPartition(Partition partition, long durationNanos) {
-    partitions.add(partition);
-    events.schedule(durationNanos, () -> partitions.remove(partition));
+  void addRule(Rule rule, long durationNanos) {
+    rules.add(rule);
+    events.schedule(durationNanos, () -> rules.remove(rule));
   }
 
   List<String> getAddresses() {
     return List.copyOf(endpoints.keySet());
   }
 
+  /** Returns the types of the messages that have been sent so far. */
+  List<String> getMessageTypes() {
+    return List.copyOf(messageTypes);
+  }
+
   /** Binds {@code process} to {@code address}; the peer of its connections sees {@code role}. */
   Transport createTransport(String address, SimulatedProcess process, Role role) {
-    var endpoint = new Endpoint(address, process, role);
+    return createTransport(address, process, role, UnaryOperator.identity());
+  }
+
+  /** As the other overload, but each connection leads to the result of {@code resolver}. */
+  Transport createTransport(
+      String address, SimulatedProcess process, Role role, UnaryOperator<String> resolver) {
+    var endpoint = new Endpoint(address, process, role, resolver);
     endpoints.put(address, endpoint);
     return endpoint;
   }
@@ -56,37 +77,49 @@ final class SimulatedNetwork {
   /** Reports a disconnect to each process that has a connection to {@code address}. */
   void closeConnections(String address) {
     for (Endpoint endpoint : endpoints.values()) {
-      OutboundConnection connection = endpoint.connections.get(address);
-      if (connection != null) {
-        connection.reportDisconnect();
+      for (OutboundConnection connection : endpoint.connections.values()) {
+        if (connection.peerAddress.equals(address)) {
+          connection.reportDisconnect();
+        }
       }
     }
   }
 
-  private void transmit(String source, String destination, Runnable onArrival) {
-    for (Partition partition : partitions) {
-      if (partition.sources().contains(source) && partition.destinations().contains(destination)) {
+  private void send(
+      Endpoint source, String destination, Envelope envelope, Consumer<byte[]> onArrival) {
+    if (source.process.isAlive()) {
+      String type = envelope.message().getClass().getSimpleName();
+      messageTypes.add(type);
+      byte[] frame = CODEC.encode(envelope);
+      transmit(source.address, destination, type, () -> onArrival.accept(frame));
+    }
+  }
+
+  private void transmit(String source, String destination, String type, Runnable onArrival) {
+    long delayNanos = 0;
+    for (Rule rule : rules) {
+      long ruleDelayNanos = rule.getDelayNanos(source, destination, type);
+      if (ruleDelayNanos == Rule.DROP) {
         return;
       }
+      delayNanos = Math.max(delayNanos, ruleDelayNanos);
     }
-    double sample = events.getRandom().nextDouble();
-    if (sample >= faultProbability) {
-      boolean isDelayed = sample < 2 * faultProbability;
-      events.schedule(events.drawDuration(0.1, isDelayed ? 3000 : 3), onArrival);
-    }
+    events.schedule(delayNanos + events.draw(LATENCY), onArrival);
   }
 
   private final class Endpoint implements Transport {
     final String address;
     final SimulatedProcess process;
     final Role role;
+    final UnaryOperator<String> resolver;
     final Map<String, OutboundConnection> connections = new LinkedHashMap<>();
     @Nullable Listener listener;
 
-    Endpoint(String address, SimulatedProcess process, Role role) {
+    Endpoint(String address, SimulatedProcess process, Role role, UnaryOperator<String> resolver) {
       this.address = address;
       this.process = process;
       this.role = role;
+      this.resolver = resolver;
     }
 
     @Override
@@ -97,11 +130,11 @@ final class SimulatedNetwork {
     @Override
     public Connection getConnection(String peerAddress) {
       return connections.computeIfAbsent(
-          peerAddress, _ -> new OutboundConnection(this, peerAddress));
+          peerAddress, _ -> new OutboundConnection(this, resolver.apply(peerAddress)));
     }
 
     void receive(Connection connection, byte[] frame) {
-      process.execute(() -> requireNonNull(listener).onEnvelope(connection, CODEC.decode(frame)));
+      process.deliver(() -> requireNonNull(listener).onEnvelope(connection, CODEC.decode(frame)));
     }
   }
 
@@ -116,14 +149,11 @@ final class SimulatedNetwork {
 
     @Override
     public void send(Envelope envelope) {
-      if (!owner.process.isAlive()) {
-        return;
-      }
-      byte[] frame = CODEC.encode(envelope);
-      transmit(
-          owner.address,
+      SimulatedNetwork.this.send(
+          owner,
           peerAddress,
-          () -> {
+          envelope,
+          frame -> {
             Endpoint peer = endpoints.get(peerAddress);
             if (peer != null && peer.process.isAlive()) {
               peer.receive(new InboundConnection(peer, this), frame);
@@ -140,7 +170,7 @@ final class SimulatedNetwork {
 
     void reportDisconnect() {
       Runnable report = () -> requireNonNull(owner.listener).onDisconnect(this, null);
-      transmit(peerAddress, owner.address, () -> owner.process.execute(report));
+      transmit(peerAddress, owner.address, "", () -> owner.process.deliver(report));
     }
   }
 
@@ -155,12 +185,9 @@ final class SimulatedNetwork {
 
     @Override
     public void send(Envelope envelope) {
-      if (!owner.process.isAlive()) {
-        return;
-      }
-      byte[] frame = CODEC.encode(envelope);
       Endpoint peer = remoteEnd.owner;
-      transmit(owner.address, peer.address, () -> peer.receive(remoteEnd, frame));
+      SimulatedNetwork.this.send(
+          owner, peer.address, envelope, frame -> peer.receive(remoteEnd, frame));
     }
 
     @Override

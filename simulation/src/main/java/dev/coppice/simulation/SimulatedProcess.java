@@ -11,23 +11,27 @@ import java.util.random.RandomGenerator;
 /** The owner thread of one run of a node or client. Its clock has its own origin and drift. */
 final class SimulatedProcess implements Scheduler {
   private static final int MAX_TASKS_PER_TURN = 1_000_000;
-  private static final double MAX_CLOCK_DRIFT = 0.0005;
+  private static final DurationRange TURN_DURATION = new DurationRange(0.002, 0.6);
 
   private final EventQueue events;
   private final RandomGenerator random;
-  private final long clockOffsetNanos;
   private final double clockRate;
   private final Queue<Runnable> inputTasks = new ArrayDeque<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
-  private long resumeNanos;
+  private Runnable turnListener = () -> {};
+  private long clockOffsetNanos;
+  private long wallClockOffsetNanos;
+  private long busyUntilNanos;
   private boolean isTurnScheduled;
   private boolean isAlive = true;
 
-  SimulatedProcess(EventQueue events) {
-    this.events = events;
+  SimulatedProcess(Environment environment) {
+    events = environment.events();
     random = events.getRandom().split();
     clockOffsetNanos = random.nextLong(DAYS.toNanos(1));
-    clockRate = 1 + random.nextDouble(-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT);
+    wallClockOffsetNanos = DAYS.toNanos(1000);
+    double maxDrift = environment.parameters().maxClockDrift();
+    clockRate = 1 + random.nextDouble(-maxDrift, maxDrift);
   }
 
   boolean isAlive() {
@@ -39,27 +43,58 @@ final class SimulatedProcess implements Scheduler {
   }
 
   void pause(long durationNanos) {
-    resumeNanos = Math.max(resumeNanos, events.getNowNanos() + durationNanos);
+    busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos() + durationNanos);
   }
 
-  /** Runs {@code task} in the next turn. Tasks that arrive before it starts share that turn. */
+  void shiftWallClock(long offsetNanos) {
+    wallClockOffsetNanos += offsetNanos;
+  }
+
+  /** Moves the monotonic clock forward, which makes deadlines expire early. */
+  void advanceMonotonicClock(long offsetNanos) {
+    clockOffsetNanos += offsetNanos;
+  }
+
+  /** Sets the listener that runs after each turn that the process survives. */
+  void setTurnListener(Runnable turnListener) {
+    this.turnListener = turnListener;
+  }
+
+  /** Runs {@code task} in a later turn. Any code may call it. */
   void execute(Runnable task) {
-    if (!isAlive) {
-      return;
+    if (isAlive) {
+      inputTasks.add(task);
+      scheduleTurn();
     }
-    inputTasks.add(task);
+  }
+
+  /**
+   * Runs {@code task} at once if the thread is idle, and otherwise in the next turn, together with
+   * all that arrives until then. Only an event may call it, never a task of a process.
+   */
+  void deliver(Runnable task) {
+    if (isAlive) {
+      inputTasks.add(task);
+      if (!isTurnScheduled) {
+        runTurn();
+      }
+    }
+  }
+
+  private void scheduleTurn() {
     if (!isTurnScheduled) {
       isTurnScheduled = true;
-      events.schedule(events.drawDuration(0.001, 0.3), this::runTurn);
+      events.schedule(busyUntilNanos - events.getNowNanos(), this::runTurn);
     }
   }
 
   private void runTurn() {
-    if (events.getNowNanos() < resumeNanos) {
-      events.schedule(resumeNanos - events.getNowNanos(), this::runTurn);
+    isTurnScheduled = false;
+    if (events.getNowNanos() < busyUntilNanos) {
+      scheduleTurn();
       return;
     }
-    isTurnScheduled = false;
+    busyUntilNanos = events.getNowNanos() + TURN_DURATION.drawNanos(random);
     for (int remaining = inputTasks.size(); isAlive && remaining > 0; remaining--) {
       inputTasks.remove().run();
     }
@@ -68,6 +103,9 @@ final class SimulatedProcess implements Scheduler {
         throw new AssertionError("a turn exceeds deferredTaskCount=" + MAX_TASKS_PER_TURN);
       }
       deferredTasks.remove().run();
+    }
+    if (isAlive) {
+      turnListener.run();
     }
   }
 
@@ -78,7 +116,7 @@ final class SimulatedProcess implements Scheduler {
 
   @Override
   public long currentTimeMillis() {
-    return NANOSECONDS.toMillis(events.getNowNanos());
+    return NANOSECONDS.toMillis(wallClockOffsetNanos + events.getNowNanos());
   }
 
   @Override
@@ -89,7 +127,8 @@ final class SimulatedProcess implements Scheduler {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     var timer = new CancellableTask(task);
-    events.schedule((long) (delayNanos / clockRate), () -> execute(timer));
+    // The extra nanosecond keeps rounding from firing a timer before its deadline.
+    events.schedule((long) Math.ceil(delayNanos / clockRate) + 1, timer::fire);
     return timer;
   }
 
@@ -98,12 +137,18 @@ final class SimulatedProcess implements Scheduler {
     deferredTasks.add(task);
   }
 
-  private static final class CancellableTask implements Timer, Runnable {
+  private final class CancellableTask implements Timer, Runnable {
     private final Runnable task;
     private boolean isCancelled;
 
     CancellableTask(Runnable task) {
       this.task = task;
+    }
+
+    void fire() {
+      if (!isCancelled) {
+        deliver(this);
+      }
     }
 
     @Override

@@ -11,39 +11,48 @@ import java.util.function.Supplier;
  * submission of a task, its work and its completion.
  */
 final class SimulatedWorkers implements Workers {
-  private static final long NANOS_PER_VECTOR = 1000;
+  private static final DurationRange SCAN_DURATION = new DurationRange(0.01, 2);
+  private static final DurationRange LOG_DURATION = new DurationRange(0.01, 8);
+  private static final DurationRange COPY_DURATION = new DurationRange(0.01, 30);
+  private static final DurationRange BACKGROUND_DURATION = new DurationRange(0.01, 100);
 
   private final EventQueue events;
   private final SimulatedProcess process;
+  private final long nanosPerVector;
   private final Map<Lane, Long> idleNanosByLane = new EnumMap<>(Lane.class);
   private long workClockNanos;
 
-  SimulatedWorkers(EventQueue events, SimulatedProcess process) {
-    this.events = events;
+  SimulatedWorkers(Environment environment, SimulatedProcess process) {
     this.process = process;
+    events = environment.events();
+    nanosPerVector = environment.parameters().nanosPerVector();
+  }
+
+  /** Starts no further task of {@code lane} for {@code durationNanos}. */
+  void stall(Lane lane, long durationNanos) {
+    idleNanosByLane.merge(lane, events.getNowNanos() + durationNanos, Math::max);
   }
 
   @Override
   public <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone) {
-    double maxMillis =
+    DurationRange range =
         switch (lane) {
-          case SCAN -> 2;
-          case LOG -> 8;
-          case COPY -> 30;
-          case BACKGROUND -> 100;
+          case SCAN -> SCAN_DURATION;
+          case LOG -> LOG_DURATION;
+          case COPY -> COPY_DURATION;
+          case BACKGROUND -> BACKGROUND_DURATION;
         };
     long nowNanos = events.getNowNanos();
     long startNanos =
-        Math.max(nowNanos, idleNanosByLane.getOrDefault(lane, 0L))
-            + events.drawDuration(0.01, maxMillis);
-    long durationNanos = events.drawDuration(0.01, maxMillis);
+        Math.max(nowNanos, idleNanosByLane.getOrDefault(lane, 0L)) + events.draw(range);
+    long durationNanos = events.draw(range);
     idleNanosByLane.put(lane, startNanos + durationNanos);
     events.schedule(
         startNanos - nowNanos,
         () -> {
           if (process.isAlive()) {
             T result = work.get();
-            events.schedule(durationNanos, () -> process.execute(() -> onDone.accept(result)));
+            events.schedule(durationNanos, () -> process.deliver(() -> onDone.accept(result)));
           }
         });
   }
@@ -65,7 +74,7 @@ final class SimulatedWorkers implements Workers {
 
   @Override
   public long readWorkClockNanos(long vectorCount) {
-    workClockNanos += vectorCount * NANOS_PER_VECTOR;
+    workClockNanos += vectorCount * nanosPerVector;
     return workClockNanos;
   }
 }

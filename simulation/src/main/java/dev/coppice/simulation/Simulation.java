@@ -3,162 +3,134 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.client.ClientCore;
-import dev.coppice.index.StoreOptions;
-import dev.coppice.protocol.cluster.ClusterSettings;
-import dev.coppice.protocol.runtime.Role;
-import dev.coppice.raft.RaftOptions;
-import dev.coppice.server.NodeConfig;
-import dev.coppice.server.balancer.PlannerOptions;
-import dev.coppice.server.runtime.NodeTuning;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
- * One run of a cluster and its clients, determined by a seed. The cluster forms, serves a workload
- * under faults, recovers, and must then serve every request. Every read is checked at the end.
+ * One run, determined by a scenario and a seed. The cluster forms and stores its points, the
+ * scenario's script disturbs it, and it must then recover unaided. Every answer is checked.
  */
 final class Simulation {
-  private static final int CLIENT_COUNT = 3;
-  private static final int SHARD_COUNT = 2;
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
-  private static final long FAULT_PHASE_NANOS = SECONDS.toNanos(25);
+  /** Every request must succeed from this long after the end of the last fault. */
   private static final long RECOVERY_NANOS = SECONDS.toNanos(15);
-  private static final long WAIT_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
-  private final EventQueue events;
-  private final SimulatedNetwork network;
-  private final Consumer<String> trace;
-  private final History history = new History();
-  private final Coverage coverage = new Coverage();
-  private final List<SimulatedMachine> machines = new ArrayList<>();
-  private final List<SimulatedClient> clients = new ArrayList<>();
+  /** Below the 3 s and 5 s after which a query or a write stops waiting for a cell. */
+  private static final long MAX_LATENCY_NANOS = MILLISECONDS.toNanos(2900);
 
-  /** {@code traceOutput} receives the configuration, the phases and the faults. */
-  Simulation(long seed, Consumer<String> traceOutput) {
+  private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final long STARTUP_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  final Environment environment;
+  final EventQueue events;
+  final SimulatedCluster cluster;
+  final Workload workload;
+  final Operator operator;
+  final FaultInjector faults;
+  final ConvergenceCheck convergence;
+
+  private Simulation(Scenario scenario, long seed, Consumer<String> traceOutput) {
     events = new EventQueue(seed);
-    network = new SimulatedNetwork(events);
-    trace = line -> traceOutput.accept("timeNanos=%d %s".formatted(events.getNowNanos(), line));
+    RunParameters parameters = RunParameters.draw(scenario, events.getRandom());
+    environment =
+        new Environment(
+            parameters, events, new SimulatedNetwork(events), new Coverage(), traceOutput);
+    environment.trace(scenario + " " + parameters);
+    cluster = new SimulatedCluster(environment);
+    events.waitUntilResolved(
+        () ->
+            cluster.getReadyMachines().size() == parameters.nodeCount()
+                ? null
+                : "the cluster has not formed",
+        STARTUP_TIMEOUT_NANOS);
+    workload = new Workload(environment, cluster);
+    operator = new Operator(environment, cluster);
+    faults = new FaultInjector(environment, cluster, workload);
+    convergence = new ConvergenceCheck(environment, cluster, workload);
   }
 
   /**
-   * Runs the simulation once. An exception in a node or client propagates.
+   * Runs one seed and returns its counters. An exception in a node or client propagates.
    *
-   * @throws AssertionError if an answer is wrong or the cluster does not recover
+   * @throws AssertionError if a promise is broken or the cluster does not recover
    */
-  Coverage run() {
-    ClusterSettings settings = startCluster();
-    var workload = new Workload(events, settings.dimension());
-    requireSuccess("initial upsert", workload::upsertAll);
+  static Coverage run(Scenario scenario, long seed, Consumer<String> traceOutput) {
+    var simulation = new Simulation(scenario, seed, traceOutput);
+    try {
+      simulation.runScript(scenario);
+      simulation.checkRecovery();
+    } catch (RuntimeException | AssertionError e) {
+      simulation.cluster.traceState();
+      throw e;
+    }
+    return simulation.collectCoverage(scenario);
+  }
 
-    var faults = new FaultInjector(events, network, machines, coverage, trace);
-    clients.forEach(workload::start);
-    faults.start();
-    events.runFor(FAULT_PHASE_NANOS);
-    faults.stop();
-    events.runFor(MILLISECONDS.toNanos(FaultInjector.MAX_FAULT_MILLIS));
-    trace.accept("all faults have ended");
+  private void runScript(Scenario scenario) {
+    workload.upsertAll();
+    workload.requireSuccess("before the first fault");
+    scenario.runScript(this);
+    cluster.unwatchSteps();
+    operator.stop();
+    faults.waitUntilEnded();
     workload.stop();
-    events.runFor(RECOVERY_NANOS);
-    waitForRequests();
-    checkHistory();
-
-    waitForNodes();
-    requireSuccess("read after recovery", workload::readAll);
-    requireSuccess("upsert after recovery", workload::upsertAll);
-    requireSuccess("final read", workload::readAll);
-    checkHistory();
-    machines.forEach(SimulatedMachine::recordCounters);
-    coverage.add("events", events.getEventCount());
-    return coverage;
-  }
-
-  private ClusterSettings startCluster() {
-    RandomGenerator random = events.getRandom();
-    var settings =
-        new ClusterSettings(
-            random.nextInt(2, 5), SHARD_COUNT, random.nextInt(30, 60), true, random.nextBoolean());
-    RaftOptions raft =
-        RaftOptions.createDefault().withByteLimits(1024, 4096, 256 << random.nextInt(6), 16384);
-    var tuning =
-        new NodeTuning(
-            raft,
-            new StoreOptions(random.nextInt(8, 64), 128),
-            16384,
-            32768,
-            512,
-            SECONDS.toNanos(5));
-    PlannerOptions planner =
-        PlannerOptions.createAccelerated().withChurnInterval(events.drawDuration(200, 2000));
-    List<String> seeds =
-        IntStream.range(0, random.nextInt(5, 7)).mapToObj("node%d:1"::formatted).toList();
-    trace.accept("nodeCount=%d %s %s %s".formatted(seeds.size(), settings, tuning, planner));
-    for (String address : seeds) {
-      var config =
-          new NodeConfig(
-              address, "", "", seeds, settings, tuning, planner, Double.POSITIVE_INFINITY);
-      machines.add(new SimulatedMachine(events, network, config, coverage));
+    environment.trace("all faults have ended");
+    if (scenario.has(Scenario.Requirement.AVAILABILITY)) {
+      workload.requireSuccess("although every group had a majority");
     }
-    waitForNodes();
-    for (int index = 0; index < CLIENT_COUNT; index++) {
-      clients.add(connectClient("client%d:1".formatted(index), seeds));
+    workload.takeFailure();
+    if (scenario.has(Scenario.Requirement.LOW_LATENCY)
+        && workload.getMaxLatencyNanos() > MAX_LATENCY_NANOS) {
+      throw new AssertionError(
+          "without a failed node, a request had latencyNanos=" + workload.getMaxLatencyNanos());
     }
-    return settings;
   }
 
-  private SimulatedClient connectClient(String address, List<String> seeds) {
-    var process = new SimulatedProcess(events);
-    var transport = network.createTransport(address, process, Role.READ_WRITE);
-    var future = new AtomicReference<>(new CompletableFuture<ClientCore>());
-    process.execute(
-        () -> future.set(ClientCore.connect(process, transport, seeds, REQUEST_TIMEOUT)));
-    waitUntil(address + " is connected", () -> future.get().isDone());
-    return new SimulatedClient(events, process, future.get().join(), history, coverage);
+  private void checkRecovery() {
+    long deadlineNanos = faults.getEndNanos() + RECOVERY_NANOS;
+    // Most runs go on as soon as their requests succeed. The others show that idle groups recover.
+    if (events.getRandom().nextInt(8) == 0) {
+      events.runFor(deadlineNanos - events.getNowNanos());
+    }
+    retryUntilSuccess("read after recovery", workload::readAll, deadlineNanos);
+    retryUntilSuccess("upsert after recovery", workload::upsertAll, deadlineNanos);
+    convergence.waitUntilConverged();
+    environment.trace("the cluster has converged");
+    retryUntilSuccess("final read", workload::readAll, deadlineNanos);
+    checkHistory();
+    convergence.checkReplicas();
   }
 
-  /** Runs {@code action} on each client in turn, and requires all of its requests to succeed. */
-  private void requireSuccess(String phase, Consumer<SimulatedClient> action) {
-    trace.accept(phase);
-    for (SimulatedClient client : clients) {
-      client.takeFailure();
-      action.accept(client);
-      waitForRequests();
-      Throwable failure = client.takeFailure();
-      if (failure != null) {
-        checkHistory();
-        throw new AssertionError("%s failed: %s".formatted(phase, failure.getMessage()), failure);
+  private void retryUntilSuccess(String phase, Runnable sendRequests, long deadlineNanos) {
+    while (true) {
+      environment.trace(phase);
+      long startNanos = events.getNowNanos();
+      sendRequests.run();
+      String failure = workload.takeFailure();
+      if (failure == null) {
+        return;
       }
+      if (startNanos >= deadlineNanos) {
+        checkHistory();
+        throw new AssertionError("the " + phase + " failed: " + failure);
+      }
+      environment.coverage().increment("recovery_retries");
+      events.runFor(RETRY_DELAY_NANOS);
     }
   }
 
   private void checkHistory() {
-    List<String> violations = history.findViolations();
-    if (!violations.isEmpty()) {
-      throw new AssertionError(
-          "%d wrong answers, including: %s".formatted(violations.size(), violations.getFirst()));
-    }
+    workload.getHistory().check(environment.coverage());
   }
 
-  private void waitForNodes() {
-    waitUntil("every node is ready", () -> machines.stream().allMatch(SimulatedMachine::isReady));
-  }
-
-  private void waitForRequests() {
-    waitUntil(
-        "every request is complete",
-        () -> clients.stream().allMatch(client -> client.getPendingCount() == 0));
-  }
-
-  private void waitUntil(String description, BooleanSupplier condition) {
-    if (!events.runUntil(condition, WAIT_TIMEOUT_NANOS)) {
-      throw new AssertionError("timeout while waiting until " + description);
-    }
+  private Coverage collectCoverage(Scenario scenario) {
+    cluster.getMachines().forEach(SimulatedMachine::recordCounters);
+    Coverage coverage = environment.coverage();
+    coverage.increment("runs", scenario);
+    coverage.increment(
+        environment.parameters().settings().isLeaseEnabled()
+            ? "runs_with_leases"
+            : "runs_without_leases");
+    coverage.add("events", events.getEventCount());
+    coverage.add("virtual_seconds", events.getNowNanos() / SECONDS.toNanos(1));
+    return coverage;
   }
 }

@@ -1,29 +1,61 @@
 package dev.coppice.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-class SimulationTest {
-  @ParameterizedTest
-  @ValueSource(longs = {0, 1})
-  void answersAreExactAndClusterRecovers(long seed) {
-    Coverage coverage = runSimulation(seed);
-    for (String name : List.of("client_searches_exact", "handoffs_finished", "checkpoints")) {
-      assertTrue(coverage.counts().getOrDefault(name, 0L) > 0, name + " is 0");
-    }
+final class SimulationTest {
+  /** The counters show that the seeds reached what the scenario is about. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "RANDOM_FAULTS, 40, handoffs_finished snapshots_installed intents_resumed departures_followed",
+    "POWER_CUTS, 8, files_torn disk_operations_interrupted fault_cluster_power_loss",
+    "LATE_MESSAGES, 16, writes_deduplicated",
+    "CORRUPTION, 16, corrupt_logs_detected corrupt_segments",
+    "FAULT_AT_STEP, 40, handoffs_aborted handoffs_resumed stagings_discarded",
+    "REQUESTS_AT_STEPS, 4, stalls_at_steps handoff_tail_changes",
+    "OVERLAPPING_ORDERS, 4, handoffs_finished snapshots_installed",
+    "STALLED_COPY, 1, checkpoints",
+    "STEADY_STATE, 4, client_exact_searches",
+    "HOT_CELL, 1, client_exact_searches",
+    "CUT_OFF_REPLICA, 8, client_requests_failed lease_reads index_reads",
+    "LAGGING_REPLICAS, 4, client_exact_searches",
+    "STALE_REPLICA, 4, fault_kill",
+    "LOST_DISK, 8, fault_empty_disk rollbacks_detected",
+    "SINGLE_FAILURES, 8, fault_kill fault_pause",
+    "FULL_DISK, 4, fault_full_disk",
+    "INVALID_VALUES, 1, invalid_requests_refused",
+    "CELL_OUTAGE, 8, outage_searches_exact outage_searches_partial outage_searches_failed"
+        + " outage_writes_acknowledged outage_writes_refused",
+    "DIRECTORY_OUTAGE, 8, outage_searches_exact outage_writes_acknowledged",
+  })
+  void keepsPromisesAndRecovers(Scenario scenario, int seedCount, String expectedCounters) {
+    var total = new Coverage();
+    LongStream.range(0, seedCount).forEach(seed -> total.addAll(runSeed(scenario, seed)));
+    assertThat(List.of(expectedCounters.split(" ")))
+        .allSatisfy(name -> assertThat(total.getCount(name)).as(name).isPositive());
   }
 
   @Test
   void seedDeterminesRun() {
-    assertEquals(runSimulation(2), runSimulation(2));
+    for (long seed = 0; seed < 8; seed++) {
+      Scenario scenario = Scenario.choose(seed);
+      assertThat(runSeed(scenario, seed)).isEqualTo(runSeed(scenario, seed));
+    }
   }
 
-  private static Coverage runSimulation(long seed) {
-    return new Simulation(seed, _ -> {}).run();
+  private static Coverage runSeed(Scenario scenario, long seed) {
+    try {
+      return Simulation.run(scenario, seed, _ -> {});
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError(
+          "seed=%d of %s failed; docs/simulation.md shows how to replay it"
+              .formatted(seed, scenario),
+          e);
+    }
   }
 }

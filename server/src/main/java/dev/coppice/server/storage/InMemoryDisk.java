@@ -53,7 +53,8 @@ public final class InMemoryDisk implements Disk {
   /** A creation, rename or deletion: removes {@code oldName}, then links {@code newName}. */
   private record DirectoryChange(@Nullable String oldName, @Nullable String newName, File file) {
     void apply(Map<String, File> directory) {
-      if (oldName != null) {
+      // If an earlier rename was lost in a crash, the file still has the name before it.
+      if (oldName != null && !directory.remove(oldName, file)) {
         directory.values().remove(file);
       }
       if (newName != null) {
@@ -81,8 +82,11 @@ public final class InMemoryDisk implements Disk {
     operationListener = listener;
   }
 
-  /** Simulates a power loss. Writers opened before it no longer affect the disk. */
-  public synchronized void crash(RandomGenerator random) {
+  /**
+   * Simulates a power loss, and returns the number of files that had unsynced data. Writers opened
+   * before it no longer affect the disk.
+   */
+  public synchronized long crash(RandomGenerator random) {
     for (DirectoryChange change : unsyncedChanges) {
       if (random.nextBoolean()) {
         change.apply(syncedFiles);
@@ -90,9 +94,12 @@ public final class InMemoryDisk implements Disk {
     }
     unsyncedChanges.clear();
     syncedFiles.replaceAll((_, file) -> file.copy());
+    long tornCount =
+        syncedFiles.values().stream().filter(file -> file.size > file.syncedSize).count();
     syncedFiles.values().forEach(file -> file.tear(random));
     files.clear();
     files.putAll(syncedFiles);
+    return tornCount;
   }
 
   /** Returns an independent disk in the same state, including what is not yet synced. */

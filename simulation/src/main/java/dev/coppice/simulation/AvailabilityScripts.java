@@ -1,0 +1,74 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Scripts that leave every group a majority, so that no client may see an error. */
+final class AvailabilityScripts {
+  private static final DurationRange FAULT_DURATION = new DurationRange(200, 6000);
+  private static final DurationRange BURST_INTERVAL = new DurationRange(50, 1000);
+  private static final List<Fault> NODE_FAULTS = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE);
+
+  private AvailabilityScripts() {}
+
+  /** Stops nodes one at a time, each when the previous one has recovered: a rolling restart. */
+  static void failNodesInTurn(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.workload.start(BURST_INTERVAL);
+    for (int count = events.getRandom().nextInt(1, 4); count > 0; count--) {
+      simulation.convergence.waitUntilConverged();
+      simulation.operator.sendOrder(events.choose(List.of(Operator.Order.values())));
+      simulation.workload.sendBurst(12);
+      events.runFor(events.draw(BURST_INTERVAL) / 10);
+      simulation.faults.inject(
+          events.choose(NODE_FAULTS),
+          simulation.cluster.chooseMachine(),
+          events.draw(FAULT_DURATION));
+      simulation.faults.waitUntilEnded();
+    }
+  }
+
+  /** Fills one disk during appends, compactions and copies. */
+  static void fillOneDisk(Simulation simulation) {
+    EventQueue events = simulation.events;
+    RandomFaultScripts.startActivity(simulation);
+    events.runFor(events.draw(BURST_INTERVAL));
+    simulation.faults.inject(
+        Fault.FULL_DISK, simulation.cluster.chooseMachine(), 3 * events.draw(FAULT_DURATION));
+    simulation.faults.waitUntilEnded();
+  }
+
+  /** Sends non-finite components past the client's checks. The node must refuse them. */
+  static void sendInvalidValues(Simulation simulation) {
+    EventQueue events = simulation.events;
+    var replies = new ArrayList<Message>();
+    List<Float> values = List.of(Float.NaN, Float.POSITIVE_INFINITY, Float.NEGATIVE_INFINITY);
+    for (float value : values) {
+      float[] vector = simulation.workload.createVectors(1);
+      vector[events.getRandom().nextInt(vector.length)] = value;
+      long[] ids = simulation.workload.drawIds(1, simulation.environment.parameters().idCount());
+      int shardIndex = Ids.getShardIndex(simulation.workload.getShardGroupId(ids[0]));
+      String address = simulation.cluster.chooseMachine().getAddress();
+      simulation.operator.call(address, new SearchRequest(vector, 1, false, 1000), replies::add);
+      simulation.operator.call(
+          address, new WriteRequest(shardIndex, "invalid", 1, 1, ids, vector, 1000), replies::add);
+    }
+    events.waitUntilResolved(
+        () -> replies.size() == 2 * values.size() ? null : "an invalid request has no reply",
+        SECONDS.toNanos(10));
+    for (Message reply : replies) {
+      if (!(reply instanceof ErrorReply error) || error.code() != ErrorCode.INVALID_ARGUMENT) {
+        throw new AssertionError("a non-finite component got reply=" + reply);
+      }
+    }
+    simulation.environment.coverage().add("invalid_requests_refused", replies.size());
+  }
+}

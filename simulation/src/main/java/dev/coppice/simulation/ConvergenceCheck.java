@@ -1,0 +1,223 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.PointStore;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.replica.Replica;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a cluster without faults repairs itself, and that every replica is then right. */
+final class ConvergenceCheck {
+  /** A membership change towards a node that has lost its disk is abandoned only after 60 s. */
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(120);
+
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
+  private static final int CELL_VOTER_COUNT = 3;
+  private static final int METADATA_VOTER_COUNT = 5;
+
+  private final Environment environment;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private int pendingReadCount;
+
+  ConvergenceCheck(Environment environment, SimulatedCluster cluster, Workload workload) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.workload = workload;
+  }
+
+  /**
+   * Waits until each group has all its voters, no operation is open, no node keeps a replica that
+   * it should not have, and every node's routing tree names the one owner of each leaf.
+   */
+  void waitUntilConverged() {
+    EventQueue events = environment.events();
+    long deadlineNanos = events.getNowNanos() + TIMEOUT_NANOS;
+    for (String defect = findDefect(); defect != null; defect = findDefect()) {
+      if (events.getNowNanos() > deadlineNanos) {
+        throw new AssertionError("the cluster does not converge: " + defect);
+      }
+      events.runFor(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  /**
+   * Checks that each replica holds exactly its share of the last {@link Workload#upsertAll}. This
+   * finds what queries hide: an old version of a point, and damage to a replica that no query
+   * chose.
+   */
+  void checkReplicas() {
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      for (Replica replica : machine.getReplicas()) {
+        if (replica.getGroupId() != Ids.DIRECTORY) {
+          pendingReadCount++;
+          machine.getProcess().execute(() -> checkAfterRead(machine, replica));
+        }
+      }
+    }
+    environment
+        .events()
+        .waitUntilResolved(
+            () -> pendingReadCount == 0 ? null : "a replica's read has not ended", TIMEOUT_NANOS);
+  }
+
+  private void checkAfterRead(SimulatedMachine machine, Replica replica) {
+    replica.read(
+        isCurrent -> {
+          pendingReadCount--;
+          if (isCurrent) {
+            checkPoints(machine, replica);
+          }
+        });
+  }
+
+  private void checkPoints(SimulatedMachine machine, Replica replica) {
+    RoutingTree tree = machine.getNode().getContext().map().getTree();
+    PointStore store = replica.getMachine().getStores().getFirst();
+    long expectedRowCount = 0;
+    for (Map.Entry<Long, float[]> point : workload.getVectorsById().entrySet()) {
+      boolean isExpected =
+          replica.getMachine() instanceof Cell cell
+              ? cell.getRegions().owns(tree.findLeaf(point.getValue()).id())
+              : workload.getShardGroupId(point.getKey()) == replica.getGroupId();
+      Row row = store.find(point.getKey());
+      float[] vector = row == null ? null : row.vector();
+      float[] expectedVector = isExpected ? point.getValue() : null;
+      if (!Arrays.equals(vector, expectedVector)) {
+        throw new AssertionError(
+            "%s has id=%d with vector=%s, expected %s"
+                .formatted(
+                    describe(machine, replica),
+                    point.getKey(),
+                    Arrays.toString(vector),
+                    Arrays.toString(expectedVector)));
+      }
+      expectedRowCount += isExpected ? 1 : 0;
+    }
+    if (store.getRowCount() != expectedRowCount) {
+      throw new AssertionError(
+          "%s has rowCount=%d, expected %d"
+              .formatted(describe(machine, replica), store.getRowCount(), expectedRowCount));
+    }
+    environment.coverage().increment("replicas_compared");
+  }
+
+  private @Nullable String findDefect() {
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      if (!machine.isReady()) {
+        return machine.getAddress() + " is not ready";
+      }
+    }
+    Map<Long, Placement> placements = cluster.getPlacements();
+    var replicaCounts = new HashMap<Long, Integer>();
+    var ownersByLeafId = new TreeMap<Long, Long>();
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      for (Replica replica : machine.getReplicas()) {
+        if (isNeverAdded(machine, replica, placements)) {
+          continue;
+        }
+        String defect = findReplicaDefect(machine, replica, placements, ownersByLeafId);
+        if (defect != null) {
+          return describe(machine, replica) + " " + defect;
+        }
+        replicaCounts.merge(replica.getGroupId(), 1, Integer::sum);
+      }
+    }
+    for (Placement placement : placements.values()) {
+      int voterCount = placement.voterNodeIds().length;
+      int learnerCount = placement.learnerNodeIds().length;
+      int replicaCount = replicaCounts.getOrDefault(placement.groupId(), 0);
+      if (voterCount != getExpectedVoterCount(placement.groupId())
+          || replicaCount != voterCount + learnerCount) {
+        return "%s has voterCount=%d, learnerCount=%d and replicaCount=%d"
+            .formatted(
+                Ids.formatGroup(placement.groupId()), voterCount, learnerCount, replicaCount);
+      }
+    }
+    return findTreeDefect(ownersByLeafId);
+  }
+
+  /**
+   * Returns whether the entry that added this learner was lost with its leader. Such a replica
+   * never serves, and stays until the group's next membership change.
+   */
+  private static boolean isNeverAdded(
+      SimulatedMachine machine, Replica replica, Map<Long, Placement> placements) {
+    Placement placement = placements.get(replica.getGroupId());
+    return placement != null && !placement.hasNode(machine.getNodeId()) && !replica.isServing();
+  }
+
+  private int getExpectedVoterCount(long groupId) {
+    return Math.min(
+        cluster.getMachines().size(),
+        Ids.isCell(groupId) ? CELL_VOTER_COUNT : METADATA_VOTER_COUNT);
+  }
+
+  private static @Nullable String findReplicaDefect(
+      SimulatedMachine machine,
+      Replica replica,
+      Map<Long, Placement> placements,
+      Map<Long, Long> ownersByLeafId) {
+    Placement placement = placements.get(replica.getGroupId());
+    if (placement == null || !placement.hasNode(machine.getNodeId())) {
+      return "is not a member";
+    }
+    if (!replica.isServing()) {
+      return "is not serving";
+    }
+    if (replica.isReconfiguring()) {
+      return "changes its membership";
+    }
+    if (replica.getMachine() instanceof Cell cell) {
+      if (cell.hasUnfinishedWork()) {
+        return "has an open handoff";
+      }
+      if (cell.getRegions().leafIds().length == 0) {
+        return "has no leaves";
+      }
+      for (long leafId : cell.getRegions().leafIds()) {
+        Long otherLabel = ownersByLeafId.put(leafId, cell.getLabel());
+        if (otherLabel != null && otherLabel != cell.getLabel()) {
+          return "shares leafId=" + leafId + " with cell " + otherLabel;
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findTreeDefect(Map<Long, Long> ownersByLeafId) {
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      RoutingTree tree = machine.getNode().getContext().map().getTree();
+      List<TreeNode> nodes = tree.getNodes();
+      RoutingTree.validate(nodes, tree.getDimension());
+      var treeOwners = new TreeMap<Long, Long>();
+      nodes.stream()
+          .filter(TreeNode::isLeaf)
+          .forEach(leaf -> treeOwners.put(leaf.id(), leaf.owner()));
+      if (!treeOwners.equals(ownersByLeafId)) {
+        return "the tree of %s has the owners %s, expected %s"
+            .formatted(machine.getAddress(), treeOwners, ownersByLeafId);
+      }
+    }
+    return null;
+  }
+
+  private static String describe(SimulatedMachine machine, Replica replica) {
+    return "the replica of "
+        + Ids.formatGroup(replica.getGroupId())
+        + " on "
+        + machine.getAddress();
+  }
+}

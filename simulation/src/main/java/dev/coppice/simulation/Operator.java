@@ -1,0 +1,164 @@
+package dev.coppice.simulation;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.Operation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends group leaders the orders that a planner would, whatever else the groups are doing. They
+ * race with those of the real planner, as the delayed orders of a deposed one would.
+ */
+final class Operator {
+  /** The kinds of order. */
+  enum Order {
+    SPLIT,
+    MERGE,
+    MOVE,
+    TRANSFER_LEADER,
+    ADD_READ_REPLICA,
+    REPAIR_FAN_OUT
+  }
+
+  private static final int CELL_VOTER_COUNT = 3;
+  private static final int MAX_CELL_COUNT = 10;
+
+  private final Environment environment;
+  private final EventQueue events;
+  private final SimulatedCluster cluster;
+  private final SimulatedProcess process;
+  private final Rpc rpc;
+
+  /** Above the labels that the directory assigns in one run. */
+  private long nextLabel = 1 << 20;
+
+  private int generation;
+
+  Operator(Environment environment, SimulatedCluster cluster) {
+    this.environment = environment;
+    this.cluster = cluster;
+    events = environment.events();
+    process = new SimulatedProcess(environment);
+    rpc =
+        new Rpc(
+            process, environment.network().createTransport("operator:1", process, Role.NODE), null);
+  }
+
+  /** Sends one of {@code orders} per {@code interval} until {@link #stop}. */
+  void start(List<Order> orders, DurationRange interval) {
+    scheduleOrder(orders, interval, ++generation);
+  }
+
+  void stop() {
+    generation++;
+  }
+
+  /** Sends {@code request} to a node, bypassing the checks of the client. */
+  void call(String address, Message request, Consumer<Message> onReply) {
+    process.execute(() -> rpc.call(address, request, TimeUnit.SECONDS.toNanos(5), onReply));
+  }
+
+  /**
+   * Sends {@code order} to a random group. A split and a merge replace each other at the limits.
+   */
+  void sendOrder(Order order) {
+    List<Placement> cells = cluster.getCellPlacements();
+    if (cells.isEmpty()) {
+      return;
+    }
+    Order possibleOrder =
+        switch (order) {
+          case SPLIT -> cells.size() < MAX_CELL_COUNT ? order : Order.MERGE;
+          case MERGE -> cells.size() > 1 ? order : Order.SPLIT;
+          default -> order;
+        };
+    boolean isForAnyGroup =
+        (order == Order.MOVE || order == Order.TRANSFER_LEADER)
+            && events.getRandom().nextInt(3) == 0;
+    sendOrder(
+        possibleOrder,
+        events.choose(isForAnyGroup ? List.copyOf(cluster.getPlacements().values()) : cells));
+  }
+
+  /** Sends {@code order} to the group's leader. Does nothing if the order is impossible now. */
+  void sendOrder(Order order, Placement placement) {
+    SimulatedMachine leader = cluster.findLeader(placement.groupId());
+    Operation operation = leader == null ? null : createOperation(order, placement);
+    if (leader != null && operation != null) {
+      environment.trace(
+          order + " " + Ids.formatGroup(placement.groupId()) + " leader=" + leader.getAddress());
+      process.execute(() -> rpc.send(leader.getAddress(), new OperationOrder(operation)));
+    }
+  }
+
+  private void scheduleOrder(List<Order> orders, DurationRange interval, int startGeneration) {
+    events.schedule(
+        events.draw(interval),
+        () -> {
+          if (generation == startGeneration) {
+            sendOrder(events.choose(orders));
+            scheduleOrder(orders, interval, startGeneration);
+          }
+        });
+  }
+
+  private @Nullable Operation createOperation(Order order, Placement placement) {
+    long groupId = placement.groupId();
+    long[] voters = placement.voterNodeIds();
+    long[] learners = placement.learnerNodeIds();
+    var nodeIds =
+        new ArrayList<>(
+            cluster.getReadyMachines().stream().map(SimulatedMachine::getNodeId).toList());
+    Collections.shuffle(nodeIds, events.getRandom());
+    long unusedNodeId =
+        nodeIds.stream().filter(nodeId -> !placement.hasNode(nodeId)).findFirst().orElse(0L);
+    int voterIndex = events.getRandom().nextInt(voters.length);
+    return switch (order) {
+      case SPLIT -> {
+        int voterCount = Math.min(CELL_VOTER_COUNT, cluster.getMachines().size());
+        long[] newVoters = nodeIds.stream().limit(voterCount).mapToLong(Long::longValue).toArray();
+        long[] newLearners =
+            nodeIds.stream()
+                .skip(voterCount)
+                .limit(learners.length)
+                .mapToLong(Long::longValue)
+                .toArray();
+        yield newVoters.length < voterCount
+            ? null
+            : new Operation.Split(
+                groupId, Operation.SplitCause.SIZE, nextLabel++, newVoters, newLearners);
+      }
+      case MERGE -> {
+        List<Placement> recipients =
+            cluster.getCellPlacements().stream().filter(cell -> cell.groupId() != groupId).toList();
+        yield recipients.isEmpty()
+            ? null
+            : new Operation.Merge(groupId, events.choose(recipients).groupId());
+      }
+      case MOVE -> {
+        long[] newVoters = voters.clone();
+        newVoters[voterIndex] = unusedNodeId;
+        yield unusedNodeId == 0 ? null : new Operation.Reconfigure(groupId, newVoters, learners, 0);
+      }
+      case TRANSFER_LEADER ->
+          new Operation.Reconfigure(groupId, voters, learners, voters[voterIndex]);
+      case ADD_READ_REPLICA -> {
+        long[] newLearners =
+            LongStream.concat(Arrays.stream(learners), LongStream.of(unusedNodeId)).toArray();
+        yield unusedNodeId == 0 ? null : new Operation.Reconfigure(groupId, voters, newLearners, 0);
+      }
+      case REPAIR_FAN_OUT -> new Operation.RepairFanOut(groupId);
+    };
+  }
+}

@@ -1,0 +1,138 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.simulation.Operator.Order;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Scripts whose faults occur at random times, under traffic and rebalancing. */
+final class RandomFaultScripts {
+  private static final DurationRange PHASE_DURATION = new DurationRange(1000, 15_000);
+  private static final DurationRange FAULT_INTERVAL = new DurationRange(20, 2000);
+  private static final DurationRange FAULT_DURATION = new DurationRange(30, 6000);
+  private static final DurationRange HOLD_DURATION = new DurationRange(300, 10_000);
+  private static final DurationRange BURST_INTERVAL = new DurationRange(20, 1000);
+  private static final DurationRange ORDER_INTERVAL = new DurationRange(50, 2000);
+
+  /** Restarted nodes exchange their WAL positions within this time. */
+  private static final long WITNESS_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** The messages whose late arrival could overwrite, revive or hide a point. */
+  private static final List<String> DANGEROUS_TYPES =
+      List.of(
+          "WriteRequest",
+          "CellWrite",
+          "ScanRequest",
+          "HandoffStage",
+          "HandoffChunk",
+          "HandoffActivate",
+          "HandoffReply",
+          "CreateGroup",
+          "OperationOrder",
+          "SnapshotOffer");
+
+  private RandomFaultScripts() {}
+
+  /** Starts light traffic and occasional orders of all kinds. */
+  static void startActivity(Simulation simulation) {
+    simulation.workload.start(BURST_INTERVAL);
+    simulation.operator.start(List.of(Order.values()), ORDER_INTERVAL);
+  }
+
+  /** Enables a random subset of the faults, which reaches states that the full mix masks. */
+  static void injectAnyFaults(Simulation simulation) {
+    RandomGenerator random = simulation.events.getRandom();
+    double probability = random.nextDouble(0.1, 0.7);
+    List<Fault> faults =
+        Arrays.stream(Fault.values()).filter(_ -> random.nextDouble() < probability).toList();
+    injectFaults(simulation, faults.isEmpty() ? List.of(Fault.values()) : faults);
+  }
+
+  /** Tears the WAL during appends and rollovers, and cuts all power at an acknowledgment. */
+  static void cutPower(Simulation simulation) {
+    EventQueue events = simulation.events;
+    long armedUntilNanos = events.getNowNanos() + events.draw(PHASE_DURATION) / 2;
+    simulation.workload.setAcknowledgmentListener(
+        () -> {
+          if (events.getNowNanos() < armedUntilNanos && events.getRandom().nextInt(5) == 0) {
+            simulation.faults.inject(
+                Fault.CLUSTER_POWER_LOSS,
+                simulation.cluster.chooseMachine(),
+                MILLISECONDS.toNanos(200));
+          }
+        });
+    injectFaults(
+        simulation, List.of(Fault.CRASH_IN_DISK_OPERATION, Fault.POWER_LOSS, Fault.STALLED_WORKER));
+    simulation.workload.setAcknowledgmentListener(() -> {});
+  }
+
+  /** Delivers retries, a deposed leader's writes and the steps of aborted operations late. */
+  static void delayMessages(Simulation simulation) {
+    EventQueue events = simulation.events;
+    startActivity(simulation);
+    for (int round = events.getRandom().nextInt(1, 4); round > 0; round--) {
+      simulation.faults.holdMessages(events.choose(DANGEROUS_TYPES), events.draw(HOLD_DURATION));
+      simulation.operator.sendOrder(events.choose(List.of(Order.SPLIT, Order.MERGE)));
+      simulation.workload.sendBurst(20);
+      events.runFor(MILLISECONDS.toNanos(events.getRandom().nextInt(10, 200)));
+      // The senders give up on their held messages and retry, or their successors do.
+      simulation.faults.inject(
+          events.choose(List.of(Fault.CONNECTION_RESET, Fault.KILL)),
+          simulation.cluster.chooseMachine(),
+          events.draw(FAULT_DURATION));
+      events.runFor(events.draw(FAULT_INTERVAL));
+    }
+  }
+
+  /** Damages a synced file, which the node must detect and replace from its peers. */
+  static void corruptFile(Simulation simulation) {
+    EventQueue events = simulation.events;
+    startActivity(simulation);
+    events.runFor(events.draw(PHASE_DURATION) / 3);
+    simulation.faults.inject(
+        events.choose(
+            List.of(Fault.CORRUPT_LOG, Fault.CORRUPT_SEGMENT, Fault.CORRUPT_OPEN_SEGMENT)),
+        simulation.cluster.chooseMachine(),
+        events.draw(FAULT_DURATION));
+    events.runFor(events.draw(PHASE_DURATION) / 3);
+  }
+
+  /**
+   * Restores an old disk while the other nodes are up. A rollback that no reachable node has
+   * witnessed is the double fault that the guarantees exclude.
+   */
+  private static void restoreOldDisk(Simulation simulation, SimulatedMachine victim) {
+    EventQueue events = simulation.events;
+    simulation.faults.saveDisk(victim);
+    events.runFor(events.draw(FAULT_INTERVAL));
+    if (simulation.faults.getEndNanos() + WITNESS_NANOS > events.getNowNanos()) {
+      simulation.faults.waitUntilEnded();
+      events.runFor(WITNESS_NANOS);
+    }
+    simulation.faults.inject(Fault.OLD_DISK, victim, events.draw(FAULT_DURATION));
+    simulation.faults.waitUntilEnded();
+    events.runUntil(victim::isReady, 2 * WITNESS_NANOS);
+  }
+
+  private static void injectFaults(Simulation simulation, List<Fault> faults) {
+    EventQueue events = simulation.events;
+    simulation.environment.trace("faults=" + faults);
+    startActivity(simulation);
+    long endNanos = events.getNowNanos() + events.draw(PHASE_DURATION);
+    while (events.getNowNanos() < endNanos) {
+      Fault fault = events.choose(faults);
+      SimulatedMachine victim = simulation.cluster.chooseMachine();
+      if (fault == Fault.OLD_DISK) {
+        restoreOldDisk(simulation, victim);
+        continue;
+      }
+      events.runFor(events.draw(FAULT_INTERVAL));
+      // The fault interrupts requests in flight.
+      simulation.workload.sendBurst(8);
+      events.runFor(events.getRandom().nextLong(MILLISECONDS.toNanos(20)));
+      simulation.faults.inject(fault, victim, events.draw(FAULT_DURATION));
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.client.Query;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.Workers.Lane;
+import dev.coppice.server.storage.InMemoryDisk;
+import dev.coppice.simulation.Operator.Order;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/** Scripts that disturb splits, merges, moves and rebuilds. */
+final class RebalancingScripts {
+  private static final DurationRange SHORT_INTERVAL = new DurationRange(50, 400);
+  private static final DurationRange LONG_INTERVAL = new DurationRange(100, 1000);
+  private static final DurationRange STEP_DELAY = new DurationRange(0.05, 20);
+  private static final DurationRange STALL_DURATION = new DurationRange(2, 150);
+  private static final DurationRange FAULT_DURATION = new DurationRange(20, 4000);
+  private static final List<Fault> CRASHES =
+      List.of(Fault.KILL, Fault.POWER_LOSS, Fault.POWER_LOSS, Fault.PAUSE, Fault.ISOLATION);
+  private static final int BURST_SPLIT_COUNT = 100;
+
+  private RebalancingScripts() {}
+
+  /** Stops a replica, its leader, its whole group or all nodes at one step of an operation. */
+  static void injectFaultsAtStep(Simulation simulation) {
+    EventQueue events = simulation.events;
+    RandomGenerator random = events.getRandom();
+    Step step = events.choose(List.of(Step.values()));
+    var remainingCount = new AtomicInteger(random.nextInt(1, 4));
+    simulation.cluster.watchSteps(
+        (machine, occurrence) -> {
+          if (occurrence.step() == step && remainingCount.get() > 0 && random.nextBoolean()) {
+            remainingCount.decrementAndGet();
+            simulation.environment.coverage().increment("faults_at", step);
+            simulation.environment.trace(occurrence + " address=" + machine.getAddress());
+            simulation.workload.sendBurst(8);
+            // A delay reaches the states between two steps, such as an entry that is not committed.
+            events.schedule(
+                random.nextBoolean() ? 0 : events.draw(STEP_DELAY),
+                () -> failGroup(simulation, machine, occurrence.groupId()));
+          }
+        });
+    simulation.workload.start(LONG_INTERVAL);
+    for (int attempt = 0; attempt < 30 && remainingCount.get() > 0; attempt++) {
+      simulation.workload.sendBurst(3);
+      simulation.operator.sendOrder(step.getOrder());
+      events.runFor(events.draw(SHORT_INTERVAL));
+    }
+    simulation.cluster.unwatchSteps();
+    events.runFor(MILLISECONDS.toNanos(50));
+  }
+
+  /** Stalls a replica at each step, and writes, deletes and reads meanwhile. */
+  static void sendRequestsAtSteps(Simulation simulation) {
+    EventQueue events = simulation.events;
+    RandomGenerator random = events.getRandom();
+    simulation.cluster.watchSteps(
+        (machine, occurrence) -> {
+          if (random.nextInt(4) == 0) {
+            simulation.environment.coverage().increment("stalls_at_steps");
+            long durationNanos = events.draw(STALL_DURATION);
+            if (random.nextBoolean()) {
+              machine.getProcess().pause(durationNanos);
+            } else {
+              machine.getWorkers().stall(events.choose(List.of(Lane.values())), durationNanos);
+            }
+            simulation.workload.sendBurst(8);
+          }
+        });
+    simulation.workload.start(LONG_INTERVAL);
+    simulation.operator.start(List.of(Order.SPLIT, Order.MERGE, Order.MOVE), SHORT_INTERVAL);
+    events.runFor(SECONDS.toNanos(2));
+  }
+
+  /** Orders a split, a merge and membership changes of one cell at the same time. */
+  static void sendOverlappingOrders(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.workload.start(LONG_INTERVAL);
+    for (int round = 0; round < 5; round++) {
+      List<Placement> cells = simulation.cluster.getCellPlacements();
+      Placement cell = events.choose(cells);
+      simulation.workload.sendBurst(12);
+      for (int count = 0; count < 6; count++) {
+        simulation.operator.sendOrder(
+            events.choose(List.of(Order.values())), count % 3 == 2 ? events.choose(cells) : cell);
+        events.runFor(events.draw(STEP_DELAY));
+      }
+      events.runFor(events.draw(SHORT_INTERVAL));
+    }
+  }
+
+  /** Splits a hundred times while one node is slow. No other node may fall back on a snapshot. */
+  static void splitWithSlowFollower(Simulation simulation) {
+    SimulatedMachine slowMachine = simulation.cluster.chooseMachine();
+    String slowAddress = slowMachine.getAddress();
+    var splitLabels = new HashSet<Long>();
+    var servingReplicas = new HashSet<Replica>();
+    simulation.cluster.watchSteps(
+        (machine, occurrence) -> {
+          Replica replica = machine.findReplica(occurrence.groupId());
+          if (occurrence.step() == Step.SPLIT_ACTIVATED) {
+            splitLabels.add(occurrence.groupId());
+          }
+          if (replica == null || machine.equals(slowMachine)) {
+            return;
+          }
+          if (occurrence.step() == Step.SNAPSHOT_INSTALLED && servingReplicas.contains(replica)) {
+            throw new AssertionError(
+                "the healthy %s needed a snapshot of groupId=%d"
+                    .formatted(machine.getAddress(), occurrence.groupId()));
+          }
+          if (replica.isServing()) {
+            servingReplicas.add(replica);
+          }
+        });
+    simulation.workload.start(LONG_INTERVAL);
+    for (int round = 0; splitLabels.size() < BURST_SPLIT_COUNT && round < 2000; round++) {
+      long durationNanos = MILLISECONDS.toNanos(50);
+      simulation.faults.addRule(
+          (_, destination, type) ->
+              destination.equals(slowAddress) && type.equals("RaftBatch") ? 2 * durationNanos : 0,
+          durationNanos);
+      simulation.operator.sendOrder(Order.SPLIT);
+      simulation.events.runFor(durationNanos);
+    }
+    simulation.environment.coverage().add("splits_with_slow_follower", splitLabels.size());
+  }
+
+  /** Lets no copy complete, under writes. The move must be abandoned and each WAL stay bounded. */
+  static void stallCopy(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.convergence.waitUntilConverged();
+    long durationNanos = SECONDS.toNanos(90);
+    simulation.faults.addRule(
+        (_, _, type) -> type.equals("SnapshotOffer") || type.equals("ChunkReply") ? Rule.DROP : 0,
+        durationNanos);
+    Placement cell = events.choose(simulation.cluster.getCellPlacements());
+    simulation.workload.start(LONG_INTERVAL);
+    simulation.operator.sendOrder(Order.MOVE, cell);
+    var maxWalBytes = new AtomicLong();
+    events.runUntil(
+        () -> {
+          simulation.cluster.getMachines().stream()
+              .mapToLong(machine -> getWalBytes(machine.getDisk()))
+              .forEach(byteCount -> maxWalBytes.accumulateAndGet(byteCount, Math::max));
+          return false;
+        },
+        durationNanos);
+    simulation.environment.trace("maxWalBytes=" + maxWalBytes);
+    if (maxWalBytes.get() > 1 << 20) {
+      throw new AssertionError("a stalled copy let a WAL grow to byteCount=" + maxWalBytes);
+    }
+  }
+
+  /**
+   * Requires rebalancing to end while the data stays the same and light queries continue, even if
+   * the points cannot be divided and the load reports are late.
+   */
+  static void waitForSteadyState(Simulation simulation) {
+    EventQueue events = simulation.events;
+    long reportDelayNanos = events.draw(LONG_INTERVAL) / 2;
+    Map<Long, Long> versions = Map.of();
+    for (int round = 0; round < 8; round++) {
+      long roundNanos = SECONDS.toNanos(10);
+      simulation.faults.addRule(
+          (_, _, type) -> type.equals("NodeReport") ? reportDelayNanos : 0, roundNanos);
+      for (int count = 0; count < 20; count++) {
+        simulation.workload.chooseClient().search(simulation.workload.createQuery());
+        events.runFor(roundNanos / 20);
+      }
+      var newVersions = new TreeMap<Long, Long>();
+      simulation
+          .cluster
+          .getPlacements()
+          .forEach((groupId, placement) -> newVersions.put(groupId, placement.version()));
+      if (newVersions.equals(versions)) {
+        return;
+      }
+      versions = newVersions;
+    }
+    throw new AssertionError("placements still change after 80 s: " + versions);
+  }
+
+  /** Concentrates queries until the planner reacts, and stops a node while it does. */
+  static void overloadCell(Simulation simulation) {
+    EventQueue events = simulation.events;
+    float[] center = simulation.workload.createVectors(1);
+    simulation.workload.start(LONG_INTERVAL);
+    int queryCount = 2000;
+    int faultIndex = events.getRandom().nextInt(queryCount);
+    for (int index = 0; index < queryCount; index++) {
+      simulation.workload.chooseClient().search(Query.create(center, 3));
+      if (index == faultIndex) {
+        simulation.faults.inject(
+            events.choose(CRASHES),
+            simulation.cluster.chooseMachine(),
+            events.draw(FAULT_DURATION));
+      }
+      events.runFor(MILLISECONDS.toNanos(2));
+    }
+  }
+
+  private static void failGroup(Simulation simulation, SimulatedMachine observer, long groupId) {
+    EventQueue events = simulation.events;
+    SimulatedMachine leader = simulation.cluster.findLeader(groupId);
+    List<SimulatedMachine> machines = simulation.cluster.getMachines();
+    List<SimulatedMachine> victims =
+        switch (events.getRandom().nextInt(6)) {
+          case 0 -> machines;
+          case 1 -> machines.stream().filter(each -> each.findReplica(groupId) != null).toList();
+          case 2, 3 -> List.of(leader == null ? observer : leader);
+          default -> List.of(observer);
+        };
+    Fault fault = events.choose(CRASHES);
+    victims.forEach(victim -> simulation.faults.inject(fault, victim, events.draw(FAULT_DURATION)));
+  }
+
+  private static long getWalBytes(InMemoryDisk disk) {
+    return disk.list().stream()
+        .filter(name -> name.endsWith(".log"))
+        .mapToLong(disk::getSize)
+        .sum();
+  }
+}

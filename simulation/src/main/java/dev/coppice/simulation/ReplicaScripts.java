@@ -1,0 +1,119 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.simulation.Operator.Order;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Scripts that make one replica stale and then read from it. */
+final class ReplicaScripts {
+  private static final DurationRange BURST_INTERVAL = new DurationRange(50, 600);
+  private static final DurationRange ORDER_INTERVAL = new DurationRange(50, 1000);
+  private static final DurationRange ABSENCE_DURATION = new DurationRange(700, 5000);
+  private static final DurationRange READ_INTERVAL = new DurationRange(20, 600);
+  private static final DurationRange LINK_DELAY = new DurationRange(10, 400);
+  private static final List<Order> HANDOFF_ORDERS = List.of(Order.SPLIT, Order.MERGE);
+
+  private ReplicaScripts() {}
+
+  /**
+   * Cuts off a leader or follower that has just served a read, and perhaps pauses it. The others
+   * hand its leaves away and overwrite its points, while a client keeps asking it.
+   */
+  static void cutOffReplica(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.workload.start(BURST_INTERVAL);
+    events.runFor(events.draw(ORDER_INTERVAL));
+    Placement cell = events.choose(simulation.cluster.getCellPlacements());
+    SimulatedMachine leader = simulation.cluster.findLeader(cell.groupId());
+    SimulatedMachine victim =
+        leader != null && events.getRandom().nextBoolean()
+            ? leader
+            : events.choose(simulation.cluster.getVoters(cell));
+    simulation.workload.readAllFrom(victim);
+    events.runFor(MILLISECONDS.toNanos(30));
+    long durationNanos = events.draw(ABSENCE_DURATION);
+    simulation.faults.inject(Fault.ISOLATION, victim, durationNanos);
+    if (events.getRandom().nextBoolean()) {
+      simulation.faults.inject(Fault.PAUSE, victim, events.getRandom().nextLong(durationNanos));
+    }
+    simulation.operator.start(HANDOFF_ORDERS, ORDER_INTERVAL);
+    readUntilFaultsEnd(simulation, victim);
+  }
+
+  /** Delays what each node receives from the others, in turn, and reads from it after writes. */
+  static void delayEachReplica(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.workload.start(BURST_INTERVAL);
+    simulation.operator.start(List.of(Order.values()), ORDER_INTERVAL);
+    for (SimulatedMachine victim : simulation.cluster.getMachines()) {
+      long delayNanos = events.draw(LINK_DELAY);
+      simulation.faults.addRule(
+          (_, destination, type) ->
+              destination.equals(victim.getAddress()) && type.equals("RaftBatch") ? delayNanos : 0,
+          2 * delayNanos);
+      simulation.workload.sendBurst(12);
+      readUntilFaultsEnd(simulation, victim);
+    }
+  }
+
+  /** Deletes, compacts and splits while a node is down. It must not revive a point. */
+  static void restartStaleReplica(Simulation simulation) {
+    EventQueue events = simulation.events;
+    SimulatedMachine victim = simulation.cluster.chooseMachine();
+    events.runFor(events.draw(ORDER_INTERVAL));
+    simulation.faults.inject(Fault.KILL, victim, events.draw(ABSENCE_DURATION));
+    simulation.workload.deleteHalf();
+    simulation.operator.start(HANDOFF_ORDERS, ORDER_INTERVAL);
+    simulation.faults.waitUntilEnded();
+    events.runUntil(victim::isReady, SECONDS.toNanos(5));
+    simulation.workload.readAllFrom(victim);
+    simulation.operator.sendOrder(Order.TRANSFER_LEADER);
+    events.runFor(events.draw(READ_INTERVAL));
+    simulation.workload.readAllFrom(victim);
+  }
+
+  /**
+   * Two voters of a cell acknowledge writes that the third misses. One of the two then returns with
+   * an empty or old disk, and Raft messages reach only it and the lagging voter: as its old self it
+   * would elect a leader that lacks the writes.
+   */
+  static void loseDiskWhileReplicaLags(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.convergence.waitUntilConverged();
+    Placement cell = events.choose(simulation.cluster.getCellPlacements());
+    var voters = new ArrayList<>(simulation.cluster.getVoters(cell));
+    Collections.shuffle(voters, events.getRandom());
+    SimulatedMachine victim = voters.get(0);
+    SimulatedMachine lagging = voters.get(1);
+    String witnessAddress = voters.get(2).getAddress();
+
+    simulation.faults.saveDisk(victim);
+    simulation.faults.inject(Fault.ISOLATION, lagging, MILLISECONDS.toNanos(2500));
+    simulation.workload.upsertAll();
+    events.runFor(MILLISECONDS.toNanos(2450));
+    simulation.faults.inject(
+        events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK)), victim, MILLISECONDS.toNanos(50));
+    simulation.faults.addRule(
+        (source, destination, type) ->
+            type.equals("RaftBatch")
+                    && (source.equals(witnessAddress) || destination.equals(witnessAddress))
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(3));
+    readUntilFaultsEnd(simulation, lagging);
+  }
+
+  private static void readUntilFaultsEnd(Simulation simulation, SimulatedMachine machine) {
+    EventQueue events = simulation.events;
+    while (events.getNowNanos() < simulation.faults.getEndNanos()) {
+      simulation.workload.readAllFrom(machine);
+      events.runFor(events.draw(READ_INTERVAL));
+    }
+  }
+}

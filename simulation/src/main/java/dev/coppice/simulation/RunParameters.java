@@ -1,0 +1,83 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.index.StoreOptions;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.simulation.Scenario.Requirement;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The cluster and the data of one run. Each seed draws its own, because many small, different runs
+ * reach more states than few large ones.
+ *
+ * @param maxClockDrift the largest relative error of the rate of a monotonic clock
+ * @param nanosPerVector the CPU time that a node is charged per scanned vector
+ */
+record RunParameters(
+    int nodeCount,
+    int clientCount,
+    int idCount,
+    VectorDistribution distribution,
+    Duration requestTimeout,
+    double maxClockDrift,
+    long nanosPerVector,
+    ClusterSettings settings,
+    NodeTuning tuning,
+    PlannerOptions planner) {
+  private static final List<Integer> NODE_COUNTS =
+      List.of(1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7);
+  private static final DurationRange CHURN_INTERVAL = new DurationRange(300, 2000);
+
+  /** Two clocks then differ by at most 4%, within the 5% that the guarantees allow. */
+  private static final double MAX_CLOCK_DRIFT = 0.02;
+
+  static RunParameters draw(Scenario scenario, RandomGenerator random) {
+    int nodeCount;
+    do {
+      nodeCount = NODE_COUNTS.get(random.nextInt(NODE_COUNTS.size()));
+    } while (nodeCount < scenario.getMinNodeCount() && scenario.getMinNodeCount() < 7);
+    int idCount = scenario.has(Requirement.MANY_POINTS) ? 200 : 24 << random.nextInt(3);
+    var settings =
+        new ClusterSettings(
+            random.nextInt(10) == 0 ? random.nextInt(5, 20) : random.nextInt(1, 5),
+            random.nextInt(1, 4),
+            Math.max(12, idCount / random.nextInt(1, 6)),
+            true,
+            random.nextBoolean());
+    boolean hasChurn = !scenario.has(Requirement.NO_PLANNER_CHURN) && random.nextInt(3) == 0;
+    boolean mayFail = !scenario.has(Requirement.AVAILABILITY);
+    return new RunParameters(
+        Math.max(nodeCount, scenario.getMinNodeCount()),
+        random.nextInt(1, 4),
+        idCount,
+        VectorDistribution.draw(random),
+        Duration.ofSeconds(mayFail && random.nextBoolean() ? random.nextInt(2, 6) : 10),
+        random.nextInt(4) == 0 ? MAX_CLOCK_DRIFT : 0.0005,
+        scenario.has(Requirement.EXPENSIVE_SCANS) ? MILLISECONDS.toNanos(1) / 5 : 1000,
+        settings,
+        drawTuning(scenario, random),
+        PlannerOptions.createAccelerated()
+            .withChurnInterval(hasChurn ? CHURN_INTERVAL.drawNanos(random) : 0));
+  }
+
+  /** Keeps the production timeouts, and shrinks the sizes so that a short run exceeds them. */
+  private static NodeTuning drawTuning(Scenario scenario, RandomGenerator random) {
+    long retainedBytes = scenario.has(Requirement.LONG_LOG) ? 1 << 20 : 256 << random.nextInt(7);
+    int walFileBytes = 2048 << random.nextInt(4);
+    return new NodeTuning(
+        NodeTuning.createDefault()
+            .raft()
+            .withByteLimits(1024, 4096, retainedBytes, Math.max(retainedBytes, 16384)),
+        new StoreOptions(random.nextInt(8, 64), 128),
+        walFileBytes,
+        2L * walFileBytes,
+        256 << random.nextInt(4),
+        SECONDS.toNanos(1) / random.nextInt(1, 5));
+  }
+}

@@ -1,0 +1,91 @@
+package dev.coppice.simulation;
+
+import static dev.coppice.simulation.Scenario.Requirement.AVAILABILITY;
+import static dev.coppice.simulation.Scenario.Requirement.EXPENSIVE_SCANS;
+import static dev.coppice.simulation.Scenario.Requirement.LONG_LOG;
+import static dev.coppice.simulation.Scenario.Requirement.LOW_LATENCY;
+import static dev.coppice.simulation.Scenario.Requirement.MANY_POINTS;
+import static dev.coppice.simulation.Scenario.Requirement.NO_PLANNER_CHURN;
+
+import java.util.Arrays;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * What happens between the start of a cluster and its recovery. Each script describes a kind of
+ * failure, and leaves its victims, timing and traffic to the seed.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // The scripts are static methods and the sets are fixed.
+enum Scenario {
+  RANDOM_FAULTS(300, 1, RandomFaultScripts::injectAnyFaults),
+  POWER_CUTS(50, 1, RandomFaultScripts::cutPower),
+  LATE_MESSAGES(70, 3, RandomFaultScripts::delayMessages),
+  CORRUPTION(40, 3, RandomFaultScripts::corruptFile),
+  FAULT_AT_STEP(200, 4, RebalancingScripts::injectFaultsAtStep),
+  REQUESTS_AT_STEPS(40, 3, RebalancingScripts::sendRequestsAtSteps, AVAILABILITY, LOW_LATENCY),
+  OVERLAPPING_ORDERS(30, 4, RebalancingScripts::sendOverlappingOrders, AVAILABILITY, LOW_LATENCY),
+  SPLIT_BURST(2, 3, RebalancingScripts::splitWithSlowFollower, AVAILABILITY, LONG_LOG, MANY_POINTS),
+  STALLED_COPY(2, 4, RebalancingScripts::stallCopy, AVAILABILITY, NO_PLANNER_CHURN),
+  STEADY_STATE(10, 3, RebalancingScripts::waitForSteadyState, AVAILABILITY, NO_PLANNER_CHURN),
+  HOT_CELL(6, 4, RebalancingScripts::overloadCell, EXPENSIVE_SCANS),
+  CUT_OFF_REPLICA(60, 3, ReplicaScripts::cutOffReplica),
+  LAGGING_REPLICAS(30, 3, ReplicaScripts::delayEachReplica),
+  STALE_REPLICA(20, 3, ReplicaScripts::restartStaleReplica),
+  LOST_DISK(40, 3, ReplicaScripts::loseDiskWhileReplicaLags, NO_PLANNER_CHURN),
+  SINGLE_FAILURES(40, 3, AvailabilityScripts::failNodesInTurn, AVAILABILITY),
+  FULL_DISK(20, 3, AvailabilityScripts::fillOneDisk, AVAILABILITY),
+  INVALID_VALUES(5, 1, AvailabilityScripts::sendInvalidValues, AVAILABILITY),
+  CELL_OUTAGE(25, 5, MajorityOutage::stopCell, AVAILABILITY, NO_PLANNER_CHURN),
+  DIRECTORY_OUTAGE(10, 9, MajorityOutage::stopDirectory, AVAILABILITY, NO_PLANNER_CHURN);
+
+  /** What a scenario needs of the run. */
+  enum Requirement {
+    /** No request may fail, except those whose failure the script has taken. */
+    AVAILABILITY,
+    /** No node fails, so no request may wait for a timeout. */
+    LOW_LATENCY,
+    /** The planner issues no random operations. */
+    NO_PLANNER_CHURN,
+    /** Leaders retain enough entries that a healthy follower needs no snapshot. */
+    LONG_LOG,
+    MANY_POINTS,
+    /** A few hundred queries per second saturate a node. */
+    EXPENSIVE_SCANS
+  }
+
+  private final int weight;
+  private final int minNodeCount;
+  private final Consumer<Simulation> script;
+  private final Set<Requirement> requirements;
+
+  Scenario(int weight, int minNodeCount, Consumer<Simulation> script, Requirement... requirements) {
+    this.weight = weight;
+    this.minNodeCount = minNodeCount;
+    this.script = script;
+    this.requirements = Set.of(requirements);
+  }
+
+  /** Returns the scenario of {@code seed}; each is as likely as its weight. */
+  static Scenario choose(long seed) {
+    int totalWeight = Arrays.stream(values()).mapToInt(scenario -> scenario.weight).sum();
+    int remainingWeight = new SplittableRandom(~seed).nextInt(totalWeight);
+    int index = 0;
+    while (remainingWeight >= values()[index].weight) {
+      remainingWeight -= values()[index++].weight;
+    }
+    return values()[index];
+  }
+
+  int getMinNodeCount() {
+    return minNodeCount;
+  }
+
+  boolean has(Requirement requirement) {
+    return requirements.contains(requirement);
+  }
+
+  void runScript(Simulation simulation) {
+    script.accept(simulation);
+  }
+}
