@@ -17,18 +17,22 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets the map from a seed. The first seed founds a cluster only once every other seed has answered
  * that it has none, so a first seed that lost its disk joins like any other node.
  */
 public final class ClusterJoiner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final int CELL_VOTER_COUNT = 3;
   private static final int METADATA_VOTER_COUNT = 5;
@@ -39,6 +43,7 @@ public final class ClusterJoiner {
   private final @Nullable ClusterSettings foundingSettings;
   private final Consumer<ClusterMap> onJoined;
   private final Map<String, NodeRecord> waitingSeeds = new LinkedHashMap<>();
+  private final Map<String, String> lastReasons = new HashMap<>();
   private boolean isDone;
 
   /** {@code foundingSettings} is null if this node must not found a cluster. */
@@ -82,7 +87,16 @@ public final class ClusterJoiner {
         return;
       }
     }
+    logWaiting(seed, reply);
     rpc.getScheduler().schedule(RETRY_DELAY_NANOS, () -> askSeed(seed));
+  }
+
+  /** Tells the operator why the node has not joined, once for each change of the reason. */
+  private void logWaiting(String seed, Message reply) {
+    String reason = reply instanceof JoinReply ? "it has no cluster yet" : "it is unreachable";
+    if (!rpc.isLocal(seed) && !reason.equals(lastReasons.put(seed, reason))) {
+      LOGGER.info("Waiting for seed {}: {}", seed, reason);
+    }
   }
 
   private void finish(ClusterMap map) {
