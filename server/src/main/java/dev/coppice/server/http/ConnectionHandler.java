@@ -3,7 +3,9 @@ package dev.coppice.server.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.net.MemoryBudget;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
@@ -198,7 +200,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             route.getParameter(path),
             newHead,
             context.alloc(),
-            budget.createReservation());
+            new MemoryReservation(budget, limits));
     setState(State.READING_BODY, limits.progressTimeout());
     bodyDeadlineNanos = System.nanoTime() + limits.transferTimeout().toNanos();
     if (HttpUtil.is100ContinueExpected(newHead)) {
@@ -215,9 +217,15 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     Response refusal = filter.findSizeRefusal(bodyBytes);
     if (refusal != null) {
       refuseAndClose(context, refusal);
-    } else if (!currentRequest.tryAppend(content.content())) {
-      refuseAndClose(context, createMemoryRefusal(currentRequest.getRoute()));
-    } else if (content instanceof LastHttpContent) {
+      return;
+    }
+    try {
+      currentRequest.appendContent(content.content());
+    } catch (MemoryReservation.ExhaustedException | CoppiceException e) {
+      refuseAndClose(context, currentRequest.createRefusal(e));
+      return;
+    }
+    if (content instanceof LastHttpContent) {
       state = State.PROCESSING;
       var _ =
           endpoints
@@ -226,18 +234,6 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     } else if (bodyBytes / HttpLimits.PROGRESS_BYTES > previousBytes / HttpLimits.PROGRESS_BYTES) {
       setState(State.READING_BODY, limits.progressTimeout());
     }
-  }
-
-  /**
-   * A write that fails with 429 must list its refused ids, which an unread body does not reveal. So
-   * a write gets the temporary form of 413, which has {@code Retry-After} (RFC 9110, 15.5.14).
-   */
-  private static Response createMemoryRefusal(Route route) {
-    ErrorCode code = route.isWrite() ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED;
-    return Response.createError(
-            ApiError.create(
-                code, "the body exceeds the node's free request memory; retry, or send less"))
-        .withHeader(HttpHeaderNames.RETRY_AFTER, "1");
   }
 
   private void sendResponse(ChannelHandlerContext context, Response response) {

@@ -12,11 +12,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /** What each route does. Nothing here blocks, and nothing heavy runs on the I/O thread. */
 final class Endpoints {
-  /** The memory for one neighbor of a batch: its object, and its JSON text in two buffers. */
+  /** The memory for one neighbor of a result: its object, and its JSON text in two buffers. */
   private static final int BYTES_PER_NEIGHBOR = 128;
+
+  /** A growing list of float32 values exists twice while it is resized, and is then copied. */
+  private static final int BYTES_PER_PARSED_COMPONENT = 3 * Float.BYTES;
+
+  /** Until its acknowledgment, a vector is copied into requests, log entries and cell writes. */
+  private static final int BYTES_PER_WRITTEN_COMPONENT = 8 * Float.BYTES;
+
+  /** The intent of a write in its ID shard. */
+  private static final int BYTES_PER_WRITTEN_ID = 256;
 
   private static final int STATS_TIMEOUT_SECONDS = 5;
 
@@ -39,13 +49,13 @@ final class Endpoints {
         request.getBody().readableBytes() > HttpLimits.SMALL_REQUEST_BYTES
             ? start.thenComposeAsync(_ -> dispatchRequest(request, workers), workers)
             : start.thenCompose(_ -> dispatchRequest(request, ioThread));
-    return response.exceptionally(failure -> Response.createError(ApiError.fromFailure(failure)));
+    return response.exceptionally(request::createRefusal);
   }
 
   /** {@code executor} encodes a response that is small or in proportion to the request. */
   private CompletableFuture<Response> dispatchRequest(Request request, Executor executor) {
     return switch (request.getRoute()) {
-      case SEARCH -> search(decodeJson(request, JsonRequests::decodeSearch), executor);
+      case SEARCH -> search(request, decodeJson(request, JsonRequests::decodeSearch), executor);
       case SEARCH_BATCH ->
           searchBatch(
               request,
@@ -53,16 +63,20 @@ final class Endpoints {
                   request, JsonRequests::decodeSearchBatch, BinaryFormat::decodeSearchBatch));
       case UPSERT ->
           write(
+              request,
               decodeBody(request, JsonRequests::decodeUpsert, BinaryFormat::decodeUpsert),
               executor);
-      case DELETE -> write(decodeJson(request, JsonRequests::decodeDelete), executor);
+      case DELETE -> write(request, decodeJson(request, JsonRequests::decodeDelete), executor);
       case GET_POINT -> getPoint(JsonReader.parseId("id", request.getParameter()), executor);
       case CLUSTER ->
           connector
               .getCluster()
               .thenCompose(Cluster::getStatus)
               .thenApplyAsync(
-                  status -> Response.createJson(ClusterStatusJson.encode(status)), workers);
+                  status ->
+                      reserveResponse(
+                          request, Response.createJson(ClusterStatusJson.encode(status))),
+                  workers);
       case METRICS ->
           node.getStats()
               .copy()
@@ -79,7 +93,8 @@ final class Endpoints {
     };
   }
 
-  private CompletableFuture<Response> search(Search search, Executor executor) {
+  private CompletableFuture<Response> search(Request request, Search search, Executor executor) {
+    reserveSearchMemory(request, List.of(search));
     return connector
         .getCluster()
         .thenCompose(
@@ -92,7 +107,7 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> searchBatch(Request request, List<Search> searches) {
-    reserveResultMemory(request, searches);
+    reserveSearchMemory(request, searches);
     return connector
         .getCluster()
         .thenCompose(
@@ -108,7 +123,7 @@ final class Endpoints {
             workers);
   }
 
-  private static void reserveResultMemory(Request request, List<Search> searches) {
+  private static void reserveSearchMemory(Request request, List<Search> searches) {
     long neighborCount = searches.stream().mapToLong(Search::k).sum();
     if (neighborCount > HttpLimits.MAX_NEIGHBORS_PER_BATCH) {
       throw new CoppiceException(
@@ -116,12 +131,14 @@ final class Endpoints {
           "the values of k add up to %d; the limit for a batch is %d"
               .formatted(neighborCount, HttpLimits.MAX_NEIGHBORS_PER_BATCH));
     }
-    if (!request.getReservation().tryGrow(neighborCount * BYTES_PER_NEIGHBOR)) {
-      throw new CoppiceException(
-          ErrorCode.OVERLOADED,
-          "%d neighbors exceed the node's free request memory; retry, or ask for fewer"
-              .formatted(neighborCount));
-    }
+    long componentCount = searches.stream().mapToLong(Search::getComponentCount).sum();
+    request.reserveMemory(neighborCount * BYTES_PER_NEIGHBOR + componentCount * Float.BYTES);
+  }
+
+  /** A client that reads slowly keeps the response in memory. */
+  private static Response reserveResponse(Request request, Response response) {
+    request.reserveMemory(response.body().length);
+    return response;
   }
 
   private static void checkSearches(List<Search> searches, int dimension) {
@@ -134,7 +151,11 @@ final class Endpoints {
     }
   }
 
-  private CompletableFuture<Response> write(Write write, Executor executor) {
+  private CompletableFuture<Response> write(Request request, Write write, Executor executor) {
+    long componentCount = write instanceof Write.Upsert upsert ? upsert.vectors().length : 0;
+    request.reserveMemory(
+        componentCount * BYTES_PER_WRITTEN_COMPONENT
+            + (long) write.ids().length * BYTES_PER_WRITTEN_ID);
     return connector
         .getCluster()
         .thenCompose(
@@ -190,7 +211,7 @@ final class Endpoints {
     return Response.createJson(JsonResponses.encodeStatus("ok"));
   }
 
-  private static <T> T decodeJson(Request request, Function<ByteBuf, T> jsonDecoder) {
+  private static <T> T decodeJson(Request request, Function<JsonReader, T> jsonDecoder) {
     return decodeBody(
         request,
         jsonDecoder,
@@ -203,8 +224,14 @@ final class Endpoints {
   }
 
   private static <T> T decodeBody(
-      Request request, Function<ByteBuf, T> jsonDecoder, Function<ByteBuf, T> binaryDecoder) {
-    T value = (request.isBinary() ? binaryDecoder : jsonDecoder).apply(request.getBody());
+      Request request, Function<JsonReader, T> jsonDecoder, Function<ByteBuf, T> binaryDecoder) {
+    // A component can take as few as two bytes of JSON, so the body's size does not cover it.
+    IntConsumer reserveComponents =
+        count -> request.reserveMemory((long) count * BYTES_PER_PARSED_COMPONENT);
+    T value =
+        request.isBinary()
+            ? binaryDecoder.apply(request.getBody())
+            : JsonReader.readDocument(request.getBody(), reserveComponents, jsonDecoder);
     request.releaseBody();
     return value;
   }

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The bounds on what HTTP clients can make a node hold.
  *
- * @param memoryBudgetBytes the bound on the bodies and batch results of all requests together
+ * @param memoryBudgetBytes the bound on all {@link MemoryReservation}s together
  * @param maxBodyBytes the largest request body
  * @param maxConnectionCount further connections are closed as they arrive
  * @param progressTimeout the time for the headers, and then for each {@link #PROGRESS_BYTES} of
@@ -26,12 +26,19 @@ record HttpLimits(
   static final int MAX_SEARCHES_PER_BATCH = 10_000;
   static final int MAX_NEIGHBORS_PER_BATCH = 1_000_000;
 
+  private static final int RESERVE_DIVISOR = 8;
+
+  /** Returns the memory that only small requests may use, so that uploads cannot fail searches. */
+  long getSmallRequestReserveBytes() {
+    return memoryBudgetBytes / RESERVE_DIVISOR;
+  }
+
   /** Returns the defaults. 256 MiB holds 10,000 points of 1,024 dimensions with 17 digits each. */
   static HttpLimits createDefault() {
     long budgetBytes = Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 2);
     return new HttpLimits(
         budgetBytes,
-        (int) Math.min(256 << 20, MemoryBudget.getLargeRequestLimit(budgetBytes)),
+        (int) Math.min(256 << 20, budgetBytes - budgetBytes / RESERVE_DIVISOR),
         4096,
         Duration.ofSeconds(5),
         Duration.ofSeconds(120));

@@ -2,6 +2,7 @@ package dev.coppice.server.http;
 
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.protocol.net.HostAndPort;
+import dev.coppice.protocol.net.MemoryBudget;
 import dev.coppice.protocol.net.TransportSecurity;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

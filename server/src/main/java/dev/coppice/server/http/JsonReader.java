@@ -24,19 +24,27 @@ final class JsonReader {
   private static final int MAX_QUOTED_LENGTH = 64;
 
   private final JsonParser parser;
+  private final IntConsumer reserveComponents;
   private int componentCount;
 
-  private JsonReader(JsonParser parser) {
+  private JsonReader(JsonParser parser, IntConsumer reserveComponents) {
     this.parser = parser;
+    this.reserveComponents = reserveComponents;
   }
 
-  /** Returns what {@code readValue} reads from {@code body}, which must hold nothing more. */
-  static <T> T readDocument(ByteBuf body, Function<JsonReader, T> readValue) {
+  /**
+   * Returns what {@code readValue} reads from {@code body}, which must hold nothing more.
+   *
+   * @param reserveComponents receives the number of components so far after each vector, and may
+   *     throw
+   */
+  static <T> T readDocument(
+      ByteBuf body, IntConsumer reserveComponents, Function<JsonReader, T> readValue) {
     try (JsonParser parser = Json.createParser(new ByteBufInputStream(body))) {
       if (parser.nextToken() == null) {
         throw createInvalidArgument("the body is empty; expected a JSON object");
       }
-      T value = readValue.apply(new JsonReader(parser));
+      T value = readValue.apply(new JsonReader(parser, reserveComponents));
       if (parser.nextToken() != null) {
         throw createInvalidArgument("the body has content after its JSON object");
       }
@@ -134,6 +142,7 @@ final class JsonReader {
           "the request has more than %d vector components"
               .formatted(Limits.MAX_COMPONENTS_PER_REQUEST));
     }
+    reserveComponents.accept(componentCount);
     return length;
   }
 

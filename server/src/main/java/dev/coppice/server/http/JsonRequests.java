@@ -5,7 +5,6 @@ import static dev.coppice.protocol.message.Limits.createInvalidArgument;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
-import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -23,38 +22,29 @@ final class JsonRequests {
 
   private JsonRequests() {}
 
-  static Write.Upsert decodeUpsert(ByteBuf body) {
-    return JsonReader.readDocument(
-        body,
-        reader -> {
-          var points = new PointFields(reader);
-          WriteIdentity identity = new WriteFields(reader).read("points", points::readPoint);
-          return new Write.Upsert(
-              points.ids.toLongArray(),
-              points.vectors.toFloatArray(),
-              points.rowLengths.toIntArray(),
-              identity);
-        });
+  static Write.Upsert decodeUpsert(JsonReader reader) {
+    var points = new PointFields(reader);
+    WriteIdentity identity = new WriteFields(reader).read("points", points::readPoint);
+    return new Write.Upsert(
+        points.ids.toLongArray(),
+        points.vectors.toFloatArray(),
+        points.rowLengths.toIntArray(),
+        identity);
   }
 
-  static Write.Delete decodeDelete(ByteBuf body) {
-    return JsonReader.readDocument(
-        body,
-        reader -> {
-          var ids = new LongArrayList();
-          WriteIdentity identity =
-              new WriteFields(reader)
-                  .read("ids", index -> ids.add(reader.readId("ids[" + index + "]")));
-          return new Write.Delete(ids.toLongArray(), identity);
-        });
+  static Write.Delete decodeDelete(JsonReader reader) {
+    var ids = new LongArrayList();
+    WriteIdentity identity =
+        new WriteFields(reader).read("ids", index -> ids.add(reader.readId("ids[" + index + "]")));
+    return new Write.Delete(ids.toLongArray(), identity);
   }
 
-  static Search decodeSearch(ByteBuf body) {
-    return JsonReader.readDocument(body, reader -> new SearchFields(reader).read("the body"));
+  static Search decodeSearch(JsonReader reader) {
+    return new SearchFields(reader).read("the body");
   }
 
-  static List<Search> decodeSearchBatch(ByteBuf body) {
-    return JsonReader.readDocument(body, reader -> new BatchFields(reader).read());
+  static List<Search> decodeSearchBatch(JsonReader reader) {
+    return new BatchFields(reader).read();
   }
 
   private static CoppiceException createMissingField(String field) {

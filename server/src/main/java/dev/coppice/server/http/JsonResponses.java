@@ -1,17 +1,25 @@
 package dev.coppice.server.http;
 
 import dev.coppice.client.SearchResult;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.SerializableString;
 import tools.jackson.core.io.SerializedString;
 
 /** Encodes the JSON response bodies. Ids and labels are decimal strings. */
-final class JsonResponses {
+public final class JsonResponses {
   private static final SerializableString ID = new SerializedString("id");
   private static final SerializableString DISTANCE = new SerializedString("distance");
 
   private JsonResponses() {}
+
+  /**
+   * Returns the body of {@code POST /v1/search}, which {@code coppice query --json} also prints.
+   */
+  public static String formatResult(SearchResult result) {
+    return new String(encodeResult(result), StandardCharsets.UTF_8);
+  }
 
   static byte[] encodeStatus(String status) {
     return Json.encode(

@@ -1,5 +1,6 @@
 package dev.coppice.server.http;
 
+import dev.coppice.protocol.net.MemoryBudget;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.protocol.status.NodeStats;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

@@ -1,8 +1,10 @@
 package dev.coppice.server.http;
 
+import dev.coppice.protocol.message.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
@@ -19,7 +21,7 @@ final class Request {
   private final String parameter;
   private final boolean isBinary;
   private final long maxBodyBytes;
-  private final MemoryBudget.Reservation reservation;
+  private final MemoryReservation reservation;
   private final CompositeByteBuf body;
   private volatile boolean isCancelled;
 
@@ -28,7 +30,7 @@ final class Request {
       String parameter,
       HttpRequest head,
       ByteBufAllocator allocator,
-      MemoryBudget.Reservation reservation) {
+      MemoryReservation reservation) {
     this.route = route;
     this.parameter = parameter;
     this.reservation = reservation;
@@ -54,8 +56,23 @@ final class Request {
     return body;
   }
 
-  MemoryBudget.Reservation getReservation() {
-    return reservation;
+  /** See {@link MemoryReservation#growTo}. */
+  void reserveMemory(long byteCount) {
+    reservation.growTo(byteCount);
+  }
+
+  /**
+   * Returns the response for a failure that precedes any effect. A write that fails with 429 must
+   * list its refused ids, which an unread body does not reveal. So a write that lacks memory gets
+   * the temporary form of 413, which has {@code Retry-After} (RFC 9110, 15.5.14).
+   */
+  Response createRefusal(Throwable failure) {
+    if (ApiError.unwrapFailure(failure) instanceof MemoryReservation.ExhaustedException exhausted) {
+      ErrorCode code = route.isWrite() ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED;
+      return Response.createError(ApiError.create(code, String.valueOf(exhausted.getMessage())))
+          .withHeader(HttpHeaderNames.RETRY_AFTER, "1");
+    }
+    return Response.createError(ApiError.fromFailure(failure));
   }
 
   /** Returns whether the client has disconnected. */
@@ -67,24 +84,21 @@ final class Request {
     isCancelled = true;
   }
 
-  /** Copies {@code content} to the body, or returns false if the memory budget lacks the space. */
-  boolean tryAppend(ByteBuf content) {
+  /** Copies {@code content} to the body. Throws like {@link #reserveMemory}. */
+  void appendContent(ByteBuf content) {
     int missingBytes = content.readableBytes() - body.writableBytes();
     if (missingBytes > 0) {
       long blockBytes = Math.clamp(body.capacity(), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
       int addedBytes =
           (int) Math.max(missingBytes, Math.min(blockBytes, maxBodyBytes - body.capacity()));
-      if (!reservation.tryGrow(addedBytes)) {
-        return false;
-      }
+      reservation.growTo((long) body.capacity() + addedBytes);
       // A composite buffer grows by one component and copies nothing.
       body.capacity(body.capacity() + addedBytes);
     }
     body.writeBytes(content);
-    return true;
   }
 
-  /** Frees the body. The reservation remains, because the decoded body is about as large. */
+  /** Frees the body. The reservation remains, and covers the decoded form. */
   void releaseBody() {
     if (body.refCnt() > 0) {
       body.release();

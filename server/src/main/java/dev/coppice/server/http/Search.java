@@ -10,6 +10,10 @@ record Search(
     float @Nullable [] vector, long id, int k, boolean allowPartial, @Nullable Duration timeout) {
   static final int DEFAULT_K = 20;
 
+  int getComponentCount() {
+    return vector == null ? 0 : vector.length;
+  }
+
   Query createQuery(float[] queryVector) {
     return new Query(queryVector, k, allowPartial, timeout);
   }

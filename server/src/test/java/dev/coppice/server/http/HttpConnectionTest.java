@@ -12,6 +12,7 @@ import dev.coppice.server.http.TestConnection.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -134,6 +135,29 @@ class HttpConnectionTest {
   }
 
   @Test
+  void countsTheDecodedFormOfACompactBody() throws IOException {
+    delayWrites();
+    try (var server = startServer(LONG_TIMEOUT);
+        var first = new TestConnection(server);
+        var second = new TestConnection(server)) {
+      // The bodies are far below the budget; the points, while they are written, are not.
+      first.send(formatRequest("PUT /v1/points", createPoints(2000)));
+      writeStart.join();
+      Reply temporaryRefusal = second.call("PUT /v1/points", createPoints(2000));
+      assertThat(temporaryRefusal.status()).isEqualTo(413);
+      assertThat(temporaryRefusal.headers()).containsKey("retry-after");
+      assertThat(second.call("POST /v1/search", "{\"id\":1,\"k\":5000}").status()).isEqualTo(429);
+
+      writeCompletion.complete(null);
+      assertThat(first.readReply().status()).isEqualTo(200);
+      Reply finalRefusal = first.call("PUT /v1/points", createPoints(4000));
+      assertThat(finalRefusal.status()).isEqualTo(413);
+      assertThat(finalRefusal.headers()).doesNotContainKey("retry-after");
+      assertThat(first.call("PUT /v1/points", createPoints(2000)).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void releasesMemoryOfDisconnectedClient() throws IOException {
     try (var server = startServer(LONG_TIMEOUT);
         var observer = new TestConnection(server)) {
@@ -202,6 +226,11 @@ class HttpConnectionTest {
       String address, Duration progressTimeout, Supplier<Cluster> connect) {
     var limits = new HttpLimits(1 << 20, MAX_BODY_BYTES, 16, progressTimeout, LONG_TIMEOUT);
     return HttpServer.start(address, TransportSecurity.createPlaintext(), cluster, connect, limits);
+  }
+
+  private static String createPoints(int pointCount) {
+    return "{\"points\":%s}"
+        .formatted(Collections.nCopies(pointCount, "{\"id\":1,\"vector\":[0,0,0]}"));
   }
 
   private void delayWrites() {
