@@ -65,19 +65,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "The lowest core number that --cores-per-node uses (default: 0).")
   private @Nullable Integer firstCore;
 
-  @Option(
-      names = "--credentials",
-      paramLabel = "DIR",
-      description = "The output of 'coppice credentials'. Turns on TLS and tokens.")
-  private @Nullable Path credentialsDirectory;
-
-  @Mixin private final SettingsOptions settings = new SettingsOptions();
-
-  @Option(
-      names = "--churn",
-      hidden = true,
-      description = "Split, merge and move cells continuously, for fault tests.")
-  private boolean isChurnEnabled;
+  @Mixin private final SharedNodeOptions shared = new SharedNodeOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -88,17 +76,18 @@ final class ClusterStartCommand implements Callable<Integer> {
                     DEFAULT_NODE_COUNT,
                     LocalClusterOptions.DEFAULT_BASE_PORT,
                     LocalClusterOptions.DEFAULT_SETTINGS));
+    Path credentialsDirectory = shared.getCredentialsDirectory();
     var options =
         new LocalClusterOptions(
             requireNonNullElse(nodeCount, defaults.nodeCount()),
             requireNonNullElse(basePort, defaults.basePort()),
-            settings.applyTo(defaults.settings()),
+            shared.applySettings(defaults.settings()),
             requireNonNullElse(coresPerNode, defaults.coresPerNode()),
             requireNonNullElse(firstCore, defaults.firstCore()),
             credentialsDirectory == null
                 ? defaults.credentialsDirectory()
                 : credentialsDirectory.toRealPath().toString(),
-            isChurnEnabled,
+            shared.isChurnEnabled(),
             defaults.advertiseAddresses());
     try (LocalCluster cluster = LocalCluster.openDetached(dataDirectory, options)) {
       int startedCount = cluster.start();

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -29,6 +31,8 @@ import picocli.CommandLine.Option;
       "      --seeds db1:7400,db2:7400,db3:7400 --zone a --credentials /etc/coppice"
     })
 final class NodeCommand implements Callable<Integer> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeCommand.class);
+
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
@@ -74,19 +78,7 @@ final class NodeCommand implements Callable<Integer> {
       description = "The address of the HTTP API (default: --listen with the next port).")
   private @Nullable String httpListenAddress;
 
-  @Option(
-      names = "--credentials",
-      paramLabel = "DIR",
-      description = "The output of 'coppice credentials'. Turns on TLS and tokens.")
-  private @Nullable Path credentialsDirectory;
-
-  @Mixin private final SettingsOptions settings = new SettingsOptions();
-
-  @Option(
-      names = "--churn",
-      hidden = true,
-      description = "Split, merge and move cells continuously, for fault tests.")
-  private boolean isChurnEnabled;
+  @Mixin private final SharedNodeOptions shared = new SharedNodeOptions();
 
   @Option(
       names = "--cpu-capacity",
@@ -109,21 +101,23 @@ final class NodeCommand implements Callable<Integer> {
               .formatted(address));
     }
     HostAndPort listen = HostAndPort.parse(listenAddress);
+    String httpAddress =
+        requireNonNullElse(
+            httpListenAddress, new HostAndPort(listen.host(), listen.port() + 1).toString());
     NodeProcess node =
         NodeProcess.start(
             new NodeOptions(
                 dataDirectory,
                 listenAddress,
                 address,
-                requireNonNullElse(
-                    httpListenAddress,
-                    new HostAndPort(listen.host(), listen.port() + 1).toString()),
+                httpAddress,
                 seeds,
                 zone,
-                settings.applyTo(LocalClusterOptions.DEFAULT_SETTINGS),
-                credentialsDirectory,
-                isChurnEnabled,
+                shared.applySettings(LocalClusterOptions.DEFAULT_SETTINGS),
+                shared.getCredentialsDirectory(),
+                shared.isChurnEnabled(),
                 cpuCapacity));
+    LOGGER.info("Listening on {}, and for HTTP on {}", listenAddress, httpAddress);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "coppice-shutdown"));
     node.awaitTermination();
     return ExitCode.OK;

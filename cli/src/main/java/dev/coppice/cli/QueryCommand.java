@@ -1,7 +1,5 @@
 package dev.coppice.cli;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.coppice.cli.format.Json;
 import dev.coppice.cli.format.PointReader;
 import dev.coppice.cli.format.Table;
 import dev.coppice.cli.format.TextValues;
@@ -9,6 +7,7 @@ import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.server.http.JsonResponses;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -16,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -50,17 +48,6 @@ final class QueryCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "One query per row, in any import format.")
     private @Nullable Path file;
   }
-
-  private record JsonNeighbor(String id, double distance) {}
-
-  /** The same fields as in a response of the HTTP API. */
-  @JsonInclude(JsonInclude.Include.NON_NULL)
-  private record JsonResult(
-      List<JsonNeighbor> neighbors,
-      boolean partial,
-      @Nullable List<String> missingCells,
-      @Nullable Double exactWithinDistance,
-      SearchResult.Stats stats) {}
 
   @Spec private CommandSpec spec;
 
@@ -135,7 +122,7 @@ final class QueryCommand implements Callable<Integer> {
   private void printResult(SearchResult result) {
     PrintWriter output = spec.commandLine().getOut();
     if (isJson) {
-      output.println(Json.MAPPER.writeValueAsString(convertToJson(result)));
+      output.println(JsonResponses.formatResult(result));
       return;
     }
     if (source.file != null) {
@@ -153,22 +140,5 @@ final class QueryCommand implements Callable<Integer> {
           "PARTIAL: cells %s are unavailable; the result is exact within distance %.7g.%n",
           partial.missingCells(), partial.exactWithinDistance());
     }
-  }
-
-  private static JsonResult convertToJson(SearchResult result) {
-    List<JsonNeighbor> neighbors =
-        result.neighbors().stream()
-            .map(
-                neighbor ->
-                    new JsonNeighbor(Long.toUnsignedString(neighbor.id()), neighbor.distance()))
-            .toList();
-    return result instanceof SearchResult.Partial partial
-        ? new JsonResult(
-            neighbors,
-            true,
-            partial.missingCells().stream().map(String::valueOf).toList(),
-            partial.exactWithinDistance(),
-            result.stats())
-        : new JsonResult(neighbors, false, null, null, result.stats());
   }
 }

@@ -58,7 +58,8 @@ class StoredDataIT {
   void dataDirectoryOpensAndAcceptsWrites(Path release) throws Exception {
     Map<Long, float[]> points = readExpectedPoints(release);
     PathUtils.copyDirectory(release.resolve("node"), directory.resolve("node-0"));
-    cluster.start("--nodes", 1, "--base-port", 13990, "--dimension", DIMENSION);
+    // The node also gets another address than the one that it stored.
+    cluster.create(1, "--dimension", DIMENSION);
     assertClusterHolds(points);
 
     // The next recovery reads records of both releases.

@@ -1,0 +1,37 @@
+package dev.coppice.cli;
+
+import dev.coppice.protocol.cluster.ClusterSettings;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that {@code node} takes, and that {@code cluster start} passes to every node. */
+final class SharedNodeOptions {
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "The output of 'coppice credentials'. Turns on TLS and tokens.")
+  private @Nullable Path credentialsDirectory;
+
+  @Mixin private final SettingsOptions settings = new SettingsOptions();
+
+  @Option(
+      names = "--churn",
+      hidden = true,
+      description = "Split, merge and move cells continuously, for fault tests.")
+  private boolean isChurnEnabled;
+
+  @Nullable Path getCredentialsDirectory() {
+    return credentialsDirectory;
+  }
+
+  boolean isChurnEnabled() {
+    return isChurnEnabled;
+  }
+
+  /** Returns {@code defaults} with the settings that the command line gives. */
+  ClusterSettings applySettings(ClusterSettings defaults) {
+    return settings.applyTo(defaults);
+  }
+}
