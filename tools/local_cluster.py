@@ -1,6 +1,7 @@
 """A cluster of real processes on loopback, for tests and measurements."""
 
 import json
+import os
 import random
 import socket
 import subprocess
@@ -34,6 +35,14 @@ class LocalCluster:
 
 def run_command(*arguments: object) -> None:
     subprocess.run([LAUNCHER, *map(str, arguments)], check=True, timeout=600)
+
+
+def create_java_command(source_file: Path) -> list[str]:
+    """Returns the command that runs a Java source file with the JDK and the jar of the launcher."""
+    find_jdk = ["bash", "-c", "source bin/find-jdk.sh && find_jdk $PWD"]
+    java_home = subprocess.check_output(find_jdk, cwd=REPOSITORY, text=True).strip()
+    jar = os.environ.get("COPPICE_JAR", str(REPOSITORY / "cli/target/coppice.jar"))
+    return [f"{java_home}/bin/java", "--enable-native-access=ALL-UNNAMED", "-cp", jar, str(source_file)]
 
 
 def find_base_port(port_count: int) -> int:
