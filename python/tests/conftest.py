@@ -1,4 +1,5 @@
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -23,6 +24,10 @@ def credentials(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 @pytest.fixture(scope="session")
 def secure_cluster(credentials: Path) -> Iterator[LocalCluster]:
+    """One node with 8 dimensions, TLS and a small heap."""
     options = ("--dimension", 8, "--credentials", credentials)
-    with run_cluster(credentials.parent / "data", 1, *options) as running_cluster:
+    with ExitStack() as stack:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("COPPICE_JAVA_OPTIONS", "-Xmx256m")
+            running_cluster = stack.enter_context(run_cluster(credentials.parent / "data", 1, *options))
         yield running_cluster

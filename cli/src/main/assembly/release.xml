@@ -12,7 +12,14 @@
     <fileSet>
       <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
-      <includes><include>README.md</include><include>docs/**</include></includes>
+      <includes>
+        <include>*.md</include>
+        <include>docs/**</include>
+        <include>journal/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/src/**/*.py</include>
+        <include>python/src/**/py.typed</include>
+      </includes>
     </fileSet>
   </fileSets>
   <files>

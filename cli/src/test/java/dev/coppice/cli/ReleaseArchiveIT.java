@@ -27,6 +27,7 @@ class ReleaseArchiveIT {
                 "tar", "-xzf", archive, "-C", release.toString(), "--strip-components=1"))
         .checkSuccess();
     assertThat(release.resolve("docs/operations.md")).exists();
+    assertThat(release.resolve("python/src/coppice/__init__.py")).exists();
     Files.createSymbolicLink(directory.resolve("coppice"), release.resolve("bin/coppice"));
   }
 
