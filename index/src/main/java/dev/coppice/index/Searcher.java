@@ -1,7 +1,9 @@
 package dev.coppice.index;
 
+import dev.coppice.index.kernel.KernelWarmUp;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
+import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
 
@@ -30,12 +32,21 @@ public final class Searcher {
   }
 
   /**
-   * Gets the scan compiled, which takes a few seconds of CPU time. Until then it is thousands of
-   * times slower, so call this before serving queries, from any thread. It writes one temporary
-   * segment to {@code catalog}, because compiled code is specific to the kind of mapping.
+   * Gets the kernels compiled, which takes a few seconds of CPU time. Until then a scan is a
+   * thousand times slower, so call this before serving queries, from any thread. It writes one
+   * temporary file to the storage of {@code catalog}.
    */
   public static void warmUp(int dimension, SegmentCatalog catalog) {
-    new WarmUp(dimension).run(catalog);
+    SegmentStorage storage = catalog.getStorage();
+    long fileId;
+    try (Arena arena = Arena.ofConfined()) {
+      fileId = storage.write(arena.allocate(KernelWarmUp.getMappingBytes(dimension)));
+    }
+    try {
+      new KernelWarmUp(dimension, storage.map(fileId)).run();
+    } finally {
+      storage.delete(fileId);
+    }
   }
 
   /**

@@ -49,6 +49,10 @@ public final class SegmentCatalog {
     }
   }
 
+  SegmentStorage getStorage() {
+    return storage;
+  }
+
   /** Writes a new file and returns its segment with one reference. */
   Segment createSegment(MemorySegment contents) {
     long fileId = storage.write(contents);

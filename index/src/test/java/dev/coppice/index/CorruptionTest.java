@@ -5,7 +5,6 @@ import static dev.coppice.index.StoreFixtures.runMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
@@ -14,24 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class CorruptionTest {
   private static final int DIMENSION = 12;
-
-  /** Serves one array, which a test may modify, under every file id. */
-  private record ArrayStorage(byte[] contents) implements SegmentStorage {
-    @Override
-    public long write(MemorySegment ignored) {
-      throw new AssertionError("unexpected write");
-    }
-
-    @Override
-    public MemorySegment map(long fileId) {
-      return MemorySegment.ofArray(contents).asReadOnly();
-    }
-
-    @Override
-    public void delete(long fileId) {
-      throw new AssertionError("unexpected deletion of fileId=" + fileId);
-    }
-  }
+  private static final int ROW_COUNT = 600;
+  private static final int HEADER_BYTES = 64;
 
   private record StoredFile(List<Row> rows, StoreManifest manifest, byte[] contents) {}
 
@@ -90,11 +73,52 @@ class CorruptionTest {
         .hasMessageStartingWith("fileId=1 is corrupt: checksum=");
   }
 
+  @Test
+  void damagedRowIsNeverReturned() {
+    // Bytes of row 0: the lowest of its vector, then of its id, version and checksum.
+    int keyOffset = HEADER_BYTES + ROW_COUNT * DIMENSION * Float.BYTES;
+    for (int offset : new int[] {HEADER_BYTES, keyOffset, keyOffset + 8, keyOffset + 16}) {
+      byte[] contents = original.contents().clone();
+      PointStore store = openStore(createCatalog(contents), original.manifest());
+      Snapshot snapshot = store.acquireSnapshot();
+      RowCursor cursor = snapshot.openCursor();
+      cursor.next();
+      long id = cursor.getId();
+      float[][] queries = {store.find(id).vector()};
+
+      contents[offset] ^= 1;
+
+      NeighborCollector[] collectors = {new NeighborCollector(3)};
+      assertThatThrownBy(() -> new Searcher().search(snapshot, queries, collectors, 1))
+          .isInstanceOf(CorruptSegmentException.class)
+          .hasMessageStartingWith("fileId=1 is corrupt: row=0 has checksum=");
+      assertThatThrownBy(() -> cursor.copyVector(new float[DIMENSION], 0))
+          .isInstanceOf(CorruptSegmentException.class);
+      // A lookup cannot find a row whose id is damaged.
+      if (offset != keyOffset) {
+        assertThatThrownBy(() -> store.find(id)).isInstanceOf(CorruptSegmentException.class);
+      }
+    }
+  }
+
+  @Test
+  void compactionDoesNotCopyDamagedFile() {
+    PointStore store = openStore(createCatalog(original.contents()), original.manifest());
+    original.rows().subList(0, ROW_COUNT / 2).forEach(row -> store.remove(row.id(), row.version()));
+    MaintenanceTask task = store.startMaintenance(true);
+
+    original.contents()[1000]++;
+
+    assertThatThrownBy(task::run).isInstanceOf(CorruptSegmentException.class);
+    store.finishMaintenance(task);
+    assertThat(store.acquireSnapshot().createManifest().getFileIds()).containsExactly(1);
+  }
+
   private static StoredFile createFile(long seed) {
     var storage = new InMemorySegmentStorage();
     var store = new PointStore(DIMENSION, true, new SegmentCatalog(storage));
     List<Row> rows =
-        insertRows(store, VectorFamily.SHEETS.createSampler(DIMENSION, 1, seed), 0, 600);
+        insertRows(store, VectorFamily.SHEETS.createSampler(DIMENSION, 1, seed), 0, ROW_COUNT);
     runMaintenance(store, true);
     return new StoredFile(
         rows,

@@ -30,7 +30,10 @@ class LowerBoundTest {
   void noFilterExcludesRowOnTheBoundary(VectorFamily family, int dimension) {
     var store = new PointStore(dimension, true, new SegmentCatalog(new InMemorySegmentStorage()));
     Supplier<float[]> sampler = family.createSampler(dimension, 1, SEED);
-    float[] stored = StoreFixtures.insertRows(store, sampler, 0, 1200).getFirst().vector();
+    float[] stored =
+        StoreFixtures.insertRows(store, sampler, 0, family == VectorFamily.DECAYING ? 3000 : 700)
+            .getFirst()
+            .vector();
     StoreFixtures.runMaintenance(store, true);
     var segment = (Segment) store.acquireSnapshot().getViews().getFirst().source();
 

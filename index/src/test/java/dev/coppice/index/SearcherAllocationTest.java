@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
  */
 class SearcherAllocationTest {
   private static final int DIMENSION = 64;
-  private static final int MAX_ROUND_COUNT = 200;
+
+  /** The first search grows the buffers. A third would mean that the warm-up missed a branch. */
+  private static final int MAX_ROUND_COUNT = 2;
 
   @Test
   void compiledSearchAllocatesNothing() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.Distance;
+import dev.coppice.index.segment.Segment;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ class SearcherTest {
   @CsvSource({
     "BLOBS, 64, 40000",
     "SHEETS, 64, 40000",
+    "DECAYING, 64, 40000",
     "IDENTICAL, 2, 40000",
     "BLOBS, 2, 150000",
     "BLOBS, 300, 2000",
@@ -76,6 +78,38 @@ class SearcherTest {
 
     assertThat(scannedCount / 20).isLessThan(30_000 / clusterCount * 2 + 500);
     assertThat(search(snapshot, family.createSampler(64, 1, ~SEED).get(), distant)).isLessThan(500);
+  }
+
+  @Test
+  void matchesLinearScanOnFullBatchOfStagedCodes() {
+    var store = new PointStore(64, true, catalog);
+    Supplier<float[]> sampler = VectorFamily.DECAYING.createSampler(64, 2, SEED);
+    List<Row> rows = insertRows(store, sampler, 0, 6000);
+    runMaintenance(store, true);
+    var segment = (Segment) store.acquireSnapshot().getViews().getFirst().source();
+
+    assertThat(segment.getPart(0).model().codebook().stages()).hasSizeGreaterThan(2);
+    checkBatch(store, rows, sampler, new SplittableRandom(SEED), Searcher.MAX_QUERY_COUNT);
+  }
+
+  @Test
+  void findsKDistinctIdsWhenVersionsOfOneIdAreNearest() {
+    var store = new PointStore(8, true, catalog);
+    Supplier<float[]> sampler = VectorFamily.BLOBS.createSampler(8, 1, SEED);
+    List<Row> rows = insertRows(store, sampler, 0, 1000);
+    float[] query = sampler.get();
+    for (int version = 0; version < 50; version++) {
+      float[] vector = query.clone();
+      vector[0] += 1e-3f * version;
+      store.insert(7, version, vector, 0);
+      rows.add(new Row(7, version, vector));
+    }
+    runMaintenance(store, true);
+    var collector = new NeighborCollector(5);
+
+    search(store.acquireSnapshot(), query, collector);
+
+    assertMatchesLinearScan(collector, rows, query, Double.POSITIVE_INFINITY);
   }
 
   @Test

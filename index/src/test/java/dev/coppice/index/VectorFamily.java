@@ -11,6 +11,8 @@ enum VectorFamily {
   BLOBS,
   /** Overlapping 10-dimensional sheets with a little noise. */
   SHEETS,
+  /** Normal, with most of the variance in the first components, so that codes have stages. */
+  DECAYING,
   /** Variances that decay with the index, and heavy tails. */
   HEAVY_TAILS,
   /** Small integers, so that most distances tie. */
@@ -57,6 +59,7 @@ enum VectorFamily {
                 }
                 yield value * spectrum[index];
               }
+              case DECAYING -> center[index] + noise / Math.sqrt(index + 1.0);
               case HEAVY_TAILS ->
                   center[index] + Math.exp(normal) * Math.pow(noise, 3) / (index + 1);
               case LATTICE -> Math.rint(0.6 * noise);

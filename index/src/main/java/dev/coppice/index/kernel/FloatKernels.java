@@ -83,7 +83,7 @@ public final class FloatKernels {
       float[] target,
       int targetOffset) {
     int column = 0;
-    for (; column <= columnCount - 4 * LANES; column += 4 * LANES) {
+    for (; columnCount - column >= 4 * LANES; column += 4 * LANES) {
       FloatVector sum0 = FloatVector.zero(SPECIES);
       FloatVector sum1 = sum0;
       FloatVector sum2 = sum0;
@@ -101,7 +101,7 @@ public final class FloatKernels {
       sum2.intoArray(target, targetOffset + column + 2 * LANES);
       sum3.intoArray(target, targetOffset + column + 3 * LANES);
     }
-    for (; column <= columnCount - LANES; column += LANES) {
+    for (; columnCount - column >= LANES; column += LANES) {
       FloatVector sum = FloatVector.zero(SPECIES);
       for (int row = 0; row < rowCount; row++) {
         sum =

@@ -74,7 +74,7 @@ public final class SelectionKernels {
   /**
    * Writes to block {@code i} of {@code minima} the minima of the blocks {@code i + n * stride}.
    */
-  private static void foldMinima(short[] scores, int blockCount, int stride, short[] minima) {
+  static void foldMinima(short[] scores, int blockCount, int stride, short[] minima) {
     int end = blockCount * BLOCK_SIZE;
     for (int start = 0; start < stride * BLOCK_SIZE; start += LANES) {
       ShortVector minimum = ShortVector.broadcast(SHORTS, EXCLUDED);
@@ -85,7 +85,7 @@ public final class SelectionKernels {
     }
   }
 
-  private static int countScores(short[] scores, int blockCount, int threshold) {
+  static int countScores(short[] scores, int blockCount, int threshold) {
     int count = 0;
     for (int block = 0; block < blockCount; block++) {
       count += Integer.bitCount(compareBlock(scores, block * BLOCK_SIZE, threshold));

@@ -16,6 +16,10 @@ final class CodePlanner {
   record Plan(float[] axes, int[] features, List<CodeLayout> stages, double cost) {}
 
   private static final int MIN_ROTATED_ROW_COUNT = 256;
+
+  /** With fewer rows an axis is larger than the codes that it saves, and dominates the build. */
+  private static final int MIN_ROWS_PER_AXIS = 16;
+
   private static final int AXIS_SAMPLE_COUNT = 768;
   private static final int VARIANCE_SAMPLE_COUNT = 256;
   private static final int PROBE_COUNT = FloatKernels.COLUMN_ALIGNMENT;
@@ -75,9 +79,21 @@ final class CodePlanner {
     return rowCount < MIN_ROTATED_ROW_COUNT ? plan : planner.tryRotation(plan);
   }
 
-  private void measureSurvivors() {
+  /**
+   * Returns rows, half of them mixed with another row. A mixture has the covariance of the rows but
+   * no near duplicates, which would make a code look sufficient that excludes nothing for others.
+   */
+  private float[] createProbes() {
     float[] probes = Matrices.sampleRows(rows, rowCount, dimension, PROBE_COUNT, 0.3);
-    float[] probeColumns = Matrices.transpose(probes, PROBE_COUNT, dimension);
+    int half = probes.length / 2;
+    for (int index = 0; index < half; index++) {
+      probes[index] = (probes[index] + probes[half + index]) * (float) Math.sqrt(0.5);
+    }
+    return probes;
+  }
+
+  private void measureSurvivors() {
+    float[] probeColumns = Matrices.transpose(createProbes(), PROBE_COUNT, dimension);
     int count = Math.min(rowCount, PROBED_ROW_COUNT);
     // Squared distances less the probe's squared norm, which cancels below.
     float[] distances = new float[count * PROBE_COUNT];
@@ -117,7 +133,8 @@ final class CodePlanner {
   private Plan tryRotation(Plan unrotated) {
     int sampleCount = Math.min(rowCount, AXIS_SAMPLE_COUNT);
     float[] sample = Matrices.sampleRows(rows, rowCount, dimension, sampleCount, 0);
-    float[] axes = PrincipalAxes.findAxes(sample, sampleCount, dimension);
+    float[] axes =
+        PrincipalAxes.findAxes(sample, sampleCount, dimension, rowCount / MIN_ROWS_PER_AXIS);
     int axisCount = axes.length / dimension;
     float[] axisVariances = measureAxisVariances(axes, axisCount);
     int[] axisOrder = sortDescending(axisVariances);

@@ -33,16 +33,14 @@ record FeatureTable(
     }
   }
 
-  /** Returns one array per feature, with the rows in the given order. */
-  float[][] createColumns(int[] order) {
-    float[][] columns = new float[featureCount][rowCount];
+  /** Writes each feature to the array at its index, with the rows in the given order. */
+  void copyColumns(int[] order, float[][] columns) {
     for (int from = 0; from < rowCount; from += TILE_ROW_COUNT) {
       int to = Math.min(rowCount, from + TILE_ROW_COUNT);
       for (int feature = 0; feature < featureCount; feature++) {
         copyColumn(feature, order, from, to, columns[feature]);
       }
     }
-    return columns;
   }
 
   private void copyColumn(int feature, int[] order, int from, int to, float[] column) {

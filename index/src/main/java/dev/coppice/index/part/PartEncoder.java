@@ -1,6 +1,7 @@
 package dev.coppice.index.part;
 
 import dev.coppice.index.kernel.FloatKernels;
+import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,13 +21,17 @@ public final class PartEncoder {
 
   private final VectorSource source;
   private final int dimension;
+  private final int maxRowCount;
   private final float[] vector;
   private final float[] scratch;
 
   /** The vectors of the current part, then the normalized vectors, row-major. */
   private final float[] matrix;
 
-  private final float[] projectedFeatures;
+  // Allocated on first use: a part without axes needs no projection, and one with few needs few
+  // columns.
+  private float[] projectedFeatures = FloatArrays.EMPTY_ARRAY;
+  private final float[][] columns;
 
   private PartEncoder(VectorSource source, int dimension, int maxRowCount) {
     this.source = source;
@@ -34,8 +39,8 @@ public final class PartEncoder {
     vector = new float[dimension];
     scratch = new float[dimension];
     matrix = new float[maxRowCount * dimension];
-    projectedFeatures =
-        new float[maxRowCount * (Math.min(dimension, PrincipalAxes.MAX_AXIS_COUNT) + 1)];
+    this.maxRowCount = maxRowCount;
+    columns = new float[dimension + 1][0];
   }
 
   /** Divides the first {@code rowCount} rows of {@code source} into parts and encodes them. */
@@ -83,7 +88,10 @@ public final class PartEncoder {
 
     var boxBuilder = new BoxBuilder(table, plan.features());
     int[] order = boxBuilder.orderRows();
-    float[][] columns = table.createColumns(order);
+    for (int feature = 0; feature < table.featureCount(); feature++) {
+      columns[feature] = FloatArrays.ensureCapacity(columns[feature], maxRowCount);
+    }
+    table.copyColumns(order, columns);
     var quantizer = new Quantizer(table, columns, plan.stages());
     Codebook codebook = quantizer.encodeRows();
     var model =
@@ -139,11 +147,13 @@ public final class PartEncoder {
   private void projectRows(int rowCount, float[] axes) {
     int axisCount = axes.length / dimension;
     int featureCount = axisCount + 1;
-    float[] columns = Matrices.transpose(axes, axisCount, dimension);
+    projectedFeatures = FloatArrays.grow(projectedFeatures, maxRowCount * featureCount, 0);
+    float[] axisColumns = Matrices.transpose(axes, axisCount, dimension);
     float[] coordinates = new float[Matrices.padColumnCount(axisCount)];
     for (int row = 0; row < rowCount; row++) {
       System.arraycopy(matrix, row * dimension, vector, 0, dimension);
-      FloatKernels.combineRows(columns, dimension, coordinates.length, vector, 0, coordinates, 0);
+      FloatKernels.combineRows(
+          axisColumns, dimension, coordinates.length, vector, 0, coordinates, 0);
       System.arraycopy(coordinates, 0, projectedFeatures, row * featureCount, axisCount);
       projectedFeatures[row * featureCount + axisCount] = computeResidual(axes, coordinates);
     }

@@ -25,11 +25,12 @@ final class PrincipalAxes {
   private PrincipalAxes() {}
 
   /** Returns row-major axes of centered rows, by roughly descending variance; possibly none. */
-  static float[] findAxes(float[] sample, int sampleCount, int dimension) {
+  static float[] findAxes(float[] sample, int sampleCount, int dimension, int maxAxisCount) {
     float[] columns = Matrices.transpose(sample, sampleCount, dimension);
     int paddedCount = Matrices.padColumnCount(sampleCount);
     float[] coordinates = new float[paddedCount];
-    int axisCount = Math.min(Math.min(dimension, sampleCount), MAX_AXIS_COUNT);
+    int axisCount =
+        Math.min(Math.min(dimension, sampleCount), Math.min(maxAxisCount, MAX_AXIS_COUNT));
     float[] axes = Matrices.sampleRows(sample, sampleCount, dimension, axisCount, 0);
     axisCount = orthonormalize(axes, axisCount, dimension);
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {

@@ -45,7 +45,7 @@ final class Quantizer {
     this.columns = columns;
     this.layouts = layouts;
     rowCount = table.rowCount();
-    roundoff = FloatKernels.getRelativeError(columns.length);
+    roundoff = FloatKernels.getRelativeError(table.featureCount());
     int paddedRowCount = ScoreKernels.getBlockCount(rowCount) * BLOCK_SIZE;
     int wordCount = 0;
     for (CodeLayout layout : layouts) {

@@ -1,0 +1,142 @@
+package dev.coppice.index.kernel;
+
+import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
+import static dev.coppice.index.kernel.ScoreKernels.TERM_STRIDE;
+import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Calls each kernel on small inputs until C2 has compiled it. Before that a kernel allocates every
+ * vector and is a thousand times slower. The code around the kernels has no such cliff, and is left
+ * to be compiled with the profile of real queries.
+ *
+ * <p>The inputs take every branch, since a branch that is first taken later discards the code.
+ */
+public final class KernelWarmUp {
+  private static final int BLOCK_COUNT = 6;
+  private static final int MAX_WORD_COUNT = 1 + ShortCodeKernel.FEATURE_WORD_COUNT;
+  private static final int MAX_COLUMN_COUNT = 100;
+
+  /** The shifts of words with two, three and four fields. */
+  private static final int[] WORD_SHIFTS = {0x80, 0xB60, 0xC840};
+
+  private static final int ROUND_CALL_COUNT = 64;
+
+  /** Compiled code may be discarded after a few calls, if C2 guessed wrong about a loop. */
+  private static final int CLEAN_ROUND_COUNT = 32;
+
+  /** On one core, the pause between rounds leaves the CPU to the compiler. */
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+
+  /** Ends the wait for a kernel on a JVM that never compiles it, such as one without C2. */
+  private static final long KERNEL_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final MemorySegment mapping;
+  private final float[] query;
+  private final float[] matrix;
+  private final float[] results = new float[MAX_COLUMN_COUNT];
+  private final int[] terms = new int[MAX_WORD_COUNT * TERM_STRIDE];
+  private final int[] blocks = new int[BLOCK_COUNT];
+  private final int[] indexes = new int[BLOCK_COUNT * BLOCK_SIZE];
+  private final short[] scores = new short[indexes.length];
+  private final short[] scratch = new short[indexes.length];
+  private final short[] randomScores = new short[indexes.length];
+
+  /**
+   * Prepares to warm up for one dimension.
+   *
+   * @param mapping at least {@link #getMappingBytes} of zeros, mapped as segments are, because
+   *     compiled code is specific to the kind of mapping
+   */
+  public KernelWarmUp(int dimension, MemorySegment mapping) {
+    this.mapping = mapping;
+    query = new float[dimension];
+    matrix = new float[Math.max(dimension, BLOCK_COUNT * MAX_COLUMN_COUNT)];
+    for (int index = 0; index < randomScores.length; index++) {
+      randomScores[index] = (short) random.nextInt();
+    }
+  }
+
+  /** Returns the size of the mapping that the constructor needs. */
+  public static int getMappingBytes(int dimension) {
+    return Math.max(dimension * Float.BYTES, MAX_WORD_COUNT * WORD_BYTES);
+  }
+
+  /** Returns when all kernels are compiled. */
+  public void run() {
+    List<Runnable> calls =
+        List.of(
+            this::scoreShortCodes,
+            this::scoreLongCodes,
+            () -> ScoreKernels.scoreBoxes(mapping, random.nextInt(5), terms, 1, scores),
+            () -> SelectionKernels.retainBlocks(scores, blocks, drawCount(), random.nextInt(2) - 1),
+            () -> SelectionKernels.findScores(randomScores, drawCount(), drawThreshold(), indexes),
+            () -> SelectionKernels.countScores(randomScores, drawCount(), drawThreshold()),
+            () ->
+                SelectionKernels.foldMinima(
+                    randomScores, BLOCK_COUNT, random.nextInt(1, 3), scratch),
+            () ->
+                FloatKernels.estimateSquaredDistances(
+                    query, mapping, blocks, 0, drawCount() / 2, results),
+            () -> FloatKernels.estimateSquaredDistance(query, matrix, 0),
+            () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
+            () ->
+                FloatKernels.combineRows(
+                    matrix, drawCount(), drawColumnCount(), matrix, 0, results, 0));
+    calls.forEach(this::callUntilCompiled);
+  }
+
+  private void callUntilCompiled(Runnable call) {
+    long startNanos = System.nanoTime();
+    int cleanRoundCount = 0;
+    while (cleanRoundCount < CLEAN_ROUND_COUNT
+        && System.nanoTime() - startNanos < KERNEL_TIMEOUT_NANOS) {
+      long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+      for (int index = 0; index < ROUND_CALL_COUNT; index++) {
+        call.run();
+      }
+      if (threads.getCurrentThreadAllocatedBytes() == allocatedBytes) {
+        cleanRoundCount++;
+      } else {
+        cleanRoundCount = 0;
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
+    }
+  }
+
+  private void scoreShortCodes() {
+    ShortCodeKernel.scoreBlocks(
+        mapping, 0, terms, (short) 0, blocks, drawCount(), random.nextBoolean(), scores);
+  }
+
+  private void scoreLongCodes() {
+    int wordCount = random.nextInt(2, MAX_WORD_COUNT);
+    for (int word = 1; word <= wordCount; word++) {
+      terms[word * TERM_STRIDE - 1] = WORD_SHIFTS[random.nextInt(WORD_SHIFTS.length)];
+    }
+    terms[wordCount * TERM_STRIDE - 1] |= ScoreKernels.LAST_WORD_FLAG;
+    ScoreKernels.scoreBlocks(mapping, wordCount, terms, (short) 0, blocks, 0, drawCount(), scores);
+  }
+
+  private int drawCount() {
+    return random.nextInt(BLOCK_COUNT + 1);
+  }
+
+  private int drawColumnCount() {
+    return random.nextInt(1, MAX_COLUMN_COUNT);
+  }
+
+  private int drawThreshold() {
+    return Short.MIN_VALUE + random.nextInt(8192);
+  }
+}

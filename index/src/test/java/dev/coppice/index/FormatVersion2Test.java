@@ -1,0 +1,68 @@
+package dev.coppice.index;
+
+import static dev.coppice.index.StoreFixtures.assertMatchesLinearScan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.index.segment.Segment;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads a segment that release 0.1.0 wrote, with a rotated part and an unrotated one. */
+class FormatVersion2Test {
+  private static final int DIMENSION = 20;
+
+  private final Supplier<float[]> sheets = VectorFamily.SHEETS.createSampler(DIMENSION, 1, 1);
+  private final Supplier<float[]> blobs = VectorFamily.BLOBS.createSampler(DIMENSION, 1, 2);
+  private final InMemorySegmentStorage storage = new InMemorySegmentStorage();
+  private List<Row> rows;
+  private PointStore store;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    var catalog = new SegmentCatalog(storage);
+    var source = new PointStore(DIMENSION, true, catalog);
+    rows = StoreFixtures.insertRows(source, sheets, 0, 600);
+    rows.addAll(StoreFixtures.insertRows(source, blobs, 600, 200));
+    try (InputStream input = getClass().getResourceAsStream("version-2.segment")) {
+      long fileId = storage.write(MemorySegment.ofArray(input.readAllBytes()));
+      int checksum = new Segment(fileId, storage.map(fileId)).getChecksum();
+      var entry = new StoreManifest.SegmentEntry(fileId, checksum, new long[0]);
+      var manifest = new StoreManifest(List.of(entry), new long[0], new long[0], new float[0]);
+      store = PointStore.open(DIMENSION, true, catalog, StoreOptions.DEFAULT, manifest);
+    }
+  }
+
+  @Test
+  void answersLookupsAndSearches() {
+    assertServesRows();
+  }
+
+  @Test
+  void compactsIntoCurrentFormat() {
+    rows.removeIf(row -> row.id() % 2 == 0 && store.remove(row.id(), row.version()));
+    StoreFixtures.runMaintenance(store, true);
+
+    assertThat(storage.getFileIds()).containsExactly(2);
+    assertServesRows();
+  }
+
+  private void assertServesRows() {
+    assertThat(store.getRowCount()).isEqualTo(rows.size());
+    for (Row row : rows) {
+      assertThat(store.find(row.id()).vector()).isEqualTo(row.vector());
+    }
+    var searcher = new Searcher();
+    Snapshot snapshot = store.acquireSnapshot();
+    for (int index = 0; index < 40; index++) {
+      float[][] queries = {(index % 2 == 0 ? sheets : blobs).get()};
+      NeighborCollector[] collectors = {new NeighborCollector(1 + index)};
+      searcher.search(snapshot, queries, collectors, 1);
+      assertMatchesLinearScan(collectors[0], rows, queries[0], Double.POSITIVE_INFINITY);
+    }
+  }
+}
