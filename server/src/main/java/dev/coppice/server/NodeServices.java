@@ -55,7 +55,6 @@ import dev.coppice.server.replica.GroupFactory;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
-import dev.coppice.server.replica.Scrubber;
 import dev.coppice.server.replica.SnapshotServer;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
@@ -98,7 +97,7 @@ final class NodeServices implements GroupFactory {
     scanService = new ScanService(context, replicas, loadMeter);
     coordinator = new QueryCoordinator(context, scanService, loadMeter);
     shardReader = new ShardReader(context, replicas);
-    snapshotServer = new SnapshotServer(replicas, new Scrubber(replicas));
+    snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     mapPager = new MapPager(context.map(), context.scheduler());
     reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
     replicas.setStructureListener(reporter::scheduleReport);

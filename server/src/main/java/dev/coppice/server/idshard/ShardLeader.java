@@ -30,6 +30,9 @@ public final class ShardLeader implements LeaderRole {
   /** Completions wait this long for a batch that would be proposed anyway. */
   private static final long COMPLETION_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
+  /** This many completions do not wait, because every replica holds their vectors on the heap. */
+  private static final int PROMPT_COMPLETION_COUNT = 512;
+
   private static final int MAX_WAITING_COUNT = 4096;
 
   /** The limit on waiting and open rows, in vector components. */
@@ -158,7 +161,8 @@ public final class ShardLeader implements LeaderRole {
                   });
     }
     completedVersions.add(task.intent.version());
-    if (!waitingWrites.isEmpty()) {
+    isCompletionDue |= openTasks.isEmpty() && completedVersions.size() >= PROMPT_COMPLETION_COUNT;
+    if (isCompletionDue || !waitingWrites.isEmpty()) {
       scheduleAdmission();
     }
   }

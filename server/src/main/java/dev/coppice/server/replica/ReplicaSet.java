@@ -33,7 +33,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +51,8 @@ public final class ReplicaSet {
   final GroupFactory factory;
   final RaftOutbox outbox;
   private final StoreMaintainer maintainer;
+  private final Scrubber scrubber;
+  private final LogTruncator truncator;
   private final WritePacer pacer;
   private final PeerContacts contacts;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
@@ -75,7 +76,9 @@ public final class ReplicaSet {
             () -> context.counters().get(Counter.SCAN_NANOS));
     store.getWal().setCommitExecutor(pacer::scheduleCommit);
     contacts = new PeerContacts(context);
-    maintainer = new StoreMaintainer(context);
+    scrubber = new Scrubber(this);
+    maintainer = new StoreMaintainer(context, scrubber);
+    truncator = new LogTruncator(context, store, replicas::get);
   }
 
   /** Sets the listener for changes that the planner should hear of at once. */
@@ -88,39 +91,7 @@ public final class ReplicaSet {
    * onDone}.
    */
   public void recover(List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
-    recoverNext(checkpoints.iterator(), new ArrayList<>(), onDone);
-  }
-
-  private void recoverNext(
-      Iterator<ReplicaCheckpoint> checkpoints, List<Runnable> starters, Runnable onDone) {
-    if (!checkpoints.hasNext()) {
-      starters.forEach(Runnable::run);
-      onDone.run();
-      return;
-    }
-    ReplicaCheckpoint checkpoint = checkpoints.next();
-    long groupId = checkpoint.groupId();
-    openStores(
-        groupId,
-        checkpoint.image(),
-        stores -> {
-          starters.add(
-              () ->
-                  startReplica(
-                          groupId,
-                          checkpoint.memberId(),
-                          checkpoint.raft(),
-                          checkpoint.image().metadata(),
-                          stores)
-                      .probeLeader());
-          recoverNext(checkpoints, starters, onDone);
-        },
-        () -> {
-          checkRepairable(groupId, checkpoint.raft().snapshot().configuration());
-          Arrays.stream(checkpoint.image().getFileIds()).forEach(store::releaseFile);
-          store.removeReplica(groupId, checkpoint.memberId());
-          recoverNext(checkpoints, starters, onDone);
-        });
+    new ReplicaRecovery(this, checkpoints, onDone).start();
   }
 
   public List<Replica> getAll() {
@@ -137,6 +108,10 @@ public final class ReplicaSet {
     Replica replica = replicas.get(groupId);
     return new RedirectReply(
         replica == null ? 0 : replica.getLeaderNodeId(), context.map().getPlacement(groupId));
+  }
+
+  public Scrubber getScrubber() {
+    return scrubber;
   }
 
   public PeerContacts getContacts() {
@@ -239,8 +214,7 @@ public final class ReplicaSet {
     if (store.getWal().isStalled()) {
       transferAllLeaderships();
     } else {
-      store.truncateLog(
-          context.tuning().minWalBytes(), groupId -> replicas.get(groupId).checkpoint());
+      truncator.truncateLog();
     }
   }
 
@@ -390,7 +364,7 @@ public final class ReplicaSet {
     return replica;
   }
 
-  private Replica startReplica(
+  Replica startReplica(
       long groupId,
       long memberId,
       PersistentState state,

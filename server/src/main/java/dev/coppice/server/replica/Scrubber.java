@@ -14,7 +14,7 @@ public final class Scrubber {
   private final NodeContext context;
   private final LongArrayList remainingFileIds = new LongArrayList();
 
-  public Scrubber(ReplicaSet replicas) {
+  Scrubber(ReplicaSet replicas) {
     this.replicas = replicas;
     this.context = replicas.context;
     context
@@ -58,7 +58,10 @@ public final class Scrubber {
     }
   }
 
-  private void removeUsers(long fileId) {
+  /**
+   * Drops the replicas that use a file which is known to be corrupt, so that peers replace them.
+   */
+  public void removeUsers(long fileId) {
     for (Replica replica : replicas.getAll()) {
       boolean usesFile;
       try (var pinned = new PinnedImage(replica.getMachine())) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Ids;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class StoreMaintainer {
   private static final long FAILURE_BACKOFF_NANOS = SECONDS.toNanos(1);
 
   private final NodeContext context;
+  private final Scrubber scrubber;
 
   /**
    * The replicas that may need work, in the order of their turns, with the time of their last
@@ -43,7 +46,8 @@ final class StoreMaintainer {
   private long pausedUntilNanos;
   private boolean isPollScheduled;
 
-  StoreMaintainer(NodeContext context) {
+  StoreMaintainer(NodeContext context, Scrubber scrubber) {
+    this.scrubber = scrubber;
     this.context = context;
   }
 
@@ -105,30 +109,37 @@ final class StoreMaintainer {
             () -> {
               try {
                 task.run();
-                return true;
-              } catch (UncheckedIOException e) {
-                LOGGER.warn(
-                    "Cannot write a segment of {}: {}",
-                    Ids.formatGroup(replica.getGroupId()),
-                    e.getMessage());
-                return false;
+                return Optional.<RuntimeException>empty();
+              } catch (UncheckedIOException | CorruptSegmentException e) {
+                return Optional.of(e);
               }
             },
-            isWritten -> {
+            failure -> {
               runningCount--;
               store.finishMaintenance(task);
-              context
-                  .counters()
-                  .increment(isWritten ? Counter.MAINTENANCE_TASKS : Counter.MAINTENANCE_FAILURES);
-              if (isWritten) {
-                scheduleCheckpoint(replica);
-              } else {
-                pausedUntilNanos = context.nanoTime() + FAILURE_BACKOFF_NANOS;
-              }
+              failure.ifPresentOrElse(
+                  cause -> handleFailure(replica, cause),
+                  () -> {
+                    context.counters().increment(Counter.MAINTENANCE_TASKS);
+                    scheduleCheckpoint(replica);
+                  });
               changedReplicas.add(replica);
               lastWriteNanos.putIfAbsent(replica, writeNanos);
               startTasks();
             });
+  }
+
+  private void handleFailure(Replica replica, RuntimeException cause) {
+    context.counters().increment(Counter.MAINTENANCE_FAILURES);
+    LOGGER.warn(
+        "Cannot write a segment of {}: {}",
+        Ids.formatGroup(replica.getGroupId()),
+        cause.getMessage());
+    if (cause instanceof CorruptSegmentException corruption) {
+      scrubber.removeUsers(corruption.getFileId());
+    } else {
+      pausedUntilNanos = context.nanoTime() + FAILURE_BACKOFF_NANOS;
+    }
   }
 
   /** A checkpoint frees the files that a merge replaced, and spares a restart the replay. */

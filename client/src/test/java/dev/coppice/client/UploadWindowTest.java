@@ -1,0 +1,48 @@
+package dev.coppice.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.protocol.message.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+final class UploadWindowTest {
+  private static final PointBatch BATCH = new PointBatch(new long[] {1, 2}, new float[2]);
+
+  private final List<Long> sequences = new ArrayList<>();
+  private final List<Long> acknowledgedCounts = new ArrayList<>();
+  private int failureCount;
+  private final UploadWindow window =
+      new UploadWindow(this::upload, acknowledgedCounts::add, () -> 0);
+
+  @Test
+  void repeatsTheSequenceOfAFailedBatchBeforeTheNextBatchOfItsShard() {
+    failureCount = 2;
+    window.send(BATCH, 0);
+    window.send(BATCH, 0);
+    window.awaitAll();
+    assertThat(sequences).containsExactly(1L, 1L, 1L, 2L);
+    assertThat(acknowledgedCounts).containsExactly(2L, 2L);
+  }
+
+  @Test
+  void failsAfterSixAttempts() {
+    failureCount = Integer.MAX_VALUE;
+    window.send(BATCH, 0);
+    assertThatThrownBy(window::awaitAll).isInstanceOf(WriteException.class);
+    assertThat(sequences).hasSize(6);
+    assertThat(acknowledgedCounts).isEmpty();
+  }
+
+  private CompletableFuture<@Nullable Void> upload(PointBatch batch, long sequence) {
+    sequences.add(sequence);
+    return failureCount-- > 0
+        ? CompletableFuture.failedFuture(
+            new WriteException(ErrorCode.OUTCOME_UNKNOWN, "no reply", new long[0], batch.ids()))
+        : CompletableFuture.completedFuture(null);
+  }
+}

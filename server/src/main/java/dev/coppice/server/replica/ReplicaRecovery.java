@@ -1,0 +1,71 @@
+package dev.coppice.server.replica;
+
+import dev.coppice.index.PointStore;
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Starts the replicas that the WAL held. Their files are verified in parallel, and no replica
+ * starts before all are known to be intact or have been dropped.
+ */
+final class ReplicaRecovery {
+  private final ReplicaSet replicas;
+  private final List<ReplicaCheckpoint> checkpoints;
+  private final Runnable onDone;
+  private final Map<Long, List<PointStore>> storesByGroupId = new HashMap<>();
+  private int completedCount;
+
+  ReplicaRecovery(ReplicaSet replicas, List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
+    this.replicas = replicas;
+    this.checkpoints = checkpoints;
+    this.onDone = onDone;
+  }
+
+  void start() {
+    for (ReplicaCheckpoint checkpoint : checkpoints) {
+      replicas.openStores(
+          checkpoint.groupId(),
+          checkpoint.image(),
+          stores -> {
+            storesByGroupId.put(checkpoint.groupId(), stores);
+            completeOne();
+          },
+          () -> {
+            dropReplica(checkpoint);
+            completeOne();
+          });
+    }
+    if (checkpoints.isEmpty()) {
+      onDone.run();
+    }
+  }
+
+  private void dropReplica(ReplicaCheckpoint checkpoint) {
+    replicas.checkRepairable(checkpoint.groupId(), checkpoint.raft().snapshot().configuration());
+    Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::releaseFile);
+    replicas.store.removeReplica(checkpoint.groupId(), checkpoint.memberId());
+  }
+
+  private void completeOne() {
+    if (++completedCount < checkpoints.size()) {
+      return;
+    }
+    for (ReplicaCheckpoint checkpoint : checkpoints) {
+      List<PointStore> stores = storesByGroupId.get(checkpoint.groupId());
+      if (stores != null) {
+        replicas
+            .startReplica(
+                checkpoint.groupId(),
+                checkpoint.memberId(),
+                checkpoint.raft(),
+                checkpoint.image().metadata(),
+                stores)
+            .probeLeader();
+      }
+    }
+    onDone.run();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.coppice.server.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.random.RandomGenerator;
+
+/** A scheduler in virtual time, whose wall clock starts at 0. */
+final class ManualScheduler implements Scheduler {
+  private record Task(long dueNanos, long sequence, Runnable action) {}
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
+  private final Random random = new Random(0);
+  private long nowNanos;
+  private long taskCount;
+
+  /** Runs the tasks that are due within {@code durationMillis}. */
+  void advanceMillis(long durationMillis) {
+    long endNanos = nowNanos + MILLISECONDS.toNanos(durationMillis);
+    while (!tasks.isEmpty() && tasks.element().dueNanos() <= endNanos) {
+      Task task = tasks.remove();
+      nowNanos = task.dueNanos();
+      task.action().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  @Override
+  public long nanoTime() {
+    return nowNanos + 1;
+  }
+
+  @Override
+  public long currentTimeMillis() {
+    return NANOSECONDS.toMillis(nowNanos);
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable action) {
+    var task = new Task(nowNanos + delayNanos, taskCount++, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  @Override
+  public void defer(Runnable action) {
+    schedule(0, action);
+  }
+}
