@@ -146,7 +146,8 @@ final class Roles {
       case VoteGrant grant when isCurrent -> election.onVoteGrant(fromId, grant, nowNanos);
       case TimeoutNow _ when isCurrent && election.canCampaign() ->
           election.startElection(nowNanos);
-      case NotLeader _ when isCurrent && fromId == replica.leaderId -> {
+      // A leader pings only after it has stepped down, possibly because it receives nothing.
+      case NotLeader _, Ping _ when isCurrent && fromId == replica.leaderId -> {
         election.suspectLeader(nowNanos);
         replica.leaderId = 0;
       }

@@ -30,6 +30,16 @@ final class ElectionTest {
   }
 
   @Test
+  void leaderThatReceivesNothingIsReplacedAsSoonAsItStepsDown() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    group.network.getLink(2, 1).isBlocked = true;
+    group.network.getLink(3, 1).isBlocked = true;
+    group.submitWrite(1, 1);
+    group.waitUntil("the step-down", () -> !group.getNode(1).isLeader());
+    assertThat(group.writeUntilReported(2, 3)).isLessThan(100 * MILLISECOND);
+  }
+
+  @Test
   void falseSuspicionKeepsLeader() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
     long term = group.getNode(1).getTerm();

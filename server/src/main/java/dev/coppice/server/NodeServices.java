@@ -44,6 +44,7 @@ import dev.coppice.server.message.NodeMessage.HandoffReadiness;
 import dev.coppice.server.message.NodeMessage.LeaderRequest;
 import dev.coppice.server.message.NodeMessage.NodeReport;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
+import dev.coppice.server.message.NodeMessage.RelayRequest;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotRelease;
 import dev.coppice.server.message.NodeMessage.SnapshotRequest;
@@ -102,6 +103,7 @@ final class NodeServices implements GroupFactory {
     reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(loadMeter::getLoad);
+    context.caller().setRelayWrapper(request -> new RelayRequest((LeaderRequest) request));
     context.rpc().setDisconnectListener(replicas::onPeerDisconnected);
     context
         .map()
@@ -165,6 +167,7 @@ final class NodeServices implements GroupFactory {
       }
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
+      case RelayRequest relay -> replicas.relayToLeader(relay.request(), request);
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
       case GetRequest get -> shardReader.getPoint(get, request);
       case ExportRequest export -> shardReader.exportPage(export, request);

@@ -1,5 +1,7 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -13,10 +15,15 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Calls Raft groups by id. It finds their nodes in the map, and repairs the map on a redirect. */
 public final class GroupCaller {
+
+  /** A relay must have heard from the leader this recently, or it would delay a failover. */
+  private static final long RELAY_CONTACT_NANOS = MILLISECONDS.toNanos(250);
+
   /**
    * The end of a call.
    *
@@ -34,6 +41,7 @@ public final class GroupCaller {
   final Long2LongMap leaderHints = new Long2LongOpenHashMap();
   final HedgePolicy hedgePolicy = new HedgePolicy();
   final ReplicaSelector selector;
+  @Nullable UnaryOperator<Message> relayWrapper;
 
   public GroupCaller(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
@@ -64,6 +72,38 @@ public final class GroupCaller {
       long deadlineNanos,
       Consumer<Outcome> onDone) {
     new ReplicaCall(this, groupId, preference, createRequest, deadlineNanos, onDone).start();
+  }
+
+  /** Sets the function that turns a request into one that a follower relays. Clients have none. */
+  public void setRelayWrapper(UnaryOperator<Message> relayWrapper) {
+    this.relayWrapper = relayWrapper;
+  }
+
+  /**
+   * Sends {@code message} once to another node, and answers {@code request} with its reply. Returns
+   * false, and sends only a ping, unless that node has answered a moment ago.
+   */
+  public boolean tryRelay(long nodeId, Message message, Request request) {
+    String address = map.getAddress(nodeId);
+    if (address == null || rpc.isLocal(address)) {
+      return false;
+    }
+    PeerState peer = rpc.getPeer(address);
+    rpc.ping(peer);
+    if (!peer.isConnected || scheduler.nanoTime() - peer.lastReceiveNanos > RELAY_CONTACT_NANOS) {
+      return false;
+    }
+    rpc.call(
+        address,
+        message,
+        LeaderCall.MAX_ATTEMPT_NANOS,
+        reply ->
+            request.reply(
+                reply instanceof NoReply
+                    ? new ErrorReply(
+                        ErrorCode.OUTCOME_UNKNOWN, address + " did not answer the relay")
+                    : reply));
+    return true;
   }
 
   /** Returns the error for a group that seems to lack a majority. */

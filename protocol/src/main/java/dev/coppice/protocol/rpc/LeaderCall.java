@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,9 +18,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request goes only to a node that is known to be connected and responsive; others get a ping
  * first. A call to a dead group therefore ends as certainly not applied, not as unknown.
+ *
+ * <p>A leader can keep its majority while one link to it is cut. A node then asks another voter to
+ * relay the request.
  */
 final class LeaderCall {
-  private static final long MAX_ATTEMPT_NANOS = SECONDS.toNanos(4);
+  static final long MAX_ATTEMPT_NANOS = SECONDS.toNanos(4);
+
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
 
@@ -32,6 +37,10 @@ final class LeaderCall {
   private int nextVoterIndex;
   private int noReplyCount;
   private boolean hasUnansweredAttempt;
+
+  /** A node whose redirect named a leader that this process cannot reach, or 0. */
+  private long relayNodeId;
+
   private @Nullable ErrorReply lastOverload;
 
   LeaderCall(
@@ -64,19 +73,25 @@ final class LeaderCall {
       return;
     }
     long timeoutNanos = Math.min(remainingNanos, MAX_ATTEMPT_NANOS << Math.min(noReplyCount, 3));
+    boolean isRelayed = nodeId == relayNodeId;
+    relayNodeId = 0;
+    Message request = createRequest.get();
     caller.rpc.call(
         address,
-        createRequest.get(),
+        isRelayed ? requireNonNull(caller.relayWrapper).apply(request) : request,
         timeoutNanos,
         noReplyCount,
-        reply -> handleReply(nodeId, address, reply));
+        reply -> handleReply(nodeId, address, isRelayed, reply));
   }
 
-  /** Returns the hinted leader or the next voter that can take a request now, or 0. */
+  /** Returns the hinted leader, the relay or the next voter that can take a request now, or 0. */
   private long chooseNode() {
     long hint = caller.leaderHints.get(groupId);
     if (isReady(hint)) {
       return hint;
+    }
+    if (isReady(relayNodeId)) {
+      return relayNodeId;
     }
     Placement placement = caller.map.getPlacement(groupId);
     long[] voters = placement == null ? new long[0] : placement.voterNodeIds();
@@ -102,7 +117,7 @@ final class LeaderCall {
     return false;
   }
 
-  private void handleReply(long nodeId, String address, Message reply) {
+  private void handleReply(long nodeId, String address, boolean isRelayed, Message reply) {
     switch (reply) {
       case NoReply _ -> {
         noReplyCount++;
@@ -118,6 +133,9 @@ final class LeaderCall {
         }
         forgetHint(nodeId);
         if (redirect.leaderNodeId() != 0) {
+          // After a refusal to relay, the next attempt tries another voter.
+          boolean needsRelay = caller.relayWrapper != null && !isReady(redirect.leaderNodeId());
+          relayNodeId = needsRelay && !isRelayed ? nodeId : 0;
           caller.leaderHints.put(groupId, redirect.leaderNodeId());
         }
         retryAfterBackoff();
@@ -132,7 +150,9 @@ final class LeaderCall {
         retryAfterBackoff();
       }
       default -> {
-        caller.leaderHints.put(groupId, nodeId);
+        if (!isRelayed) {
+          caller.leaderHints.put(groupId, nodeId);
+        }
         finish(reply, address);
       }
     }

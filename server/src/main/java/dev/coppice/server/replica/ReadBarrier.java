@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 
 /** Holds reads until a lease or a ReadIndex round shows that the local state is current. */
 final class ReadBarrier {
-  /** Long enough for an election, so that a failover fails no read. */
-  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
+  /** Outlasts the step-down of a leader that receives nothing, and the election after it. */
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(2500);
 
   /** The timeout after a read has timed out, until one succeeds. */
   private static final long KNOWN_OUTAGE_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
