@@ -185,7 +185,7 @@ final class NodeServices implements GroupFactory {
       case DrainRequest drain -> callDirectory(drain, request::reply);
       case HandoffReadiness readiness ->
           request.reply(
-              RecipientWarmUp.checkReadiness(context, replicas.getServing(readiness.label())));
+              RecipientWarmUp.answerProbe(context, replicas.getServing(readiness.label())));
       case CreateGroup create -> replicas.bootstrap(create.placement());
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);

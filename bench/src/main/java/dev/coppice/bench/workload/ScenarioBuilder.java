@@ -5,6 +5,7 @@ import dev.coppice.bench.data.Points;
 import dev.coppice.bench.data.RandomStream;
 import dev.coppice.bench.data.Rows;
 import dev.coppice.bench.workload.Writes.Mutation;
+import dev.coppice.geometry.Distance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -15,6 +16,7 @@ final class ScenarioBuilder {
   private static final int QUERY_ROW_COUNT = 100_000;
 
   private static final double HOT_DATA_FRACTION = 0.005;
+  private static final int MAX_REGION_COUNT = 8;
   private static final int RAMP_STEP_COUNT = 8;
   private static final double ALTERNATION_SECONDS = 10;
 
@@ -57,8 +59,9 @@ final class ScenarioBuilder {
       case UNIFORM -> addMixedPhase("uniform", seconds, uniformQueries);
       case HOTSPOT -> {
         addMixedPhase("uniform", seconds, uniformQueries);
-        addHotPhase("hotspot-1", seconds, createHotspot(findRegion(0), spec.hotQueryShare()));
-        addHotPhase("hotspot-2", seconds, createHotspot(findRegion(1), spec.hotQueryShare()));
+        List<Hotspot> hotspots = createHotspotPair();
+        addHotPhase("hotspot-1", seconds, hotspots.getFirst());
+        addHotPhase("hotspot-2", seconds, hotspots.getLast());
       }
       case HOTSPOT_RAMP -> addRampPhases();
       case HOTSPOT_ALTERNATING -> addAlternatingPhases();
@@ -119,10 +122,7 @@ final class ScenarioBuilder {
   }
 
   private void addAlternatingPhases() {
-    List<Hotspot> hotspots =
-        List.of(
-            createHotspot(findRegion(0), spec.hotQueryShare()),
-            createHotspot(findRegion(1), spec.hotQueryShare()));
+    List<Hotspot> hotspots = createHotspotPair();
     addMixedPhase("uniform", ALTERNATION_SECONDS, uniformQueries);
     for (int index = 0; index * ALTERNATION_SECONDS < spec.durationSeconds(); index++) {
       addHotPhase(
@@ -228,6 +228,28 @@ final class ScenarioBuilder {
 
   private Rows findRegion(int index) {
     return dataset.findRegion(HOT_DATA_FRACTION, stream.derive("regions").createGenerator(index));
+  }
+
+  /** Returns two hotspots whose regions lie apart, unless the data has no such pair. */
+  private List<Hotspot> createHotspotPair() {
+    Rows first = findRegion(0);
+    Rows second = findRegion(1);
+    for (int index = 2; index < MAX_REGION_COUNT && areOverlapping(first, second); index++) {
+      second = findRegion(index);
+    }
+    return List.of(
+        createHotspot(first, spec.hotQueryShare()), createHotspot(second, spec.hotQueryShare()));
+  }
+
+  /** The rows of a region are sorted by their distance from its center, which is the first row. */
+  private static boolean areOverlapping(Rows first, Rows second) {
+    return computeDistance(first, 0, second)
+        <= computeDistance(first, first.count() - 1, first)
+            + computeDistance(second, second.count() - 1, second);
+  }
+
+  private static double computeDistance(Rows rows, long row, Rows region) {
+    return Math.sqrt(Distance.computeSquaredDistance(rows.readRow(row), region.readRow(0)));
   }
 
   private Hotspot createHotspot(Rows region, double share) {

@@ -21,6 +21,7 @@ import dev.coppice.cli.format.Table;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -36,13 +37,25 @@ public final class Demo {
   private static final int DIMENSION = 64;
   private static final int K = 20;
   private static final int ID_SHARD_COUNT = 8;
-  private static final int DATA_CLUSTER_COUNT = 10;
-  private static final int MIN_NODE_COUNT = 4;
+  private static final int DATA_CLUSTER_COUNT = 16;
+  private static final int MIN_NODE_COUNT = 5;
   private static final int MAX_NODE_COUNT = 8;
   private static final int CLIENT_CORE_COUNT = 2;
+  private static final int CALIBRATION_SECONDS = 6;
+  private static final int MAX_WARM_UP_SECONDS = 12;
+  private static final int START_DELAY_SECONDS = 3;
+  private static final int MIN_QUERY_RATE = 50;
+  private static final int VOTER_COUNT = 3;
   private static final int WRITE_RATE = 50;
   private static final int CHECK_COUNT = 1000;
-  private static final double LOAD_SHARE = 0.5;
+
+  /**
+   * The share of its three nodes that the hotspot's scans would take if nothing were done. Messages
+   * cost about as much again. Shared cores also run the client and every node's JIT compiler.
+   */
+  private static final double PINNED_SCAN_UTILIZATION = 0.5;
+
+  private static final double SHARED_SCAN_UTILIZATION = 0.25;
 
   /** On so few nodes, the three voters of a cell could absorb a smaller share without help. */
   private static final double HOT_QUERY_SHARE = 0.9;
@@ -78,8 +91,8 @@ public final class Demo {
   }
 
   private LocalClusterOptions createClusterOptions() throws IOException {
-    // A cell can hold one cluster of the data, with a little room for the hotspot's writes.
-    int maxCellSize = 3 * getDataClusterSize() / 2;
+    // A cell can hold the largest cluster of the data, so that a hotspot falls on one cell.
+    int maxCellSize = 4 * getDataClusterSize();
     return LocalClusterOptions.create(
             nodeCount,
             Ports.findFreeBasePort(nodeCount),
@@ -88,8 +101,6 @@ public final class Demo {
   }
 
   private Report runWorkload(LocalCluster cluster) throws IOException, InterruptedException {
-    // The hotspot's inserts fill its cell within one phase.
-    double hotWriteRate = Math.min(2000, (double) getDataClusterSize() / phaseSeconds);
     var spec =
         new WorkloadSpec(
             Scenario.HOTSPOT,
@@ -104,7 +115,7 @@ public final class Demo {
             0,
             WRITE_RATE,
             HOT_QUERY_SHARE,
-            hotWriteRate,
+            WRITE_RATE,
             false);
     Workload workload = spec.openWorkload();
     try (CoppiceClient client = CoppiceClient.connect(cluster.createClientOptions())) {
@@ -113,17 +124,29 @@ public final class Demo {
       loader.partitionCluster();
       var load = loader.loadSlice(Generator.SINGLE);
 
-      output.println("Warming up and measuring the capacity.");
-      double queryRate =
-          Math.ceil(LOAD_SHARE * measureCapacity(client, workload.phases().getFirst().queries()));
+      output.println("Measuring the cost of a query.");
+      double queryRate = chooseQueryRate(client, workload.phases().getFirst().queries());
       output.printf(
           "%nSending %,.0f exact top-%d queries/s, with writes. After %d s, %.0f%% of the queries"
-              + " jump to 0.5%% of%nthe data, and %d s later to another 0.5%%.%n%n",
+              + " jump to 0.5%% of%nthe data, and %d s later to another 0.5%%. The nodes warm up"
+              + " first.%n%n",
           queryRate, K, phaseSeconds, 100 * HOT_QUERY_SHARE, phaseSeconds);
-      long startMillis = System.currentTimeMillis() + 2000;
+      // Nodes that share cores need longer to compile their code.
+      int warmUpSeconds =
+          Math.min(phaseSeconds, MAX_WARM_UP_SECONDS) * Math.ceilDiv(nodeCount, coreCount);
+      long startMillis = System.currentTimeMillis() + 1000L * (warmUpSeconds + START_DELAY_SECONDS);
       var options =
           new BenchOptions(
-              Generator.SINGLE, 1, 1, queryRate, null, CHECK_COUNT, 0, 0, startMillis, false);
+              Generator.SINGLE,
+              1,
+              1,
+              queryRate,
+              null,
+              CHECK_COUNT,
+              0,
+              warmUpSeconds,
+              startMillis,
+              false);
       var benchmark =
           new Benchmark(spec, workload, options, cluster.createClientOptions(), _ -> {});
       CompletableFuture<RunRecord> record =
@@ -135,25 +158,37 @@ public final class Demo {
     }
   }
 
-  /** Returns the best one-second throughput of a closed loop, which also warms up the nodes. */
-  private double measureCapacity(CoppiceClient client, Rows queries) {
-    int concurrency = 2 * Math.min(coreCount, nodeCount);
-    long row = 0;
-    long bestCount = 0;
-    for (int second = 0; second < Math.min(phaseSeconds, 10); second++) {
-      long firstRow = row;
-      long endNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
-      for (; System.nanoTime() < endNanos; row += concurrency) {
-        LongStream.range(row, row + concurrency)
-            .mapToObj(
-                index ->
-                    client.searchAsync(Query.create(queries.readRow(index % queries.count()), K)))
-            .toList()
-            .forEach(CompletableFuture::join);
+  /** Returns the rate at which a hotspot saturates the voters of a cell. */
+  private double chooseQueryRate(CoppiceClient client, Rows queries) {
+    double minCoresPerQuery = Double.POSITIVE_INFINITY;
+    for (int second = 0; second < CALIBRATION_SECONDS; second++) {
+      sendQueriesForOneSecond(client, queries);
+      List<GroupStatus> cells = client.getStatus().cells();
+      double scanRate = cells.stream().mapToDouble(GroupStatus::scanRate).sum();
+      if (scanRate > 0) {
+        double scanCores = cells.stream().mapToDouble(GroupStatus::scanCores).sum();
+        minCoresPerQuery = Math.min(minCoresPerQuery, scanCores / scanRate);
       }
-      bestCount = Math.max(bestCount, row - firstRow);
     }
-    return (double) bestCount;
+    double coresPerVoter =
+        isPinned ? PINNED_SCAN_UTILIZATION : SHARED_SCAN_UTILIZATION * coreCount / nodeCount;
+    return Math.max(
+        MIN_QUERY_RATE,
+        Math.ceil(VOTER_COUNT * coresPerVoter / HOT_QUERY_SHARE / minCoresPerQuery));
+  }
+
+  /** Keeps few queries in flight, so that no node is overloaded before the demo starts. */
+  private void sendQueriesForOneSecond(CoppiceClient client, Rows queries) {
+    int concurrency = Math.max(1, Math.min(coreCount, nodeCount) / 2);
+    long endNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+    for (long row = 0; System.nanoTime() < endNanos; row += concurrency) {
+      LongStream.range(row, row + concurrency)
+          .mapToObj(
+              index ->
+                  client.searchAsync(Query.create(queries.readRow(index % queries.count()), K)))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
   }
 
   private void printReport(Report report) {

@@ -82,7 +82,11 @@ final class Timeline {
                 hottest.voters().size() + hottest.readReplicas().size()),
         "%.1f".formatted(loads.stream().mapToDouble(NodeLoad::queryP99Millis).max().orElse(0)),
         loads.stream()
-            .map(load -> "%3.0f".formatted(100 * load.cpuUtilization() * load.coreCount()))
+            .map(
+                load ->
+                    "%3.0f"
+                        .formatted(
+                            100 * load.cpuUtilization() * load.coreCount() / load.capacityCores()))
             .collect(Collectors.joining(" ")));
   }
 }

@@ -33,6 +33,7 @@ final class ClusterModel {
   /** A draining node that stops is not marked DOWN, so liveness also requires a recent report. */
   private static final long MAX_REPORT_AGE_NANOS = 4_000_000_000L;
 
+  private static final double FAR_OVERSIZE = 2;
   private static final double PLANNED_CELL_WEIGHT = 0.6;
 
   /** The weight of an empty cell. It is positive so that empty cells spread over the nodes too. */
@@ -159,6 +160,15 @@ final class ClusterModel {
   /** Returns the size of {@code group} in units of maxCellSize. */
   double getRelativeSize(GroupModel group) {
     return (double) group.pointCount / settings.maxCellSize();
+  }
+
+  /**
+   * Returns whether splits have fallen far behind the cell's growth. Read replicas would not help:
+   * each would repeat all of its writes, and the splits spread the queries too.
+   */
+  boolean isFarOversized(GroupModel cell) {
+    return getRelativeSize(cell) > FAR_OVERSIZE
+        && (cell.leaderReport == null || cell.leaderReport.unsplittablePointCount() == 0);
   }
 
   /**

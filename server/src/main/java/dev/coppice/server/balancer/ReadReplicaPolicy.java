@@ -40,6 +40,9 @@ final class ReadReplicaPolicy {
    */
   private static final double MIN_MOVABLE_UTILIZATION = 0.01;
 
+  /** What one write per second costs each replica. A replica must serve more than it repeats. */
+  private static final double CORES_PER_WRITE = 25e-6;
+
   private static final double MIN_UTILIZATION_GAIN = 0.002;
   private static final double MIN_MEAN_CHANGE = 0.05;
 
@@ -202,6 +205,9 @@ final class ReadReplicaPolicy {
   private boolean isExpandable(GroupModel cell, Membership target) {
     return target.getSize() < Math.min(MAX_REPLICA_COUNT, model.eligibleNodes.size())
         && cell.members.hasLiveMajority()
+        && !model.isFarOversized(cell)
+        && loadModel.getDemandCores(cell)
+            >= (target.getSize() + 1) * CORES_PER_WRITE * cell.writeRate
         && cell.reconfigureBackoff.isElapsed(model.nowNanos);
   }
 

@@ -171,6 +171,7 @@ final class SplitPolicy {
   private List<NodeModel> selectLearners(GroupModel donor, List<NodeModel> voterNodes) {
     boolean isNeeded =
         !donor.target.learners().isEmpty()
+            && !model.isFarOversized(donor)
             && (model.options.churnIntervalNanos() > 0 || !canAbsorbHalfOfDemand(donor));
     return donor
         .target

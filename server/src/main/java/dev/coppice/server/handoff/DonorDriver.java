@@ -4,6 +4,7 @@ import static dev.coppice.server.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -28,7 +29,10 @@ import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drives one handoff on the donor's leader: stage, copy the points, warm up, copy the changes made
@@ -38,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * leads, and a later leader copies the sealed points again.
  */
 final class DonorDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DonorDriver.class);
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
@@ -47,6 +52,7 @@ final class DonorDriver {
   private static final long MAX_COPY_NANOS = MINUTES.toNanos(5);
 
   private static final int MAX_TAIL_CHUNK_COUNT = 256;
+  private static final int MAX_PENDING_CHUNK_COUNT = 4;
 
   private final NodeContext context;
   private final Replica replica;
@@ -61,7 +67,13 @@ final class DonorDriver {
   /** The changes to moving leaves since the snapshot, in chunks, oldest first. */
   private final Deque<PointChanges> tail = new ArrayDeque<>();
 
+  private final RequestPipeline pipeline =
+      new RequestPipeline(this::callRecipient, this::handleFinalReply);
   private @Nullable PointStream stream;
+
+  /** Null for a sealed handoff of an earlier leader, whose leaves are unavailable until it ends. */
+  private @Nullable RecipientWarmUp warmUp;
+
   private int chunkCount;
   private boolean isSealed;
   private boolean isStopped;
@@ -94,16 +106,8 @@ final class DonorDriver {
         new PointStream(
             context, cell.getPoints(), requireNonNull(cell.getMovingPoints()).getPredicate());
     cell.setChangeListener(this::recordChanges);
-    long startScanCount = cell.getLoad().getOfferedScanCount();
-    Runnable onCopied =
-        () -> {
-          if (learnerNodeIds.length > 0 || cell.getLoad().getOfferedScanCount() > startScanCount) {
-            warmUp(new RecipientWarmUp(context, handoff.recipient(), learnerNodeIds));
-          } else {
-            copyTail();
-          }
-        };
-    send(new HandoffStage(recipientLabel, attempt), () -> copyPoints(onCopied));
+    warmUp = new RecipientWarmUp(context, cell, handoff.recipient(), learnerNodeIds);
+    stage();
   }
 
   /** Ends a handoff that an earlier leader began. */
@@ -121,7 +125,7 @@ final class DonorDriver {
     replica.whenReportable(
         () -> {
           stream = new PointStream(context, cell.getHandoffPoints(), _ -> true);
-          send(new HandoffStage(recipientLabel, attempt), () -> copyPoints(this::copyTail));
+          stage();
         });
   }
 
@@ -156,44 +160,52 @@ final class DonorDriver {
     return tail.getLast();
   }
 
-  private void copyPoints(Runnable onCopied) {
+  private void stage() {
+    pipeline.send(new HandoffStage(recipientLabel, attempt));
+    pipeline.whenPendingBelow(1, this::copyPoints);
+  }
+
+  private void copyPoints() {
     requireNonNull(stream)
         .readChunk(
             maxChunkCount,
             chunk -> {
               if (chunk.getCount() > 0) {
-                sendChunk(chunk, () -> copyPoints(onCopied));
+                sendChunk(chunk, MAX_PENDING_CHUNK_COUNT, this::copyPoints);
               } else {
-                onCopied.run();
+                pipeline.whenPendingBelow(1, this::waitForWarmUp);
+              }
+              if (warmUp != null) {
+                warmUp.announceQueries();
               }
             });
   }
 
-  /** Keeps the recipient up to date until {@code warmUp} has ended. */
-  private void warmUp(RecipientWarmUp warmUp) {
+  /** Keeps the recipient up to date until the warm-up has ended. */
+  private void waitForWarmUp() {
     if (isStopped) {
       return;
     }
-    if (warmUp.advance()) {
+    if (warmUp == null || warmUp.advance()) {
       copyTail();
     } else if (tail.size() > 1) {
-      sendChunk(tail.remove(), () -> warmUp(warmUp));
+      sendChunk(tail.remove(), MAX_PENDING_CHUNK_COUNT, this::waitForWarmUp);
     } else {
-      context.scheduler().schedule(WARM_UP_POLL_NANOS, () -> warmUp(warmUp));
+      context.scheduler().schedule(WARM_UP_POLL_NANOS, this::waitForWarmUp);
     }
   }
 
   private void copyTail() {
     if (!isSealed && tail.size() <= 1) {
       // An empty chunk shows that the recipient can commit now, which keeps the pause short.
-      sendChunk(tail.isEmpty() ? PointChanges.createMutable() : tail.remove(), this::seal);
+      sendChunk(tail.isEmpty() ? PointChanges.createMutable() : tail.remove(), 1, this::seal);
     } else if (!tail.isEmpty()) {
-      sendChunk(tail.remove(), this::copyTail);
+      sendChunk(tail.remove(), MAX_PENDING_CHUNK_COUNT, this::copyTail);
     } else {
       LeafTransfer transfer = requireNonNull(requireNonNull(cell.getOutgoing()).transfer());
-      send(
-          new HandoffActivate(recipientLabel, attempt, chunkCount, transfer),
-          () -> checkState(false, "an activation was merely accepted", attempt));
+      pipeline.send(new HandoffActivate(recipientLabel, attempt, chunkCount, transfer));
+      pipeline.whenPendingBelow(
+          1, () -> checkState(false, "an activation was merely accepted", attempt));
     }
   }
 
@@ -209,23 +221,25 @@ final class DonorDriver {
         });
   }
 
-  private void sendChunk(PointChanges changes, Runnable onAccepted) {
+  /** Sends a chunk, and runs {@code next} once fewer than {@code limit} are unacknowledged. */
+  private void sendChunk(PointChanges changes, int limit, Runnable next) {
+    if (!isSealed
+        && (context.nanoTime() - startNanos > MAX_COPY_NANOS
+            || tail.size() > MAX_TAIL_CHUNK_COUNT)) {
+      end(new Abort(handoff.handoffId()));
+      return;
+    }
     context
         .counters()
         .add(
             Counter.COPIED_BYTES,
             (long) changes.insertions().size() * Float.BYTES * context.getSettings().dimension());
-    send(new HandoffChunk(recipientLabel, attempt, chunkCount++, changes), onAccepted);
+    pipeline.send(new HandoffChunk(recipientLabel, attempt, chunkCount++, changes));
+    pipeline.whenPendingBelow(limit, next);
   }
 
-  private void send(Message request, Runnable onAccepted) {
+  private void callRecipient(Message request, Consumer<Message> onReply) {
     if (isStopped) {
-      return;
-    }
-    if (!isSealed
-        && (context.nanoTime() - startNanos > MAX_COPY_NANOS
-            || tail.size() > MAX_TAIL_CHUNK_COUNT)) {
-      end(new Abort(handoff.handoffId()));
       return;
     }
     context
@@ -234,16 +248,15 @@ final class DonorDriver {
             recipientLabel,
             () -> request,
             context.nanoTime() + CALL_TIMEOUT_NANOS,
-            outcome -> handleReply(request, outcome.reply(), onAccepted));
+            outcome -> {
+              if (!isStopped) {
+                onReply.accept(outcome.reply());
+              }
+            });
   }
 
-  private void handleReply(Message request, Message reply, Runnable onAccepted) {
-    if (isStopped) {
-      return;
-    }
-    if (hasStatus(reply, HandoffStatus.ACCEPTED)) {
-      onAccepted.run();
-    } else if (!isSealed) {
+  private void handleFinalReply(Message reply) {
+    if (!isSealed) {
       end(new Abort(handoff.handoffId()));
     } else if (hasStatus(reply, HandoffStatus.ACTIVATED) || reply instanceof RedirectReply) {
       // A recipient cannot retire while it stages a sealed handoff, so a retired one has activated
@@ -251,12 +264,19 @@ final class DonorDriver {
       end(new Finish(handoff.handoffId()));
     } else {
       // A refusal means that a later leader has taken over; this one soon learns that.
-      context.scheduler().schedule(RETRY_DELAY_NANOS, () -> send(request, onAccepted));
+      context.scheduler().schedule(RETRY_DELAY_NANOS, pipeline::resend);
     }
   }
 
   private void end(CellCommand command) {
     stop();
+    LOGGER.info(
+        "Handoff from cell {} to cell {}: {} after {} chunks and {} ms",
+        cell.getLabel(),
+        recipientLabel,
+        command.getClass().getSimpleName(),
+        chunkCount,
+        NANOSECONDS.toMillis(context.nanoTime() - startNanos));
     replica.propose(command.encode(), _ -> onEnded.run());
   }
 }

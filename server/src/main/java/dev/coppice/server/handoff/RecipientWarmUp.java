@@ -2,6 +2,7 @@ package dev.coppice.server.handoff;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.message.NodeMessage.HandoffReadiness;
@@ -11,6 +12,7 @@ import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
@@ -29,51 +31,86 @@ public final class RecipientWarmUp {
   /** A replica is ready while fewer than this many flushes' worth of staged rows lack an index. */
   private static final int MAX_BUFFERED_FLUSH_COUNT = 2;
 
+  /** A donor of this many times the maximum size needs its split more than a smooth takeover. */
+  private static final double MAX_DONOR_SIZE = 1.75;
+
   private final NodeContext context;
+  private final Cell donor;
   private final Placement recipient;
   private final long[] learnerNodeIds;
-  private final long deadlineNanos;
-  private final LongSet unreadyNodeIds;
+  private final long startScanCount;
+  private final LongSet unreadyNodeIds = new LongLinkedOpenHashSet();
   private final LongSet probedNodeIds = new LongLinkedOpenHashSet();
+  private long deadlineNanos = Long.MAX_VALUE;
   private boolean areLearnersOrdered;
 
-  RecipientWarmUp(NodeContext context, Placement recipient, long[] learnerNodeIds) {
+  RecipientWarmUp(NodeContext context, Cell donor, Placement recipient, long[] learnerNodeIds) {
     this.context = context;
+    this.donor = donor;
     this.recipient = recipient;
     this.learnerNodeIds = learnerNodeIds;
-    deadlineNanos = context.nanoTime() + TIMEOUT_NANOS;
-    unreadyNodeIds = new LongLinkedOpenHashSet(recipient.voterNodeIds());
+    startScanCount = donor.getLoad().getOfferedScanCount();
   }
 
-  /** Answers a {@link HandoffReadiness}; {@code replica} is null if none is serving here. */
-  public static HandoffReply checkReadiness(NodeContext context, @Nullable Replica replica) {
+  /**
+   * Answers a {@link HandoffReadiness}, which also announces queries: the staged points get their
+   * index from then on. {@code replica} is null if none is serving here.
+   */
+  public static HandoffReply answerProbe(NodeContext context, @Nullable Replica replica) {
+    if (replica == null
+        || !(replica.getMachine() instanceof Cell cell)
+        || cell.getIncoming() == null) {
+      return new HandoffReply(HandoffStatus.REFUSED);
+    }
+    PointStore staged = cell.getHandoffPoints();
+    staged.expectSearches();
     boolean isReady =
-        replica != null
-            && replica.getMachine() instanceof Cell cell
-            && cell.getIncoming() != null
-            && cell.getHandoffPoints().getBufferedRowCount()
-                < MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount();
+        staged.getBufferedRowCount()
+            < MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount();
     return new HandoffReply(isReady ? HandoffStatus.ACCEPTED : HandoffStatus.REFUSED);
   }
 
-  /** Takes the next step, and returns whether the warm-up has ended. */
+  /**
+   * Tells the voters, during the copy, to index what they receive if the donor is being queried.
+   */
+  void announceQueries() {
+    if (isNeeded()) {
+      for (long nodeId : recipient.voterNodeIds()) {
+        context.sendToNode(nodeId, new HandoffReadiness(recipient.groupId()));
+      }
+    }
+  }
+
+  /** Takes the next step after the copy, and returns whether the warm-up has ended. */
   boolean advance() {
-    boolean isLate = context.nanoTime() >= deadlineNanos;
-    if (!areLearnersOrdered && (unreadyNodeIds.isEmpty() || isLate)) {
+    if (deadlineNanos == Long.MAX_VALUE) {
+      deadlineNanos = context.nanoTime() + TIMEOUT_NANOS;
+      unreadyNodeIds.addAll(LongArrayList.wrap(recipient.voterNodeIds()));
+    }
+    boolean isOver = context.nanoTime() >= deadlineNanos || !isNeeded();
+    if (!areLearnersOrdered && (unreadyNodeIds.isEmpty() || isOver)) {
       areLearnersOrdered = true;
       orderLearners();
+    }
+    if (isOver || unreadyNodeIds.isEmpty()) {
+      return true;
     }
     for (long nodeId : unreadyNodeIds.toLongArray()) {
       probe(nodeId);
     }
-    return unreadyNodeIds.isEmpty() || isLate;
+    return false;
+  }
+
+  private boolean isNeeded() {
+    return (learnerNodeIds.length > 0 || donor.getLoad().getOfferedScanCount() > startScanCount)
+        && donor.getPoints().getRowCount() < MAX_DONOR_SIZE * context.getSettings().maxCellSize();
   }
 
   private void orderLearners() {
     if (learnerNodeIds.length == 0) {
       return;
     }
-    unreadyNodeIds.addAll(new LongLinkedOpenHashSet(learnerNodeIds));
+    unreadyNodeIds.addAll(LongArrayList.wrap(learnerNodeIds));
     var order =
         new OperationOrder(
             new Reconfigure(recipient.groupId(), recipient.voterNodeIds(), learnerNodeIds, 0));
