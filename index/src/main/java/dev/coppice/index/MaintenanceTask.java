@@ -60,7 +60,7 @@ public final class MaintenanceTask implements Runnable {
   private void verifyInputs() {
     for (RowView view : views) {
       if (view.source() instanceof Segment segment) {
-        segment.verifyFile();
+        SegmentCatalog.verifyFile(segment);
       }
     }
   }

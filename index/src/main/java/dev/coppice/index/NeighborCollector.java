@@ -5,11 +5,10 @@ import java.util.Arrays;
 
 /**
  * Keeps the k smallest entries by (squared distance, unsigned id), with one entry per id: the
- * nearest. Allocates only in its constructor and in the methods that return arrays. Not
- * thread-safe.
+ * nearest. Entries are kept sorted, so offering them in ascending order is fastest. Allocates only
+ * in its constructor and in the methods that return arrays. Not thread-safe.
  */
 public final class NeighborCollector {
-  // A binary max-heap in the first `size` elements of both arrays.
   private final long[] ids;
   private final double[] squaredDistances;
   private final LongOpenHashSet idSet;
@@ -28,27 +27,56 @@ public final class NeighborCollector {
 
   /** Adds an entry if it is within the radius and among the k smallest. */
   public void offer(long id, double squaredDistance) {
-    if (squaredDistance > squaredRadiusLimit
-        || (size == ids.length && !isLess(squaredDistance, id, squaredDistances[0], ids[0]))) {
+    boolean isLast = size == 0 || !precedes(id, squaredDistance, size - 1);
+    if (squaredDistance > squaredRadiusLimit || (isLast && size == ids.length)) {
       return;
     }
+    // The entries from the new one's index move up, over the one at `vacated`.
+    int vacated;
     if (idSet.contains(id)) {
-      int index = 0;
-      while (ids[index] != id) {
-        index++;
+      vacated = 0;
+      while (ids[vacated] != id) {
+        vacated++;
       }
-      if (squaredDistance < squaredDistances[index]) {
-        siftDown(ids, squaredDistances, size, index, id, squaredDistance);
+      if (squaredDistance >= squaredDistances[vacated]) {
+        return;
       }
-      return;
-    }
-    if (size == ids.length) {
-      idSet.remove(ids[0]);
-      siftDown(ids, squaredDistances, size, 0, id, squaredDistance);
     } else {
-      siftUp(size++, id, squaredDistance);
+      if (size == ids.length) {
+        idSet.remove(ids[--size]);
+      }
+      idSet.add(id);
+      vacated = size++;
     }
-    idSet.add(id);
+    int index = isLast ? vacated : findIndex(id, squaredDistance, vacated);
+    if (index < vacated) {
+      System.arraycopy(ids, index, ids, index + 1, vacated - index);
+      System.arraycopy(squaredDistances, index, squaredDistances, index + 1, vacated - index);
+    }
+    ids[index] = id;
+    squaredDistances[index] = squaredDistance;
+  }
+
+  /**
+   * Returns the first index below {@code end} whose entry the given one precedes, or {@code end}.
+   */
+  private int findIndex(long id, double squaredDistance, int end) {
+    int low = 0;
+    int high = end;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (precedes(id, squaredDistance, middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private boolean precedes(long id, double squaredDistance, int index) {
+    return squaredDistance < squaredDistances[index]
+        || (squaredDistance == squaredDistances[index] && Long.compareUnsigned(id, ids[index]) < 0);
   }
 
   /** Restricts the result to a closed ball and drops entries outside it. Never widens the ball. */
@@ -58,16 +86,14 @@ public final class NeighborCollector {
           "squaredRadius=%s must not be negative or NaN".formatted(squaredRadius));
     }
     squaredRadiusLimit = Math.min(squaredRadiusLimit, squaredRadius);
-    while (size > 0 && squaredDistances[0] > squaredRadiusLimit) {
-      idSet.remove(ids[0]);
-      size--;
-      siftDown(ids, squaredDistances, size, 0, ids[size], squaredDistances[size]);
+    while (size > 0 && squaredDistances[size - 1] > squaredRadiusLimit) {
+      idSet.remove(ids[--size]);
     }
   }
 
   /** Returns the k-th squared distance, or the limit while there are fewer than k entries. */
   public double getSquaredRadius() {
-    return size == ids.length ? squaredDistances[0] : squaredRadiusLimit;
+    return size == ids.length ? squaredDistances[size - 1] : squaredRadiusLimit;
   }
 
   /** Returns k. */
@@ -87,64 +113,11 @@ public final class NeighborCollector {
 
   /** Returns the ids, nearest first. */
   public long[] getIds() {
-    long[] sortedIds = Arrays.copyOf(ids, size);
-    sortHeap(sortedIds, Arrays.copyOf(squaredDistances, size));
-    return sortedIds;
+    return Arrays.copyOf(ids, size);
   }
 
   /** Returns the squared distances in the order of {@link #getIds}. */
   public double[] getSquaredDistances() {
-    double[] sorted = Arrays.copyOf(squaredDistances, size);
-    Arrays.sort(sorted);
-    return sorted;
-  }
-
-  private static void sortHeap(long[] ids, double[] distances) {
-    for (int last = ids.length - 1; last > 0; last--) {
-      long id = ids[last];
-      double distance = distances[last];
-      ids[last] = ids[0];
-      distances[last] = distances[0];
-      siftDown(ids, distances, last, 0, id, distance);
-    }
-  }
-
-  private void siftUp(int start, long id, double squaredDistance) {
-    int index = start;
-    while (index > 0) {
-      int parent = (index - 1) / 2;
-      if (!isLess(squaredDistances[parent], ids[parent], squaredDistance, id)) {
-        break;
-      }
-      ids[index] = ids[parent];
-      squaredDistances[index] = squaredDistances[parent];
-      index = parent;
-    }
-    ids[index] = id;
-    squaredDistances[index] = squaredDistance;
-  }
-
-  private static void siftDown(
-      long[] ids, double[] distances, int size, int start, long id, double distance) {
-    int index = start;
-    for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
-      if (child + 1 < size
-          && isLess(distances[child], ids[child], distances[child + 1], ids[child + 1])) {
-        child++;
-      }
-      if (!isLess(distance, id, distances[child], ids[child])) {
-        break;
-      }
-      ids[index] = ids[child];
-      distances[index] = distances[child];
-      index = child;
-    }
-    ids[index] = id;
-    distances[index] = distance;
-  }
-
-  private static boolean isLess(double distance, long id, double otherDistance, long otherId) {
-    return distance < otherDistance
-        || (distance == otherDistance && Long.compareUnsigned(id, otherId) < 0);
+    return Arrays.copyOf(squaredDistances, size);
   }
 }

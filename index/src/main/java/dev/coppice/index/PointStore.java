@@ -3,7 +3,6 @@ package dev.coppice.index;
 import static dev.coppice.index.segment.RowSource.NO_ROW;
 
 import dev.coppice.index.segment.DeletionBitmap;
-import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -31,7 +30,7 @@ public final class PointStore {
   private final SegmentCatalog catalog;
   private final StoreOptions options;
   private final MaintenancePolicy policy;
-  private final RowChecksum rowChecksum = new RowChecksum();
+  private final RowVerifier verifier = new RowVerifier();
 
   /** Each member that is a segment owns one reference in the catalog. */
   private final List<StoreMember> members = new ArrayList<>();
@@ -154,8 +153,7 @@ public final class PointStore {
       return null;
     }
     float[] vector = new float[dimension];
-    bestSource.copyVector(bestRow, vector, 0);
-    bestSource.verifyRow(bestRow, rowChecksum);
+    verifier.copyVector(bestSource, bestRow, vector, 0);
     return new Row(id, bestSource.getVersion(bestRow), vector);
   }
 

@@ -4,7 +4,6 @@ import static dev.coppice.index.Shortlist.BATCH_SIZE;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.kernel.FloatKernels;
-import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -20,7 +19,7 @@ final class Reranker {
   private final long[] ids = new long[BATCH_SIZE];
   private final int[] liveRows = new int[BATCH_SIZE];
   private final float[] vector;
-  private final RowChecksum checksum = new RowChecksum();
+  private final RowVerifier verifier = new RowVerifier();
   private List<RowView> views = List.of();
 
   Reranker(int dimension) {
@@ -74,7 +73,7 @@ final class Reranker {
    */
   void offerShortlist(QueryScan scan) {
     Shortlist shortlist = scan.getShortlist();
-    shortlist.prune();
+    shortlist.sort();
     for (int from = 0; from < shortlist.size(); from += BATCH_SIZE) {
       int count = Math.min(shortlist.size() - from, BATCH_SIZE);
       // In a loop of their own, the cache misses on the ids overlap.
@@ -94,8 +93,7 @@ final class Reranker {
   }
 
   private void offerRow(QueryScan scan, RowSource source, int row, long id) {
-    source.copyVector(row, vector, 0);
-    source.verifyRow(row, checksum);
+    verifier.copyVector(source, row, vector, 0);
     scan.getCollector().offer(id, Distance.computeSquaredDistance(scan.getQuery(), vector));
   }
 }

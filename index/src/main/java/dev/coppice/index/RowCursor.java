@@ -1,6 +1,5 @@
 package dev.coppice.index;
 
-import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import java.util.List;
@@ -8,7 +7,7 @@ import java.util.List;
 /** Iterates over the rows of a snapshot, until that snapshot is released. Not thread-safe. */
 public final class RowCursor {
   private final List<RowView> views;
-  private final RowChecksum checksum = new RowChecksum();
+  private final RowVerifier verifier = new RowVerifier();
   private int viewIndex;
   private int row = -1;
 
@@ -45,8 +44,7 @@ public final class RowCursor {
    * @throws CorruptSegmentException if the row fails its checksum
    */
   public void copyVector(float[] target, int offset) {
-    getSource().copyVector(row, target, offset);
-    getSource().verifyRow(row, checksum);
+    verifier.copyVector(getSource(), row, target, offset);
   }
 
   private RowSource getSource() {

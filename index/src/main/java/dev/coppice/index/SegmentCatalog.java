@@ -42,10 +42,19 @@ public final class SegmentCatalog {
     Segment segment = retainIfOpen(fileId);
     if (segment != null) {
       try {
-        segment.verifyFile();
+        verifyFile(segment);
       } finally {
         release(segment);
       }
+    }
+  }
+
+  /** Reads the whole file of a segment again, and throws if it has changed. */
+  static void verifyFile(Segment segment) {
+    try {
+      Segment.checkFile(segment.getFile());
+    } catch (IllegalArgumentException cause) {
+      throw new CorruptSegmentException(segment.getFileId(), cause);
     }
   }
 

@@ -62,11 +62,11 @@ final class Shortlist {
   }
 
   int getViewIndex(int index) {
-    return (int) (locations[index] >>> 32);
+    return (int) (locations[(int) keys[index]] >>> 32);
   }
 
   int getRow(int index) {
-    return (int) locations[index];
+    return (int) locations[(int) keys[index]];
   }
 
   /** Adds those of {@code rows[from..to)} whose estimate does not place them beyond the limit. */
@@ -87,8 +87,14 @@ final class Shortlist {
     }
   }
 
+  /** Drops the rows beyond the final radius, and orders the others by their estimates. */
+  void sort() {
+    prune();
+    LongArrays.quickSort(keys, 0, size);
+  }
+
   /** Updates the radius, and drops the rows beyond it. */
-  void prune() {
+  private void prune() {
     if (size < rank || size == sizeAfterPruning) {
       return;
     }

@@ -91,7 +91,7 @@ class CorruptionTest {
       NeighborCollector[] collectors = {new NeighborCollector(3)};
       assertThatThrownBy(() -> new Searcher().search(snapshot, queries, collectors, 1))
           .isInstanceOf(CorruptSegmentException.class)
-          .hasMessageStartingWith("fileId=1 is corrupt: row=0 has checksum=");
+          .hasMessage("fileId=1 is corrupt: row=0 fails its checksum");
       assertThatThrownBy(() -> cursor.copyVector(new float[DIMENSION], 0))
           .isInstanceOf(CorruptSegmentException.class);
       // A lookup cannot find a row whose id is damaged.

@@ -68,6 +68,21 @@ class MaintenancePolicyTest {
     assertThat(storage.getByteCount()).isLessThan(fullByteCount * 12 / 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void flushHasCodesOnlyIfSearchesAreExpected(boolean expectsSearches) {
+    var store = new PointStore(DIMENSION, true, catalog);
+    if (expectsSearches) {
+      store.expectSearches();
+    }
+    insertRows(store, sampler, 0, StoreOptions.DEFAULT.flushRowCount());
+    runMaintenance(store, false);
+
+    assertThat(store.getBufferedRowCount()).isZero();
+    assertThat(store.acquireSnapshot().getViews().getFirst().source().getPartCount() > 0)
+        .isEqualTo(expectsSearches);
+  }
+
   @Test
   void failingFlushesLeaveFewBuffers() {
     var store = new PointStore(DIMENSION, true, catalog, new StoreOptions(16, 100_000));

@@ -16,13 +16,6 @@ public sealed interface RowSource extends VectorSource permits Segment, WriteBuf
   /** Returns the number of parts, which is 0 if the rows have no codes. */
   int getPartCount();
 
-  /**
-   * Compares a row with its stored checksum, if it has one.
-   *
-   * @throws dev.coppice.index.CorruptSegmentException if they differ
-   */
-  void verifyRow(int row, RowChecksum checksum);
-
   /** Returns the id of a row. */
   long getId(int row);
 

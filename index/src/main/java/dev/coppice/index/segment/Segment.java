@@ -4,7 +4,6 @@ import static dev.coppice.index.segment.SegmentLayout.FLOAT;
 import static dev.coppice.index.segment.SegmentLayout.INT;
 import static dev.coppice.index.segment.SegmentLayout.LONG;
 
-import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.part.PartModel;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -107,19 +106,6 @@ public final class Segment implements RowSource {
         file.get(INT, SegmentLayout.CHECKSUM_OFFSET));
   }
 
-  /**
-   * Reads the whole file again.
-   *
-   * @throws CorruptSegmentException if it has changed
-   */
-  public void verifyFile() {
-    try {
-      checkFile(file);
-    } catch (IllegalArgumentException cause) {
-      throw new CorruptSegmentException(fileId, cause);
-    }
-  }
-
   private static void checkField(String name, long actual, long expected) {
     if (actual != expected) {
       throw new IllegalArgumentException("%s=%d, expected %d".formatted(name, actual, expected));
@@ -195,20 +181,13 @@ public final class Segment implements RowSource {
     return keysOffset + row * keyBytes;
   }
 
-  @Override
-  public void verifyRow(int row, RowChecksum rowChecksum) {
-    if (!layout.hasRowChecksums()) {
-      return;
-    }
+  /** Returns whether a row matches its checksum; true in a format that has none. */
+  public boolean isRowIntact(int row, RowChecksum rowChecksum) {
     long keyOffset = getKeyOffset(row);
-    int actual =
-        rowChecksum.computeChecksum(
-            file, layout.getVectorOffset(row), layout.getVectorBytes(), keyOffset);
-    int expected = file.get(INT, keyOffset + SegmentLayout.ROW_CHECKSUM_OFFSET);
-    if (actual != expected) {
-      throw new CorruptSegmentException(
-          fileId, "row=%d has checksum=%d, expected %d".formatted(row, actual, expected));
-    }
+    return !layout.hasRowChecksums()
+        || file.get(INT, keyOffset + SegmentLayout.ROW_CHECKSUM_OFFSET)
+            == rowChecksum.computeChecksum(
+                file, layout.getVectorOffset(row), layout.getVectorBytes(), keyOffset);
   }
 
   @Override

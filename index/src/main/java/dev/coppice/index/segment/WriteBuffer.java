@@ -69,11 +69,6 @@ public final class WriteBuffer implements RowSource {
   }
 
   @Override
-  public void verifyRow(int row, RowChecksum checksum) {
-    // Rows on the heap have no checksum.
-  }
-
-  @Override
   public int getRowCount() {
     return previousRows.size();
   }
