@@ -96,7 +96,7 @@ public record Dataset(
   }
 
   /** Permutes the rows by a stride that is coprime to their count. */
-  private static Rows shuffleRows(Rows rows) {
+  public static Rows shuffleRows(Rows rows) {
     BigInteger count = BigInteger.valueOf(rows.count());
     long stride =
         LongStream.iterate((long) (GOLDEN_SECTION * rows.count()), value -> value + 1)

@@ -76,17 +76,13 @@ final class ScenarioBuilder {
               seconds,
               mixQueries(dataset.base().limit(1), IDENTICAL_QUERY_SHARE));
       case MOVING_CELL -> addMovingCellPhases();
-      case STALE_ROUTERS -> {
-        addGrowthPhases();
-        addShrinkPhase();
-        addSettledPhase();
-      }
+      case STALE_ROUTERS -> addStaleRouterPhases();
       case GROWTH -> {
         addGrowthPhases();
         addSettledPhase();
       }
       case SHRINK -> {
-        addShrinkPhase();
+        addShrinkPhase(0, base.count());
         addSettledPhase();
       }
       case CHURN ->
@@ -102,7 +98,8 @@ final class ScenarioBuilder {
     return switch (spec.scenario()) {
       case IDENTICAL_VECTORS ->
           dataset.base().select(count + IDENTICAL_VECTOR_COUNT, row -> row < count ? row : 0);
-      case GROWTH, STALE_ROUTERS -> getArrivals().limit(Math.ceilDiv(count, INITIAL_SIZE_DIVISOR));
+      case GROWTH -> getArrivals().limit(Math.ceilDiv(count, INITIAL_SIZE_DIVISOR));
+      case STALE_ROUTERS -> dataset.orderedBase().limit(Math.ceilDiv(count, 2));
       default -> dataset.base();
     };
   }
@@ -173,14 +170,31 @@ final class ScenarioBuilder {
     }
   }
 
-  /** Deletes the ids that are not multiples of 10. */
-  private void addShrinkPhase() {
-    long count = dataset.base().count();
+  /**
+   * Grows and shrinks half of the clusters, so that a client's copy of the other half stays valid.
+   */
+  private void addStaleRouterPhases() {
+    long addedCount = dataset.base().count() - base.count();
+    if (addedCount > 0) {
+      Rows arrivals =
+          Dataset.shuffleRows(dataset.orderedBase().select(addedCount, row -> base.count() + row));
+      addBatchPhase(
+          "growth",
+          createEarlyQueries(0.5),
+          new Writes(addedCount, row -> new Mutation(base.count() + row, arrivals, row)));
+      addShrinkPhase(base.count(), addedCount);
+    }
+    addSettledPhase();
+  }
+
+  /** Deletes 9 of every 10 of the {@code idCount} ids from {@code firstId} on. */
+  private void addShrinkPhase(long firstId, long idCount) {
     addBatchPhase(
         "shrink",
         uniformQueries,
         new Writes(
-            count - Math.ceilDiv(count, 10), row -> Mutation.createDelete(row + row / 9 + 1)));
+            idCount - Math.ceilDiv(idCount, 10),
+            row -> Mutation.createDelete(firstId + row + row / 9 + 1)));
   }
 
   private void addSettledPhase() {

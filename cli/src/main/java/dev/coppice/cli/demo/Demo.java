@@ -36,13 +36,17 @@ import java.util.stream.LongStream;
 public final class Demo {
   private static final int DIMENSION = 64;
   private static final int K = 20;
+
+  /** With this seed each hotspot falls on one cell, which keeps the output easy to follow. */
+  private static final long SEED = 4;
+
   private static final int ID_SHARD_COUNT = 8;
   private static final int DATA_CLUSTER_COUNT = 16;
   private static final int MIN_NODE_COUNT = 5;
   private static final int MAX_NODE_COUNT = 8;
   private static final int CLIENT_CORE_COUNT = 2;
-  private static final int CALIBRATION_SECONDS = 6;
-  private static final int MAX_WARM_UP_SECONDS = 12;
+  private static final int MAX_CALIBRATION_SECONDS = 7;
+  private static final int MAX_WARM_UP_SECONDS = 10;
   private static final int START_DELAY_SECONDS = 3;
   private static final int MIN_QUERY_RATE = 50;
   private static final int VOTER_COUNT = 3;
@@ -53,7 +57,7 @@ public final class Demo {
    * The share of its three nodes that the hotspot's scans would take if nothing were done. Messages
    * cost about as much again. Shared cores also run the client and every node's JIT compiler.
    */
-  private static final double PINNED_SCAN_UTILIZATION = 0.5;
+  private static final double PINNED_SCAN_UTILIZATION = 0.65;
 
   private static final double SHARED_SCAN_UTILIZATION = 0.25;
 
@@ -107,7 +111,7 @@ public final class Demo {
             Family.BLOBS,
             null,
             pointCount,
-            1,
+            SEED,
             DIMENSION,
             getDataClusterSize(),
             K,
@@ -131,9 +135,7 @@ public final class Demo {
               + " jump to 0.5%% of%nthe data, and %d s later to another 0.5%%. The nodes warm up"
               + " first.%n%n",
           queryRate, K, phaseSeconds, 100 * HOT_QUERY_SHARE, phaseSeconds);
-      // Nodes that share cores need longer to compile their code.
-      int warmUpSeconds =
-          Math.min(phaseSeconds, MAX_WARM_UP_SECONDS) * Math.ceilDiv(nodeCount, coreCount);
+      int warmUpSeconds = scaleForCompilation(MAX_WARM_UP_SECONDS);
       long startMillis = System.currentTimeMillis() + 1000L * (warmUpSeconds + START_DELAY_SECONDS);
       var options =
           new BenchOptions(
@@ -161,7 +163,7 @@ public final class Demo {
   /** Returns the rate at which a hotspot saturates the voters of a cell. */
   private double chooseQueryRate(CoppiceClient client, Rows queries) {
     double minCoresPerQuery = Double.POSITIVE_INFINITY;
-    for (int second = 0; second < CALIBRATION_SECONDS; second++) {
+    for (int second = 0; second < scaleForCompilation(MAX_CALIBRATION_SECONDS); second++) {
       sendQueriesForOneSecond(client, queries);
       List<GroupStatus> cells = client.getStatus().cells();
       double scanRate = cells.stream().mapToDouble(GroupStatus::scanRate).sum();
@@ -228,6 +230,11 @@ public final class Demo {
               + " more on Linux,%neach node gets its own.%n",
           MIN_NODE_COUNT + CLIENT_CORE_COUNT);
     }
+  }
+
+  /** Nodes that share cores need longer to compile their code. */
+  private int scaleForCompilation(int maxSeconds) {
+    return Math.min(phaseSeconds, maxSeconds) * Math.ceilDiv(nodeCount, coreCount);
   }
 
   private int getDataClusterSize() {
