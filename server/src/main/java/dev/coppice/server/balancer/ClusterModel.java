@@ -256,7 +256,7 @@ final class ClusterModel {
 
   private void refreshGroup(GroupModel group) {
     if (group.isCell()) {
-      group.demand.update(group.scanCores, nowNanos, elapsedNanos);
+      group.demand.update(group.scanRate, group.scanCores, nowNanos, elapsedNanos);
       if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
         group.isPlanned = true;
         group.lastSplitNanos = nowNanos;

@@ -2,7 +2,8 @@ package dev.coppice.server.balancer;
 
 /**
  * Smooths a cell's query load, in cores. It averages sampling noise over seconds, but follows a
- * step within one report interval.
+ * step of the scan rate within one report interval. The time per scan alone starts no step, because
+ * it also jumps when a node stalls.
  */
 final class DemandFilter {
   private static final double SLOW_TIME_CONSTANT_NANOS = 3e9;
@@ -12,6 +13,7 @@ final class DemandFilter {
   private static final double MIN_RELATIVE_STEP = 0.5;
 
   private double cores;
+  private double scanRate;
   private long fastUntilNanos;
 
   DemandFilter(long nowNanos) {
@@ -27,13 +29,16 @@ final class DemandFilter {
     return cores;
   }
 
-  void update(double sampleCores, long nowNanos, long elapsedNanos) {
-    if (Math.abs(sampleCores - cores)
-        > MIN_STEP_CORES + MIN_RELATIVE_STEP * Math.min(sampleCores, cores)) {
+  void update(double sampleScanRate, double sampleCores, long nowNanos, long elapsedNanos) {
+    double coresAtUsualCost = scanRate > 0 ? cores * sampleScanRate / scanRate : sampleCores;
+    if (Math.abs(coresAtUsualCost - cores)
+        > MIN_STEP_CORES + MIN_RELATIVE_STEP * Math.min(coresAtUsualCost, cores)) {
       fastUntilNanos = nowNanos + FAST_PHASE_NANOS;
     }
     double timeConstantNanos =
         nowNanos < fastUntilNanos ? FAST_TIME_CONSTANT_NANOS : SLOW_TIME_CONSTANT_NANOS;
-    cores += (sampleCores - cores) * computeGain(elapsedNanos, timeConstantNanos);
+    double gain = computeGain(elapsedNanos, timeConstantNanos);
+    cores += gain * (sampleCores - cores);
+    scanRate += gain * (sampleScanRate - scanRate);
   }
 }

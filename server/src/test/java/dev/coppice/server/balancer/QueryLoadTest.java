@@ -145,6 +145,17 @@ final class QueryLoadTest {
   }
 
   @Test
+  void ignoresBriefStallOfSomeNodes() {
+    SimulatedCluster cluster = createServing(14, 80);
+    cluster.runFor(20);
+    cluster.nodes.values().stream().limit(6).forEach(node -> node.speed = 0.3);
+    cluster.runFor(0.4);
+    cluster.nodes.values().forEach(node -> node.speed = 1);
+    cluster.runFor(20);
+    assertThat(cluster.events).isEmpty();
+  }
+
+  @Test
   void leavesBalancedLoadAlone() {
     SimulatedCluster cluster = createServing(8, 80);
     cluster.runFor(60);
