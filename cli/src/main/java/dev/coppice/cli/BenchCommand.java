@@ -8,6 +8,7 @@ import dev.coppice.bench.report.RecordFile;
 import dev.coppice.bench.report.ReportBuilder;
 import dev.coppice.bench.report.RunRecord;
 import dev.coppice.bench.report.RunRecord.LoadResult;
+import dev.coppice.bench.workload.RateSteps;
 import dev.coppice.bench.workload.Workload;
 import dev.coppice.bench.workload.WorkloadSource;
 import dev.coppice.client.CoppiceClient;
@@ -74,6 +75,13 @@ final class BenchCommand implements Callable<Integer> {
       description =
           "Search each phase's highest query rate without errors and within --p99-limit-ms.")
   private boolean isRateSearch;
+
+  @Option(
+      names = "--rate-steps",
+      paramLabel = "R",
+      split = ",",
+      description = "Divide each phase into equal steps with these query rates.")
+  private List<Double> rateSteps = List.of();
 
   @Option(
       names = "--p99-limit-ms",
@@ -148,7 +156,8 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     BenchOptions options = createOptions();
-    WorkloadSource source = getWorkloadSource();
+    WorkloadSource source =
+        rateSteps.isEmpty() ? getWorkloadSource() : new RateSteps(getWorkloadSource(), rateSteps);
     checkSteps();
     Workload workload = source.openWorkload();
     reportOptions.prepareReportFile();
@@ -214,6 +223,9 @@ final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "give %s one of --partition-only, --load-only and --skip-load"
               .formatted(generatorCount > 1 ? "exactly" : "at most"));
+    }
+    if (!rateSteps.isEmpty() && (isRateSearch || workloadOptions.getQueryRate() != null)) {
+      throw new IllegalArgumentException("--rate-steps excludes --find-max-rate and --query-rate");
     }
     if (isOnlineLoad && (isPartitionOnly || isLoadSkipped)) {
       throw new IllegalArgumentException("--online-load excludes --partition-only and --skip-load");

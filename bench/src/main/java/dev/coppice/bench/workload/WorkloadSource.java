@@ -9,9 +9,10 @@ import java.nio.file.Path;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = WorkloadSource.Directory.class, name = "directory"),
-  @JsonSubTypes.Type(value = WorkloadSpec.class, name = "generated")
+  @JsonSubTypes.Type(value = WorkloadSpec.class, name = "generated"),
+  @JsonSubTypes.Type(value = RateSteps.class, name = "rate_steps")
 })
-public sealed interface WorkloadSource permits WorkloadSource.Directory, WorkloadSpec {
+public sealed interface WorkloadSource permits WorkloadSource.Directory, WorkloadSpec, RateSteps {
   Workload openWorkload() throws IOException;
 
   /** A workload directory. */
