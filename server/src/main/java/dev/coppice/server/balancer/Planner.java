@@ -123,7 +123,9 @@ public final class Planner {
     readReplicaRetention.plan();
     movePolicy.planShardMoves();
     mergePolicy.plan(view.getTree());
-    if (!splitPolicy.isGrowing() && !mergePolicy.isShrinking()) {
+    if (!splitPolicy.isGrowing()
+        && !mergePolicy.isShrinking()
+        && !readReplicaPolicy.isRelievingHotspot()) {
       movePolicy.planCellMoves();
     }
     leaderPolicy.plan();

@@ -47,10 +47,13 @@ final class ReadReplicaPolicy {
   private static final double MIN_MEAN_CHANGE = 0.05;
 
   /**
-   * While a cell that causes this share of a node's load is being copied, the node waits for it. If
-   * the whole cluster is overloaded, only such a cell is worth a copy.
+   * While a cell that causes this share of a node's load is being copied, the node waits for it. A
+   * cell below this share is minor.
    */
   private static final double DOMINANT_SHARE = 0.25;
+
+  /** A cell that needs this many nodes is a hotspot. */
+  private static final double HOTSPOT_DEMAND = 1.5;
 
   private static final int MAX_CELLS_TRIED_PER_NODE = 3;
 
@@ -69,6 +72,7 @@ final class ReadReplicaPolicy {
   private double[] excessSecondsByNode = new double[0];
   private double meanUtilizationAtChange;
   private long loadChangeNanos = ClusterModel.NEVER;
+  private long lastHotspotCopyNanos = ClusterModel.NEVER;
   private long reliefEndNanos = ClusterModel.NEVER;
 
   ReadReplicaPolicy(
@@ -82,6 +86,11 @@ final class ReadReplicaPolicy {
     this.tracker = tracker;
     this.budget = budget;
     this.selector = selector;
+  }
+
+  /** Returns whether a hotspot has just been given replicas. Optional copies should wait then. */
+  boolean isRelievingHotspot() {
+    return model.nowNanos - lastHotspotCopyNanos < model.options.settleTimeNanos() / 4;
   }
 
   void plan() {
@@ -158,8 +167,7 @@ final class ReadReplicaPolicy {
       GroupModel cell = flow.cell;
       Expansion expansion = expansions.getOrDefault(cell, new Expansion(cell.target, node));
       boolean isDominant = flow.getCores(node) >= DOMINANT_SHARE * utilization * node.getCapacity();
-      if (!isExpandable(cell, expansion.target())
-          || (!isDominant && loadModel.getMeanUtilization() > 1)) {
+      if (!isExpandable(cell, expansion.target()) || (!isDominant && areMinorCellsDeferred())) {
         continue;
       }
       if (!canCopyNow(cell, expansion.target())) {
@@ -179,6 +187,9 @@ final class ReadReplicaPolicy {
                 expansion.target().addLearner(destination.getOrCreateReplica(cell.id)),
                 expansion.relievedNode()));
         budget.charge(CopyPriority.QUERY_LOAD, cell, destination);
+        if (loadModel.getDemandCores(cell) >= HOTSPOT_DEMAND * node.getCapacity()) {
+          lastHotspotCopyNanos = model.nowNanos;
+        }
         return true;
       }
     }
@@ -200,6 +211,15 @@ final class ReadReplicaPolicy {
       loadChangeNanos = model.nowNanos;
     }
     return model.nowNanos - loadChangeNanos < 2 * model.options.settleTimeNanos();
+  }
+
+  /**
+   * The copies for a hotspot, and the queues that it left, raise every node's load for some
+   * seconds. Copies of minor cells would add to that, and cannot help a cluster that is overloaded
+   * as a whole.
+   */
+  private boolean areMinorCellsDeferred() {
+    return isRelievingHotspot() || loadModel.getMeanUtilization() > 1;
   }
 
   private boolean isExpandable(GroupModel cell, Membership target) {
