@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class RoutingTree {
   private final Traversal traversal;
   private LongConsumer removalListener = _ -> {};
   private int nodeCount;
+  private long ballChangeCount;
   private boolean isVisiting;
 
   public RoutingTree(int dimension) {
@@ -66,8 +68,8 @@ public final class RoutingTree {
    * reachable from the root afterwards are ignored.
    *
    * @return the records that changed the tree, parents first
-   * @throws IllegalArgumentException if the id of a new child is already in use; the records before
-   *     that one stay merged
+   * @throws IllegalArgumentException if the id of a new child is in use outside the subtree; the
+   *     records before that one stay merged
    */
   public List<TreeNode> merge(Collection<TreeNode> nodes) {
     checkNotVisiting();
@@ -200,12 +202,21 @@ public final class RoutingTree {
   /** Returns all nodes except placeholders, parents first. */
   public List<TreeNode> getNodes() {
     List<TreeNode> nodes = new ArrayList<>(nodeCount);
-    for (TreeEntry entry : listSubtree(root)) {
+    for (TreeEntry entry : listSubtree(root, _ -> false)) {
       if (entry.node.version() > 0) {
         nodes.add(entry.node);
       }
     }
     return nodes;
+  }
+
+  /**
+   * Returns a number that changes whenever a merged record has balls. Such a record may have
+   * dropped a ball and so enlarged other leaves. A read of a leaf covers its region in this tree
+   * only if the number has not changed since the read was requested.
+   */
+  public long getBallChangeCount() {
+    return ballChangeCount;
   }
 
   /** Returns the number of nodes that are not placeholders. */
@@ -220,19 +231,10 @@ public final class RoutingTree {
         childCount == entry.children.length
             && (childCount == 0 || node.firstChildId() == entry.node.firstChildId());
     if (!hasSameChildren) {
-      checkChildIdsAreFree(node);
-      if (!entry.node.isLeaf()) {
-        discardRouters(entry);
-      }
-      removeDescendants(entry);
-      entry.children = childCount == 0 ? TreeEntry.NO_CHILDREN : new TreeEntry[childCount];
-      for (int index = 0; index < childCount; index++) {
-        boolean isRemainder = node.division() instanceof Division.Balls && index == childCount - 1;
-        TreeEntry child = new TreeEntry(node.firstChildId() + index, entry, isRemainder);
-        entry.children[index] = child;
-        entriesById.put(child.node.id(), child);
-        pending.add(child);
-      }
+      replaceChildren(entry, node, pending);
+    }
+    if (node.division() instanceof Division.Balls) {
+      ballChangeCount++;
     }
     if (entry.node.version() == 0) {
       nodeCount++;
@@ -240,14 +242,41 @@ public final class RoutingTree {
     entry.node = node;
   }
 
-  private void checkChildIdsAreFree(TreeNode node) {
-    for (int index = 0; index < node.getChildCount(); index++) {
-      if (entriesById.containsKey(node.firstChildId() + index)) {
+  /** Keeps the subtrees of the new children that are descendants already, and removes the rest. */
+  private void replaceChildren(TreeEntry entry, TreeNode node, Collection<TreeEntry> pending) {
+    int childCount = node.getChildCount();
+    for (int index = 0; index < childCount; index++) {
+      TreeEntry child = entriesById.get(node.firstChildId() + index);
+      if (child != null && !isDescendant(child, entry)) {
         throw new IllegalArgumentException(
-            "node id=%d: child id=%d is already in use"
-                .formatted(node.id(), node.firstChildId() + index));
+            "node id=%d: child id=%d is already in use".formatted(node.id(), child.node.id()));
       }
     }
+    if (!entry.node.isLeaf()) {
+      discardRouters(entry);
+      removeDescendants(
+          entry, id -> id - node.firstChildId() >= 0 && id - node.firstChildId() < childCount);
+    }
+    entry.children = childCount == 0 ? TreeEntry.NO_CHILDREN : new TreeEntry[childCount];
+    for (int index = 0; index < childCount; index++) {
+      TreeEntry child = entriesById.get(node.firstChildId() + index);
+      if (child == null) {
+        boolean isRemainder = node.division() instanceof Division.Balls && index == childCount - 1;
+        child = new TreeEntry(node.firstChildId() + index, entry, isRemainder);
+        entriesById.put(child.node.id(), child);
+        pending.add(child);
+      }
+      child.parent = entry;
+      entry.children[index] = child;
+    }
+  }
+
+  private static boolean isDescendant(TreeEntry entry, TreeEntry ancestor) {
+    TreeEntry current = entry.parent;
+    while (current != null && current.depth > ancestor.depth) {
+      current = current.parent;
+    }
+    return ancestor.equals(current);
   }
 
   /**
@@ -259,8 +288,8 @@ public final class RoutingTree {
     entry.chainHead.router = null;
   }
 
-  private void removeDescendants(TreeEntry entry) {
-    List<TreeEntry> subtree = listSubtree(entry);
+  private void removeDescendants(TreeEntry entry, LongPredicate isKept) {
+    List<TreeEntry> subtree = listSubtree(entry, isKept);
     for (TreeEntry descendant : subtree.subList(1, subtree.size())) {
       entriesById.remove(descendant.node.id());
       if (descendant.node.version() > 0) {
@@ -270,12 +299,14 @@ public final class RoutingTree {
     }
   }
 
-  private static List<TreeEntry> listSubtree(TreeEntry top) {
+  private static List<TreeEntry> listSubtree(TreeEntry top, LongPredicate isExcluded) {
     List<TreeEntry> entries = new ArrayList<>();
     entries.add(top);
     for (int index = 0; index < entries.size(); index++) {
       for (TreeEntry child : entries.get(index).children) {
-        entries.add(child);
+        if (!isExcluded.test(child.node.id())) {
+          entries.add(child);
+        }
       }
     }
     return entries;

@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 final class TreeEntry {
   static final TreeEntry[] NO_CHILDREN = {};
 
-  final @Nullable TreeEntry parent;
+  /** Changes only when a rebuild removes the nodes between this one and an ancestor. */
+  @Nullable TreeEntry parent;
+
+  /** Exceeds the depth of each ancestor. */
   final int depth;
 
   /** The first node of the chain of balls whose remainder this is; otherwise this entry. */

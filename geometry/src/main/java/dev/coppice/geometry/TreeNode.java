@@ -3,9 +3,10 @@ package dev.coppice.geometry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of one node of the routing tree. An id denotes one region of space for ever. Refine,
- * handoff and rebuild each replace a node by one with the next version, so copies of the tree merge
- * by keeping the highest version of each id.
+ * One version of one node of the routing tree. The region of an id never shrinks, and grows only by
+ * the region of a dropped ball that the same cell owned. Refine, handoff and rebuild each replace a
+ * node by one with the next version, so copies of the tree merge by keeping the highest version of
+ * each id.
  *
  * @param version 1 for a new node; 0 for a placeholder, which is a child whose record is absent
  * @param owner the label of the cell that owns a leaf; routing ignores it in an inner node

@@ -199,6 +199,34 @@ class RoutingTreeTest {
   }
 
   @Test
+  void nodeTakesOverTheChildrenOfALaterNodeInItsChain() {
+    RoutingTree tree = new RoutingTree(1);
+    List<Long> removedIds = new ArrayList<>();
+    tree.setRemovalListener(removedIds::add);
+    Division secondBall = new Division.Balls(new float[] {10}, new double[] {1});
+    List<TreeNode> oldNodes =
+        List.of(
+            new TreeNode(0, 1, 1, new Division.Balls(new float[] {0}, new double[] {1}), 1),
+            new TreeNode(2, 1, 1, secondBall, 3),
+            new TreeNode(3, 1, 1, new Division.NearestCenter(new float[] {9, 11}, 2), 5),
+            TreeNode.createLeaf(6, 7));
+    tree.merge(oldNodes);
+    assertThat(tree.findLeaf(new float[] {0}).id()).isEqualTo(1);
+    long ballChangeCount = tree.getBallChangeCount();
+
+    tree.merge(List.of(new TreeNode(0, 2, 1, secondBall, 3)));
+    assertThat(removedIds).containsExactly(1L, 2L);
+    assertThat(tree.getBallChangeCount()).isGreaterThan(ballChangeCount);
+    assertThat(tree.merge(oldNodes)).isEmpty();
+    assertThat(tree.findLeaf(new float[] {0}).id()).isEqualTo(4);
+    assertThat(tree.findLeaf(new float[] {11}).owner()).isEqualTo(7);
+    assertThat(tree.getPathNodes(new long[] {6})).map(TreeNode::id).containsExactly(0L, 3L, 6L);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> tree.merge(List.of(new TreeNode(4, 1, 1, HALVES, 5))))
+        .withMessageContaining("child id=5");
+  }
+
+  @Test
   void prunesByBisectorsAndSkipsWhatFollowsAnEnclosingBall() {
     RoutingTree tree = new RoutingTree(2);
     Division balls = new Division.Balls(new float[] {0, 0, 0, 0}, new double[] {100, 200});
