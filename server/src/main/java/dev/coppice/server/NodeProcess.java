@@ -17,6 +17,7 @@ import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.http.HttpServer;
 import dev.coppice.server.http.NodeAccess;
 import dev.coppice.server.message.NodeMessage;
+import dev.coppice.server.runtime.HeapTrimmer;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.runtime.ThreadWorkers;
 import dev.coppice.server.runtime.Workers;
@@ -71,6 +72,7 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   public static NodeProcess start(NodeOptions options) {
+    HeapTrimmer.start();
     return new NodeProcess(options);
   }
 

@@ -1,9 +1,7 @@
 package dev.coppice.protocol.codec;
 
-import io.netty.buffer.ByteBuf;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 
 /** Primitive arrays: the length, then the little-endian elements, copied in bulk. */
 enum ArrayCodec implements ValueCodec {
@@ -16,28 +14,26 @@ enum ArrayCodec implements ValueCodec {
   FLOATS(float.class, Float.BYTES),
   DOUBLES(double.class, Double.BYTES);
 
-  /** Room for the scalars after a large array, so that they do not cause another reallocation. */
-  private static final int SPARE_BYTES = 256;
+  @SuppressWarnings("ImmutableEnumChecker") // It has no element to change.
+  private final Object emptyArray;
 
-  private final Class<?> elementType;
   private final int elementBytes;
 
   ArrayCodec(Class<?> elementType, int elementBytes) {
-    this.elementType = elementType;
+    emptyArray = Array.newInstance(elementType, 0);
     this.elementBytes = elementBytes;
   }
 
   @Override
-  public void write(Object value, ByteBuf output, int depth) {
+  public void write(Object value, Output output, int depth) {
     int length = Array.getLength(value);
-    Lengths.write(length, output);
+    output.writeLength(length);
     if (length == 0) {
       return;
     }
     int byteCount = Math.multiplyExact(length, elementBytes);
-    reserve(output, byteCount);
-    ByteBuffer target =
-        output.nioBuffer(output.writerIndex(), byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer target = output.reserve(byteCount);
+    int end = target.position() + byteCount;
     switch (this) {
       case BOOLEANS -> {
         for (boolean element : (boolean[]) value) {
@@ -52,23 +48,17 @@ enum ArrayCodec implements ValueCodec {
       case FLOATS -> target.asFloatBuffer().put((float[]) value);
       case DOUBLES -> target.asDoubleBuffer().put((double[]) value);
     }
-    output.writerIndex(output.writerIndex() + byteCount);
-  }
-
-  /** Doubles the capacity: above 4 MiB Netty grows it linearly, which takes quadratic time. */
-  private static void reserve(ByteBuf output, int byteCount) {
-    if (output.maxFastWritableBytes() < byteCount) {
-      long capacity =
-          Math.max((long) output.writerIndex() + byteCount + SPARE_BYTES, 2L * output.capacity());
-      output.capacity((int) Math.min(capacity, output.maxCapacity()));
-    }
-    output.ensureWritable(byteCount);
+    target.position(end);
   }
 
   @Override
   public Object read(Input input, int depth) {
     int length = input.readLength();
-    ByteBuffer source = input.readSlice((long) length * elementBytes);
+    if (length == 0) {
+      return emptyArray;
+    }
+    ByteBuffer source = input.require((long) length * elementBytes);
+    int end = source.position() + length * elementBytes;
     Object value = createArray(length);
     switch (this) {
       case BOOLEANS -> {
@@ -84,15 +74,25 @@ enum ArrayCodec implements ValueCodec {
       case FLOATS -> source.asFloatBuffer().get((float[]) value);
       case DOUBLES -> source.asDoubleBuffer().get((double[]) value);
     }
+    source.position(end);
     return value;
   }
 
   private Object createArray(int length) {
-    return Array.newInstance(elementType, length);
+    return switch (this) {
+      case BOOLEANS -> new boolean[length];
+      case BYTES -> new byte[length];
+      case SHORTS -> new short[length];
+      case CHARS -> new char[length];
+      case INTS -> new int[length];
+      case LONGS -> new long[length];
+      case FLOATS -> new float[length];
+      case DOUBLES -> new double[length];
+    };
   }
 
   @Override
   public Object getDefault() {
-    return createArray(0);
+    return emptyArray;
   }
 }

@@ -1,7 +1,5 @@
 package dev.coppice.protocol.codec;
 
-import io.netty.buffer.ByteBuf;
-
 /** Enums: the tag of the constant's name. */
 final class EnumCodec implements ValueCodec {
   private final TagTable<Object> constants;
@@ -14,8 +12,8 @@ final class EnumCodec implements ValueCodec {
   }
 
   @Override
-  public void write(Object value, ByteBuf output, int depth) {
-    output.writeIntLE(TagTable.computeTag(((Enum<?>) value).name()));
+  public void write(Object value, Output output, int depth) {
+    output.writeInt(TagTable.computeTag(((Enum<?>) value).name()));
   }
 
   @Override

@@ -33,15 +33,36 @@ final class Input {
     return bytes;
   }
 
-  /** Consumes {@code byteCount} bytes and returns a little-endian view of them. */
-  ByteBuffer readSlice(long byteCount) {
-    int start = require(byteCount).position();
-    bytes.position(start + (int) byteCount);
-    return bytes.slice(start, (int) byteCount).order(ByteOrder.LITTLE_ENDIAN);
+  byte readByte() {
+    return require(Byte.BYTES).get();
+  }
+
+  short readShort() {
+    return require(Short.BYTES).getShort();
+  }
+
+  char readChar() {
+    return require(Character.BYTES).getChar();
+  }
+
+  int readInt() {
+    return require(Integer.BYTES).getInt();
+  }
+
+  long readLong() {
+    return require(Long.BYTES).getLong();
+  }
+
+  float readFloat() {
+    return require(Float.BYTES).getFloat();
+  }
+
+  double readDouble() {
+    return require(Double.BYTES).getDouble();
   }
 
   boolean readBoolean() {
-    return toBoolean(require(1).get());
+    return toBoolean(readByte());
   }
 
   static boolean toBoolean(byte value) {
@@ -51,11 +72,11 @@ final class Input {
     return value == 1;
   }
 
-  /** Reads what {@link Lengths#write} wrote. */
+  /** Reads what {@link Output#writeLength} wrote. */
   int readLength() {
     long length = 0;
     for (int shift = 0; shift < Integer.SIZE; shift += 7) {
-      byte next = require(1).get();
+      byte next = readByte();
       length |= (long) (next & 0x7f) << shift;
       if (next >= 0 && length <= Integer.MAX_VALUE) {
         return (int) length;

@@ -1,6 +1,5 @@
 package dev.coppice.protocol.codec;
 
-import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** Lists: the size, then the elements. A decoded list is unmodifiable. */
 record ListCodec(Member element) implements ValueCodec {
   @Override
-  public void write(Object value, ByteBuf output, int depth) {
+  public void write(Object value, Output output, int depth) {
     List<?> elements = (List<?>) value;
-    Lengths.write(elements.size(), output);
+    output.writeLength(elements.size());
     for (Object next : elements) {
       element.write(next, output, depth);
     }

@@ -1,11 +1,10 @@
 package dev.coppice.protocol.codec;
 
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** A record component or the elements of a list. A nullable one starts with a presence byte. */
 record Member(String name, ValueCodec codec, boolean isNullable) {
-  void write(@Nullable Object value, ByteBuf output, int depth) {
+  void write(@Nullable Object value, Output output, int depth) {
     if (isNullable) {
       output.writeBoolean(value != null);
     }

@@ -42,14 +42,15 @@ public final class MessageCodec {
     return read(Unpooled.wrappedBuffer(bytes));
   }
 
-  /** Appends {@code envelope} to {@code output}, which must not be a composite buffer. */
-  public void write(Envelope envelope, ByteBuf output) {
-    output
-        .writeLongLE(envelope.requestId())
-        .writeBoolean(envelope.isReply())
-        .writeLongLE(envelope.clusterId())
-        .writeIntLE(envelope.load());
+  /** Appends {@code envelope} to {@code buffer}, which must not be a composite buffer. */
+  public void write(Envelope envelope, ByteBuf buffer) {
+    var output = new Output(buffer);
+    output.writeLong(envelope.requestId());
+    output.writeBoolean(envelope.isReply());
+    output.writeLong(envelope.clusterId());
+    output.writeInt(envelope.load());
     messages.write(envelope.message(), output, 0);
+    output.finish();
   }
 
   /**
@@ -59,10 +60,10 @@ public final class MessageCodec {
    */
   public Envelope read(ByteBuf frame) {
     var input = new Input(frame, MAX_LIST_ELEMENT_COUNT);
-    long requestId = input.require(Long.BYTES).getLong();
+    long requestId = input.readLong();
     boolean isReply = input.readBoolean();
-    long clusterId = input.require(Long.BYTES).getLong();
-    int load = input.require(Integer.BYTES).getInt();
+    long clusterId = input.readLong();
+    int load = input.readInt();
     var envelope =
         new Envelope(requestId, isReply, clusterId, load, (Message) messages.read(input, 0));
     input.checkConsumed();

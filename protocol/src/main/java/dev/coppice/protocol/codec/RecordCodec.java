@@ -52,9 +52,11 @@ public final class RecordCodec<T> {
     return value;
   }
 
-  /** Appends {@code value} to {@code output}, which must not be a composite buffer. */
-  public void write(T value, ByteBuf output) {
+  /** Appends {@code value} to {@code buffer}, which must not be a composite buffer. */
+  public void write(T value, ByteBuf buffer) {
+    var output = new Output(buffer);
     codec.write(value, output, 0);
+    output.finish();
   }
 
   /**

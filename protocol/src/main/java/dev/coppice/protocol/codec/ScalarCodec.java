@@ -1,6 +1,5 @@
 package dev.coppice.protocol.codec;
 
-import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 
 /** Primitives at their full width, little-endian, and strings as UTF-8 byte arrays. */
@@ -23,16 +22,16 @@ enum ScalarCodec implements ValueCodec {
   }
 
   @Override
-  public void write(Object value, ByteBuf output, int depth) {
+  public void write(Object value, Output output, int depth) {
     switch (this) {
       case BOOLEAN -> output.writeBoolean((Boolean) value);
       case BYTE -> output.writeByte((Byte) value);
-      case SHORT -> output.writeShortLE((Short) value);
-      case CHAR -> output.writeShortLE((Character) value);
-      case INT -> output.writeIntLE((Integer) value);
-      case LONG -> output.writeLongLE((Long) value);
-      case FLOAT -> output.writeFloatLE((Float) value);
-      case DOUBLE -> output.writeDoubleLE((Double) value);
+      case SHORT -> output.writeShort((Short) value);
+      case CHAR -> output.writeChar((Character) value);
+      case INT -> output.writeInt((Integer) value);
+      case LONG -> output.writeLong((Long) value);
+      case FLOAT -> output.writeFloat((Float) value);
+      case DOUBLE -> output.writeDouble((Double) value);
       case STRING ->
           ArrayCodec.BYTES.write(((String) value).getBytes(StandardCharsets.UTF_8), output, depth);
     }
@@ -42,13 +41,13 @@ enum ScalarCodec implements ValueCodec {
   public Object read(Input input, int depth) {
     return switch (this) {
       case BOOLEAN -> input.readBoolean();
-      case BYTE -> input.require(Byte.BYTES).get();
-      case SHORT -> input.require(Short.BYTES).getShort();
-      case CHAR -> input.require(Character.BYTES).getChar();
-      case INT -> input.require(Integer.BYTES).getInt();
-      case LONG -> input.require(Long.BYTES).getLong();
-      case FLOAT -> input.require(Float.BYTES).getFloat();
-      case DOUBLE -> input.require(Double.BYTES).getDouble();
+      case BYTE -> input.readByte();
+      case SHORT -> input.readShort();
+      case CHAR -> input.readChar();
+      case INT -> input.readInt();
+      case LONG -> input.readLong();
+      case FLOAT -> input.readFloat();
+      case DOUBLE -> input.readDouble();
       case STRING ->
           new String((byte[]) ArrayCodec.BYTES.read(input, depth), StandardCharsets.UTF_8);
     };

@@ -28,7 +28,7 @@ final class TagTable<V> {
   }
 
   V read(Input input) {
-    int tag = input.require(Integer.BYTES).getInt();
+    int tag = input.readInt();
     V alternative = alternatives.get(tag);
     if (alternative == null) {
       throw new MalformedDataException("tag=0x%08x is not a known %s".formatted(tag, typeName));

@@ -1,6 +1,5 @@
 package dev.coppice.protocol.codec;
 
-import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -31,13 +30,13 @@ final class UnionCodec implements ValueCodec {
   }
 
   @Override
-  public void write(Object value, ByteBuf output, int depth) {
+  public void write(Object value, Output output, int depth) {
     Alternative alternative = alternativesByType.get(value.getClass());
     if (alternative == null) {
       throw new IllegalArgumentException(
           "%s is not a known %s".formatted(value.getClass().getName(), typeName));
     }
-    output.writeIntLE(alternative.tag());
+    output.writeInt(alternative.tag());
     alternative.codec().write(value, output, depth);
   }
 

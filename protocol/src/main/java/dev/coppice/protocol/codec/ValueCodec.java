@@ -1,6 +1,5 @@
 package dev.coppice.protocol.codec;
 
-import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /** The encoding of one type. Every encoded value takes at least one byte. */
@@ -9,7 +8,7 @@ interface ValueCodec {
   int MAX_DEPTH = 200;
 
   /** Appends {@code value}, which is enclosed by {@code depth} records. */
-  void write(Object value, ByteBuf output, int depth);
+  void write(Object value, Output output, int depth);
 
   Object read(Input input, int depth);
 

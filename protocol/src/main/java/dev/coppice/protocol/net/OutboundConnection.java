@@ -6,6 +6,8 @@ import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Role;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The connection to one address, across reconnects.
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the envelopes sent before it, and a caller that resends on each report cannot spin.
  */
 final class OutboundConnection implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutboundConnection.class);
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -63,6 +66,10 @@ final class OutboundConnection implements Connection {
       return;
     }
     session = null;
+    if (rejection != null && !rejection.equals(lastRejection)) {
+      // A client also gets this as an error; a node retries and has only its log.
+      LOGGER.info("{}", rejection.message());
+    }
     lastRejection = rejection;
     backoffNanos = wasOpen ? 0 : Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
     nextAttemptNanos = loop.nanoTime() + backoffNanos;

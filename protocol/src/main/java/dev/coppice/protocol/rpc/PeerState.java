@@ -22,6 +22,9 @@ public final class PeerState {
   /** A reported load loses half its weight in this time, so that an avoided peer is tried again. */
   private static final double LOAD_HALF_LIFE_NANOS = SECONDS.toNanos(2);
 
+  /** A load that is this old no longer describes the peer's queue. */
+  private static final long RECENT_LOAD_NANOS = MILLISECONDS.toNanos(15);
+
   private static final double LOAD_DISCOUNT = 0.97;
 
   /** Ordinary replies arrive within this time, so a shorter silence says nothing. */
@@ -71,8 +74,14 @@ public final class PeerState {
    * Notes that another peer was preferred. A busy caller thereby soon retries a peer that reported
    * a short burst, and learns its present load.
    */
-  void discountLoad() {
-    reportedLoad *= LOAD_DISCOUNT;
+  void discountLoad(long nowNanos) {
+    if (!hasRecentLoad(nowNanos)) {
+      reportedLoad *= LOAD_DISCOUNT;
+    }
+  }
+
+  boolean hasRecentLoad(long nowNanos) {
+    return nowNanos - lastReceiveNanos < RECENT_LOAD_NANOS;
   }
 
   long getSilenceNanos(long nowNanos) {

@@ -6,6 +6,11 @@ public enum ReplicaPreference {
   LEAST_LOADED,
   /** The local replica if there is one, because the sender already chose this node by load. */
   LOCAL,
-  /** As {@code LEAST_LOADED}, but any node can serve the request if the replicas cannot. */
+  /**
+   * The replica that all callers prefer for this group, unless it is clearly more loaded. Its
+   * passes are then shared by more queries, and the other replicas need not cache the data.
+   */
+  CACHE_AFFINITY,
+  /** As {@code CACHE_AFFINITY}, but any node can serve the request if the replicas cannot. */
   ANY_NODE
 }

@@ -33,6 +33,13 @@ final class ReplicaSelector {
 
   private static final double LOCAL_ALLOWANCE_MICROS = 150;
 
+  /**
+   * How much more load cache affinity is worth. The value 0 turns it off, which is only for
+   * measurements (journal/query-batching.md).
+   */
+  private static final double AFFINITY_LOAD_RATIO =
+      Double.parseDouble(System.getProperty("coppice.affinityLoadRatio", "1.5"));
+
   private final Rpc rpc;
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
@@ -53,7 +60,7 @@ final class ReplicaSelector {
     if (placement == null) {
       return null;
     }
-    var candidates = new Candidates();
+    var candidates = new Candidates(groupId);
     for (long nodeId : placement.voterNodeIds()) {
       candidates.offer(nodeId, triedPeers, nowNanos);
     }
@@ -69,11 +76,18 @@ final class ReplicaSelector {
       int localLoad = rpc.getLocalLoad();
       if (localLoad <= LOCAL_LOAD_RATIO * waitMicros + LOCAL_ALLOWANCE_MICROS) {
         if (best != null) {
-          best.discountLoad();
+          best.discountLoad(nowNanos);
         }
         best = candidates.local;
         waitMicros = localLoad;
       }
+    }
+    // A group with read replicas has more load than one node can take.
+    if (preference != ReplicaPreference.LEAST_LOADED
+        && placement.learnerNodeIds().length == 0
+        && candidates.affine != null
+        && isWithinAffinityLoad(candidates.affine, waitMicros, nowNanos)) {
+      best = candidates.affine;
     }
     PeerState unconnected = candidates.unconnected;
     if (unconnected == null || waitMicros <= LIGHT_LOAD_MICROS) {
@@ -87,6 +101,14 @@ final class ReplicaSelector {
     }
     connectInBackground(unconnected, nowNanos);
     return best;
+  }
+
+  /** Without a recent load, many callers would overload the peer before any of them noticed. */
+  private boolean isWithinAffinityLoad(PeerState peer, double otherWaitMicros, long nowNanos) {
+    double maxWaitMicros = AFFINITY_LOAD_RATIO * otherWaitMicros;
+    return rpc.isLocal(peer.address)
+        ? rpc.getLocalLoad() < maxWaitMicros
+        : peer.hasRecentLoad(nowNanos) && peer.estimateWaitMicros(nowNanos) < maxWaitMicros;
   }
 
   /** Returns any node that is not among {@code triedPeers}, for a group without usable replicas. */
@@ -128,6 +150,11 @@ final class ReplicaSelector {
 
   /** Reservoir samples of the usable replicas of one group. */
   private final class Candidates {
+    final long groupId;
+
+    /** The connected replica with the highest rank. */
+    @Nullable PeerState affine;
+
     @Nullable PeerState local;
     @Nullable PeerState first;
     @Nullable PeerState second;
@@ -138,6 +165,10 @@ final class ReplicaSelector {
 
     int unconnectedCount;
 
+    Candidates(long groupId) {
+      this.groupId = groupId;
+    }
+
     void offer(long nodeId, List<PeerState> triedPeers, long nowNanos) {
       String address = map.getAddress(nodeId);
       PeerState peer = address == null ? null : rpc.getPeer(address);
@@ -146,6 +177,7 @@ final class ReplicaSelector {
       }
       if (rpc.isLocal(peer.address)) {
         local = peer;
+        offerAffine(peer);
         return;
       }
       if (peer.isUnresponsive(nowNanos)) {
@@ -158,6 +190,7 @@ final class ReplicaSelector {
       if (peer.hasOpenConnection(nowNanos) || rpc.getDialedPeerCount() < FREE_CONNECTION_COUNT) {
         int slot = connectedCount < 2 ? connectedCount : random.nextInt(connectedCount + 1);
         connectedCount++;
+        offerAffine(peer);
         first = slot == 0 ? peer : first;
         second = slot == 1 ? peer : second;
       } else if (unconnected == null || !unconnected.isAwaited()) {
@@ -168,13 +201,19 @@ final class ReplicaSelector {
       }
     }
 
+    private void offerAffine(PeerState peer) {
+      if (affine == null || computeRank(groupId, peer) > computeRank(groupId, affine)) {
+        affine = peer;
+      }
+    }
+
     @Nullable PeerState chooseRemote(long nowNanos) {
       if (first == null || second == null) {
         return first;
       }
       double difference = first.estimateWaitMicros(nowNanos) - second.estimateWaitMicros(nowNanos);
       boolean isSecondBetter = difference > 0 || (difference == 0 && random.nextBoolean());
-      (isSecondBetter ? first : second).discountLoad();
+      (isSecondBetter ? first : second).discountLoad(nowNanos);
       return isSecondBetter ? second : first;
     }
   }

@@ -34,9 +34,8 @@ final class NeighborMerger {
     }
   }
 
-  /** Offers the farthest first, the order in which a max-heap moves no entry while it fills. */
   private static void offerAll(NeighborCollector target, long[] ids, double[] squaredDistances) {
-    for (int index = ids.length - 1; index >= 0; index--) {
+    for (int index = 0; index < ids.length; index++) {
       target.offer(ids[index], squaredDistances[index]);
     }
   }

@@ -62,6 +62,11 @@ final class QueryExecution {
 
   private static final int MAX_WAVE_SIZE = 256;
 
+  /**
+   * A smaller wave prefers local replicas: its messages would cost more than shared passes save.
+   */
+  private static final int MIN_AFFINITY_WAVE_SIZE = 4;
+
   /** Without a radius yet, the next cell or two will give one that excludes most of the others. */
   private static final int WAVE_SIZE_DIVISOR_WITHOUT_RADIUS = 16;
 
@@ -105,6 +110,7 @@ final class QueryExecution {
   private int scanCount;
   private int inFlightCount;
   private int staleRoundCount;
+  private int pendingSyncCount;
   private long vectorsScanned;
   private boolean hasDepartureGap;
   private boolean isWaiting;
@@ -144,7 +150,8 @@ final class QueryExecution {
     CellRead read = startRead(homeLabel);
     Consumer<Message> onLocalReply =
         reply -> {
-          if (reply instanceof RedirectReply) {
+          if (reply instanceof RedirectReply
+              || (reply instanceof ErrorReply error && error.code() == ErrorCode.UNAVAILABLE)) {
             callReplica(homeLabel, read, ReplicaPreference.LOCAL);
           } else {
             finishRead(read, reply, context.rpc().getLocalAddress());
@@ -180,7 +187,7 @@ final class QueryExecution {
         message.vector(),
         message.k(),
         neighbors.getSquaredRadius(),
-        nowNanos - startNanos + slackNanos,
+        (long) ((nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO) + slackNanos,
         deadlineNanos - nowNanos,
         read.inFlightScanNumber > 1 + FIRST_WAVE_SIZE);
   }
@@ -285,7 +292,6 @@ final class QueryExecution {
         // it.
         TreeNode leaf = tree.findLeaf(departure.newVector());
         if (!isCovered(leaf, seen.scanCount())) {
-          context.counters().increment(Counter.DEPARTURES_FOLLOWED);
           neededCells.put(leaf.owner(), 0);
         }
       }
@@ -302,24 +308,38 @@ final class QueryExecution {
 
   /**
    * A cell that has answered and is needed again does not own what the tree says, or does not own
-   * it yet. Syncs with the node that answered, and returns true if the query waits for that.
+   * it yet. Syncs with the nodes that answered, and returns true if the query waits for that.
    */
   private boolean repairRoutes(LongList labels) {
+    MapSynchronizer synchronizer = context.synchronizer();
     for (long label : labels) {
       CellRead read = reads.get(label);
-      if (read != null && !read.isSynced) {
+      if (read != null && !read.isSynced && !isReadAgainForDeparture(label)) {
         read.isSynced = true;
-        isWaiting = true;
+        pendingSyncCount++;
         context.counters().increment(Counter.QUERY_STALE_ROUTES);
-        long delayNanos = Math.min(MAX_STALE_DELAY_NANOS, MILLISECONDS.toNanos(staleRoundCount++));
-        MapSynchronizer synchronizer = context.synchronizer();
         synchronizer.sync(
             read.address == null ? synchronizer.chooseAnyAddress() : read.address,
-            () -> context.scheduler().schedule(delayNanos, this::resume));
-        return true;
+            this::finishSync);
       }
     }
-    return false;
+    isWaiting = pendingSyncCount > 0;
+    return isWaiting;
+  }
+
+  /** Returns whether a needed cell has answered, and owned all the leaves that it was asked for. */
+  private boolean isReadAgainForDeparture(long label) {
+    CellRead read = reads.get(label);
+    return read != null
+        && read.scanNumber > 0
+        && candidates.stream().noneMatch(candidate -> candidate.leaf().owner() == label);
+  }
+
+  private void finishSync() {
+    if (--pendingSyncCount == 0) {
+      long delayNanos = Math.min(MAX_STALE_DELAY_NANOS, MILLISECONDS.toNanos(staleRoundCount++));
+      context.scheduler().schedule(delayNanos, this::resume);
+    }
   }
 
   private void resume() {
@@ -331,10 +351,17 @@ final class QueryExecution {
     boolean hasRadius = Double.isFinite(neighbors.getSquaredRadius());
     int count =
         Math.min(labels.size(), hasRadius ? waveSize : waveSize / WAVE_SIZE_DIVISOR_WITHOUT_RADIUS);
+    ReplicaPreference preference =
+        count >= MIN_AFFINITY_WAVE_SIZE
+            ? ReplicaPreference.CACHE_AFFINITY
+            : ReplicaPreference.LEAST_LOADED;
     waveSize = Math.min(2 * waveSize, MAX_WAVE_SIZE);
     for (int index = 0; index < count; index++) {
       long label = labels.getLong(index);
-      callReplica(label, startRead(label), ReplicaPreference.LEAST_LOADED);
+      if (isReadAgainForDeparture(label)) {
+        context.counters().increment(Counter.DEPARTURES_FOLLOWED);
+      }
+      callReplica(label, startRead(label), preference);
     }
   }
 

@@ -1,8 +1,11 @@
 package dev.coppice.server.query;
 
+import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.NeighborCollector;
 import dev.coppice.index.Searcher;
 import dev.coppice.index.Snapshot;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.DepartureLog;
 import dev.coppice.server.message.NodeMessage.ScanReply;
@@ -11,6 +14,7 @@ import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.Workers;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a cell for the queries that were queued together. Only {@link #run} leaves the
@@ -24,6 +28,9 @@ final class ScanPass {
   private final NeighborCollector[] collectors;
   private long vectorsScanned;
   long elapsedNanos;
+
+  /** Set if the pass has read a damaged row, and therefore has no result. */
+  @Nullable CorruptSegmentException corruption;
 
   ScanPass(Cell cell, List<QueuedScan> scans) {
     this.cell = cell;
@@ -42,12 +49,22 @@ final class ScanPass {
       collectors[index] = new NeighborCollector(message.k());
       collectors[index].limitRadius(message.squaredRadius());
     }
-    vectorsScanned = searcher.search(snapshot, queries, collectors, queries.length);
+    try {
+      vectorsScanned = searcher.search(snapshot, queries, collectors, queries.length);
+    } catch (CorruptSegmentException failure) {
+      corruption = failure;
+    }
     elapsedNanos = workers.readWorkClockNanos(vectorsScanned) - startNanos;
   }
 
   void sendReplies(Counters counters, long nowNanos) {
     snapshot.release();
+    if (corruption != null) {
+      var error =
+          new ErrorReply(ErrorCode.UNAVAILABLE, "a replica is damaged: " + corruption.getMessage());
+      scans.forEach(scan -> scan.onReply().accept(error));
+      return;
+    }
     counters.increment(Counter.SCAN_PASSES);
     counters.add(Counter.SCANS, collectors.length);
     counters.add(Counter.SCAN_NANOS, elapsedNanos);

@@ -58,6 +58,7 @@ public final class ScanService {
   private boolean isDispatchScheduled;
 
   public ScanService(NodeContext context, ReplicaSet replicas, LoadMeter loadMeter) {
+
     this.context = context;
     this.replicas = replicas;
     this.loadMeter = loadMeter;
@@ -185,6 +186,9 @@ public final class ScanService {
         if (!scan.message().isLowPriority()) {
           loadMeter.recordWait(nowNanos - scan.queuedNanos() - (long) actualNanos);
         }
+      }
+      if (pass.corruption != null) {
+        replicas.getScrubber().removeUsers(pass.corruption.getFileId());
       }
       pass.sendReplies(context.counters(), nowNanos);
     }

@@ -1,0 +1,94 @@
+package dev.coppice.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Appends little-endian values to a buffer. It writes through one view of the buffer's free space,
+ * which is cheaper than a checked {@link ByteBuf} call per value.
+ */
+final class Output {
+  /** Room for the scalars after a large array, so that they do not cause another reallocation. */
+  private static final int SPARE_BYTES = 256;
+
+  private final ByteBuf target;
+  private ByteBuffer view;
+
+  /** The writer index of {@code target} covers the values only after {@link #finish}. */
+  Output(ByteBuf target) {
+    this.target = target;
+    view = createView(target);
+  }
+
+  private static ByteBuffer createView(ByteBuf buffer) {
+    return buffer
+        .nioBuffer(buffer.writerIndex(), buffer.writableBytes())
+        .slice()
+        .order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  void finish() {
+    target.writerIndex(target.writerIndex() + view.position());
+  }
+
+  /** Returns a view with room for {@code byteCount} bytes at its position. */
+  ByteBuffer reserve(int byteCount) {
+    if (view.remaining() < byteCount) {
+      grow(byteCount);
+    }
+    return view;
+  }
+
+  /** Doubles the capacity: above 4 MiB Netty grows it linearly, which takes quadratic time. */
+  private void grow(int byteCount) {
+    finish();
+    long capacity =
+        Math.max((long) target.writerIndex() + byteCount + SPARE_BYTES, 2L * target.capacity());
+    target.capacity((int) Math.min(capacity, target.maxCapacity()));
+    target.ensureWritable(byteCount);
+    view = createView(target);
+  }
+
+  /** Writes unsigned LEB128: seven bits per byte, lowest first, the top bit set if more follow. */
+  void writeLength(int length) {
+    int remainder = length;
+    while (remainder >= 0x80) {
+      writeByte((byte) (remainder | 0x80));
+      remainder >>>= 7;
+    }
+    writeByte((byte) remainder);
+  }
+
+  void writeBoolean(boolean value) {
+    writeByte((byte) (value ? 1 : 0));
+  }
+
+  void writeByte(byte value) {
+    reserve(Byte.BYTES).put(value);
+  }
+
+  void writeShort(short value) {
+    reserve(Short.BYTES).putShort(value);
+  }
+
+  void writeChar(char value) {
+    reserve(Character.BYTES).putChar(value);
+  }
+
+  void writeInt(int value) {
+    reserve(Integer.BYTES).putInt(value);
+  }
+
+  void writeLong(long value) {
+    reserve(Long.BYTES).putLong(value);
+  }
+
+  void writeFloat(float value) {
+    reserve(Float.BYTES).putFloat(value);
+  }
+
+  void writeDouble(double value) {
+    reserve(Double.BYTES).putDouble(value);
+  }
+}
