@@ -39,6 +39,9 @@ final class MaintenancePolicy {
   /** Scanning {@code flushRowCount} rows this many times costs about as much as writing a file. */
   private static final int SCANS_PER_FLUSH = 16;
 
+  /** Merges four segments of equal size. */
+  private static final double MIN_SEARCHED_MERGE_RATIO = 0.4;
+
   private static final int EARLY_FLUSH_DIVISOR = 32;
 
   private final boolean isSearchable;
@@ -49,6 +52,9 @@ final class MaintenancePolicy {
 
   private long scanCountAtLastFlush;
   private boolean expectsSearches;
+
+  /** Scans per row of the last flush. */
+  private double scansPerWrite = Double.POSITIVE_INFINITY;
 
   MaintenancePolicy(boolean isSearchable, StoreOptions options) {
     this.isSearchable = isSearchable;
@@ -73,9 +79,10 @@ final class MaintenancePolicy {
         isSearchable && (expectsSearches || scanCount + scanCountAtLastFlush >= SCANS_PER_ENCODING);
     Mode mode = isIdle ? Mode.IDLE : isSearched ? Mode.SEARCHED : Mode.WRITE_ONLY;
     boolean needsCodes = isSearchable && mode != Mode.WRITE_ONLY;
-    double mergeRatio = isSearchable ? mode.mergeRatio : Mode.WRITE_ONLY.mergeRatio;
+    double mergeRatio = getMergeRatio(mode);
 
     if (isFlushDue(bufferedRowCount, mode)) {
+      scansPerWrite = (double) scanCount / bufferedRowCount;
       scanCountAtLastFlush = scanCount;
       scanCount = 0;
       List<StoreMember> inputs = chooseBuffers(members);
@@ -97,6 +104,19 @@ final class MaintenancePolicy {
       }
     }
     return null;
+  }
+
+  /**
+   * One more segment costs a scan about as much as rewriting one row does, so a store that has
+   * fewer scans than writes merges less eagerly.
+   */
+  private double getMergeRatio(Mode mode) {
+    if (!isSearchable) {
+      return Mode.WRITE_ONLY.mergeRatio;
+    }
+    return mode == Mode.SEARCHED
+        ? Math.clamp(mode.mergeRatio * scansPerWrite, MIN_SEARCHED_MERGE_RATIO, mode.mergeRatio)
+        : mode.mergeRatio;
   }
 
   private boolean isFlushDue(long bufferedRowCount, Mode mode) {

@@ -12,6 +12,7 @@ import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
 
 /**
@@ -29,6 +30,7 @@ final class PartScanner {
   private short[] boxScores = ShortArrays.EMPTY_ARRAY;
   private int[] blocks = IntArrays.EMPTY_ARRAY;
   private short[] scores = ShortArrays.EMPTY_ARRAY;
+  private long[] masks = LongArrays.EMPTY_ARRAY;
   private short[] scratch = ShortArrays.EMPTY_ARRAY;
 
   // The rows that were selected last, and their scores.
@@ -64,7 +66,7 @@ final class PartScanner {
       int limited =
           SelectionKernels.limitThreshold(
               boxScores, boxBlockCount, threshold, scan.getBlockLimit(), scratch);
-      int count = SelectionKernels.findScores(boxScores, boxBlockCount, limited, blocks);
+      int count = SelectionKernels.findScores(boxScores, boxBlockCount, limited, masks, blocks);
       for (int index = 0; limited != threshold && index < count; index++) {
         boxScores[blocks[index]] = ScoreKernels.EXCLUDED;
       }
@@ -83,9 +85,12 @@ final class PartScanner {
   }
 
   private void ensureCapacity(int blockCount) {
-    if (blocks.length < blockCount) {
-      blocks = new int[2 * blockCount];
-      boxScores = new short[blocks.length + BLOCK_SIZE];
+    // Boxes come in whole blocks, and the kernels write a little past their results.
+    int capacity = blockCount + BLOCK_SIZE;
+    if (blocks.length < capacity) {
+      blocks = new int[2 * capacity];
+      masks = new long[blocks.length];
+      boxScores = new short[blocks.length];
       scores = new short[blocks.length * BLOCK_SIZE];
       scratch = new short[scores.length];
       rows = new int[scores.length];
@@ -120,7 +125,7 @@ final class PartScanner {
   /** Moves the live rows that {@code threshold} selects to {@code rows}; returns their number. */
   private int takeLiveRows(
       DeletionBitmap deletions, Segment.Part part, int blockCount, int threshold) {
-    int count = SelectionKernels.findScores(scores, blockCount, threshold, rows);
+    int count = SelectionKernels.findScores(scores, blockCount, threshold, masks, rows);
     int liveCount = 0;
     for (int index = 0; index < count; index++) {
       int position = rows[index];

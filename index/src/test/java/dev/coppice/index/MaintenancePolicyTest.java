@@ -84,6 +84,21 @@ class MaintenancePolicyTest {
   }
 
   @Test
+  void storeWithFewerScansThanWritesRewritesLess() {
+    var store = new PointStore(DIMENSION, true, catalog);
+    long writtenRowCount = 0;
+    for (int first = 0; first < 100_000; first += 10) {
+      insertRows(store, sampler, first, 10);
+      store.acquireSnapshot().release();
+      writtenRowCount += runMaintenance(store, false);
+
+      assertThat(storage.getFileIds()).hasSizeLessThan(12);
+    }
+
+    assertThat(writtenRowCount).isLessThan(5 * 100_000);
+  }
+
+  @Test
   void failingFlushesLeaveFewBuffers() {
     var store = new PointStore(DIMENSION, true, catalog, new StoreOptions(16, 100_000));
     for (int first = 0; first < 2000; first++) {

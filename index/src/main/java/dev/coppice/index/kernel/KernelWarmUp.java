@@ -47,10 +47,10 @@ public final class KernelWarmUp {
   private final float[] results = new float[MAX_COLUMN_COUNT];
   private final int[] terms = new int[MAX_WORD_COUNT * TERM_STRIDE];
   private final int[] blocks = new int[BLOCK_COUNT];
-  private final int[] indexes = new int[BLOCK_COUNT * BLOCK_SIZE];
-  private final short[] scores = new short[indexes.length];
-  private final short[] scratch = new short[indexes.length];
-  private final short[] randomScores = new short[indexes.length];
+  private final long[] masks = new long[BLOCK_COUNT];
+  private final short[] scores = new short[BLOCK_COUNT * BLOCK_SIZE];
+  private final short[] scratch = new short[BLOCK_COUNT * BLOCK_SIZE];
+  private final short[] randomScores = new short[BLOCK_COUNT * BLOCK_SIZE];
 
   /**
    * Prepares to warm up for one dimension.
@@ -80,7 +80,7 @@ public final class KernelWarmUp {
             this::scoreLongCodes,
             () -> ScoreKernels.scoreBoxes(mapping, random.nextInt(5), terms, 1, scores),
             () -> SelectionKernels.retainBlocks(scores, blocks, drawCount(), random.nextInt(2) - 1),
-            () -> SelectionKernels.findScores(randomScores, drawCount(), drawThreshold(), indexes),
+            () -> SelectionKernels.findMasks(randomScores, drawCount(), drawThreshold(), masks),
             () -> SelectionKernels.countScores(randomScores, drawCount(), drawThreshold()),
             () ->
                 SelectionKernels.foldMinima(

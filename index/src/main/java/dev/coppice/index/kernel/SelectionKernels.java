@@ -93,14 +93,44 @@ public final class SelectionKernels {
     return count;
   }
 
-  /** Writes the indexes of the selected scores to {@code target}, and returns their number. */
-  public static int findScores(short[] scores, int blockCount, int threshold, int[] target) {
+  /**
+   * Writes the indexes of the selected scores to {@code target}, in order, and returns their
+   * number. Overwrites up to three more elements.
+   *
+   * @param scratch one element per block
+   */
+  public static int findScores(
+      short[] scores, int blockCount, int threshold, long[] scratch, int[] target) {
+    int maskCount = findMasks(scores, blockCount, threshold, scratch);
+    int count = 0;
+    for (int index = 0; index < maskCount; index++) {
+      int offset = (int) (scratch[index] >>> 32);
+      int mask = (int) scratch[index];
+      int position = count;
+      count += Integer.bitCount(mask);
+      // Four bits at a time, set or not: a branch per bit is mispredicted more often than not.
+      do {
+        target[position] = offset + Integer.numberOfTrailingZeros(mask);
+        mask &= mask - 1;
+        target[position + 1] = offset + Integer.numberOfTrailingZeros(mask);
+        mask &= mask - 1;
+        target[position + 2] = offset + Integer.numberOfTrailingZeros(mask);
+        mask &= mask - 1;
+        target[position + 3] = offset + Integer.numberOfTrailingZeros(mask);
+        mask &= mask - 1;
+        position += 4;
+      } while (mask != 0);
+    }
+    return count;
+  }
+
+  /** Writes the offset and the mask of each block with a selected score; returns their number. */
+  static int findMasks(short[] scores, int blockCount, int threshold, long[] masks) {
     int count = 0;
     for (int block = 0; block < blockCount; block++) {
-      int offset = block * BLOCK_SIZE;
-      for (int mask = compareBlock(scores, offset, threshold); mask != 0; mask &= mask - 1) {
-        target[count++] = offset + Integer.numberOfTrailingZeros(mask);
-      }
+      long mask = Integer.toUnsignedLong(compareBlock(scores, block * BLOCK_SIZE, threshold));
+      masks[count] = (long) block * BLOCK_SIZE << 32 | mask;
+      count += (int) (-mask >>> 63);
     }
     return count;
   }

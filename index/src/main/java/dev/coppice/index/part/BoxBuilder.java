@@ -11,7 +11,7 @@ final class BoxBuilder {
   private static final int VARIANCE_SAMPLE_COUNT = 32;
 
   /** Boxes exclude too little unless their axes hold this share of the variance. */
-  private static final double MIN_VARIANCE_SHARE = 0.55;
+  private static final double MIN_VARIANCE_SHARE = 0.4;
 
   /** An axis with less than this share of the first axis's variance is never split. */
   private static final double MIN_AXIS_VARIANCE = 0.05;
@@ -38,7 +38,10 @@ final class BoxBuilder {
     float[] variances = table.meanSquares();
     double covered = 0;
     int count = 0;
-    while (count < Math.min(features.length, BoxGrid.MAX_AXIS_COUNT)
+    // A path through the tree splits at most one axis per level, and the others bound little.
+    int levelCount = Integer.SIZE - Integer.numberOfLeadingZeros(table.rowCount() / BLOCK_SIZE);
+    int maxCount = Math.min(features.length, Math.min(levelCount + 1, BoxGrid.MAX_AXIS_COUNT));
+    while (count < maxCount
         && variances[features[count]] > MIN_AXIS_VARIANCE * variances[features[0]]) {
       covered += variances[features[count++]];
     }

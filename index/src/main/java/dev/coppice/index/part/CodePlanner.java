@@ -1,5 +1,7 @@
 package dev.coppice.index.part;
 
+import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
+
 import dev.coppice.index.kernel.FloatKernels;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,10 +33,10 @@ final class CodePlanner {
   private static final double MEDIUM_DISTORTION = 0.0029;
   private static final double NARROW_DISTORTION = 0.0122;
 
-  /** A re-ranked row costs as much as streaming this many times its size, plus the latency. */
-  private static final double RERANK_COST_FACTOR = 2;
+  /** A random access costs as much as streaming this many times its size, plus the latency. */
+  private static final double RANDOM_ACCESS_FACTOR = 2;
 
-  private static final double RERANK_LATENCY_BYTES = 1024;
+  private static final double LATENCY_BYTES = 1024;
 
   /** A byte of a short stage costs this much, because its kernel is faster. */
   private static final double SHORT_STAGE_COST = 0.75;
@@ -46,6 +48,9 @@ final class CodePlanner {
 
   /** With less of the variance in the first stage, the rows of a block are not close. */
   private static final double MIN_FIRST_STAGE_SHARE = 0.4;
+
+  /** Rows that pass four stages are so few and scattered that re-ranking them is cheaper. */
+  private static final int MAX_STAGED_FEATURE_COUNT = 4 * CodeLayout.SHORT_FIELD_COUNT;
 
   /** The cost of setting up a stage for a query. */
   private static final double STAGE_BYTES = 2048;
@@ -187,7 +192,7 @@ final class CodePlanner {
     }
     Plan single = planSingleStage(prefixSums, order, residualVariance, fixedCost);
     double firstStageVariance = prefixSums[Math.min(order.length, CodeLayout.SHORT_FIELD_COUNT)];
-    if (order.length > Codebook.MAX_STAGE_COUNT * CodeLayout.SHORT_FIELD_COUNT
+    if (order.length > MAX_STAGED_FEATURE_COUNT
         || firstStageVariance < MIN_FIRST_STAGE_SHARE * totalVariance) {
       return single;
     }
@@ -203,8 +208,11 @@ final class CodePlanner {
     for (int from = 0; from < order.length; from += CodeLayout.SHORT_FIELD_COUNT) {
       int to = Math.min(order.length, from + CodeLayout.SHORT_FIELD_COUNT);
       stages.add(CodeLayout.createShort(Arrays.copyOfRange(order, from, to)));
-      double blockFraction = Math.min(1, BLOCK_SURVIVAL_FACTOR * rowFraction);
-      cost += SHORT_STAGE_COST * Short.BYTES * stages.getLast().getWordCount() * blockFraction;
+      double rowBytes = Short.BYTES * stages.getLast().getWordCount();
+      // A stage is streamed while many blocks reach it, and otherwise read block by block.
+      double blockCost = getRandomAccessCost(BLOCK_SIZE * rowBytes) / BLOCK_SIZE;
+      cost +=
+          Math.min(SHORT_STAGE_COST * rowBytes, blockCost * BLOCK_SURVIVAL_FACTOR * rowFraction);
       cost += from == 0 ? 0 : STAGE_BYTES / rowCount;
       double remainingVariance = residualVariance + prefixSums[order.length] - prefixSums[to];
       rowFraction = estimateSurvivors(MEDIUM_DISTORTION * prefixSums[to], remainingVariance);
@@ -219,7 +227,11 @@ final class CodePlanner {
   }
 
   private double getRerankCost() {
-    return RERANK_COST_FACTOR * dimension * Float.BYTES + RERANK_LATENCY_BYTES;
+    return getRandomAccessCost(dimension * Float.BYTES);
+  }
+
+  private static double getRandomAccessCost(double byteCount) {
+    return RANDOM_ACCESS_FACTOR * byteCount + LATENCY_BYTES;
   }
 
   private Plan planSingleStage(

@@ -49,10 +49,10 @@ public final class PartEncoder {
     var encoder = new PartEncoder(source, dimension, maxRowCount);
     List<EncodedPart> parts = new ArrayList<>();
     int[] rows = IntStream.range(0, rowCount).toArray();
-    for (int round = 1; rows.length > 0; round++) {
+    for (int round = 0; rows.length > 0; round++) {
       var outliers = new IntArrayList();
-      for (int[] group : Partitioner.partitionRows(source, rows, dimension)) {
-        parts.add(encoder.encodePart(group, round == 1 ? outliers : null));
+      for (int[] group : Partitioner.partitionRows(source, rows, dimension, round, outliers)) {
+        parts.add(encoder.encodePart(group, round == 0 ? outliers : null));
       }
       rows = outliers.toIntArray();
     }

@@ -33,10 +33,11 @@ final class Partitioner {
   private final int maxPartRowCount;
   private final SplittableRandom random = new SplittableRandom(0);
   private final List<int[]> parts = new ArrayList<>();
-  private final IntArrayList outliers = new IntArrayList();
+  private final IntArrayList outliers;
   private final float[] vector;
 
-  private Partitioner(VectorSource source, int dimension) {
+  private Partitioner(VectorSource source, int dimension, IntArrayList outliers) {
+    this.outliers = outliers;
     this.source = source;
     this.dimension = dimension;
     maxPartRowCount = getMaxPartRowCount(dimension);
@@ -47,15 +48,16 @@ final class Partitioner {
     return Math.min(MAX_PART_ROW_COUNT, MAX_PART_COMPONENT_COUNT / dimension);
   }
 
-  /** Returns the rows of each part. May reorder {@code allRows}. */
-  static List<int[]> partitionRows(VectorSource source, int[] allRows, int dimension) {
-    var partitioner = new Partitioner(source, dimension);
-    int[] rows = allRows;
-    for (int depth = 0; rows.length > 0; depth += MAX_DEPTH / 3) {
-      partitioner.divideRows(rows, depth);
-      rows = partitioner.outliers.toIntArray();
-      partitioner.outliers.clear();
-    }
+  /**
+   * Returns the rows of each part, and adds the other rows to {@code outliers}. May reorder {@code
+   * rows}.
+   *
+   * @param round how often these rows have been outliers before; later rounds split less
+   */
+  static List<int[]> partitionRows(
+      VectorSource source, int[] rows, int dimension, int round, IntArrayList outliers) {
+    var partitioner = new Partitioner(source, dimension, outliers);
+    partitioner.divideRows(rows, round * MAX_DEPTH / 3);
     return partitioner.parts;
   }
 
