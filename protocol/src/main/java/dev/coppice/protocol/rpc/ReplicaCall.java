@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -41,6 +42,9 @@ final class ReplicaCall {
   private int noReplyCount;
   private int unavailableCount;
   private boolean isDone;
+
+  /** A partial result. Its coordinator may be the one that is cut off, so another is asked. */
+  private GroupCaller.@Nullable Outcome partialOutcome;
 
   ReplicaCall(
       GroupCaller caller,
@@ -129,6 +133,11 @@ final class ReplicaCall {
           case ErrorReply error when error.code() == ErrorCode.OVERLOADED ->
               outstandingCount > 0 || (caller.hedgePolicy.tryAcquireToken() && sendAttempt());
           case ErrorReply _ -> false;
+          case SearchReply search
+              when search.missingCells().length > 0 && partialOutcome == null -> {
+            partialOutcome = new GroupCaller.Outcome(reply, peer.address, false);
+            yield true;
+          }
           default -> {
             caller.hedgePolicy.recordAnswer(caller.scheduler.nanoTime() - sentNanos);
             yield false;
@@ -179,6 +188,14 @@ final class ReplicaCall {
   private void finish(Message reply, @Nullable String address) {
     isDone = true;
     cancelTimer();
-    onDone.accept(new GroupCaller.Outcome(reply, address, false));
+    onDone.accept(
+        partialOutcome != null
+                && countMissingCells(partialOutcome.reply()) <= countMissingCells(reply)
+            ? partialOutcome
+            : new GroupCaller.Outcome(reply, address, false));
+  }
+
+  private static int countMissingCells(Message reply) {
+    return reply instanceof SearchReply search ? search.missingCells().length : Integer.MAX_VALUE;
   }
 }

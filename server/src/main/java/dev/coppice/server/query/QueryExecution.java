@@ -95,6 +95,7 @@ final class QueryExecution {
   private final SearchRequest message;
   private final Consumer<Message> onReply;
   private final long startNanos;
+  private final long startBallChangeCount;
   private final long deadlineNanos;
   private final long slackNanos;
   private final NeighborMerger neighbors;
@@ -130,6 +131,7 @@ final class QueryExecution {
     this.slackNanos = slackNanos;
     this.onReply = onReply;
     startNanos = context.nanoTime();
+    startBallChangeCount = context.map().getTree().getBallChangeCount();
     neighbors = new NeighborMerger(message.k());
   }
 
@@ -367,8 +369,12 @@ final class QueryExecution {
 
   private void finish(Long2DoubleMap missingCells) {
     isDone = true;
-    // One scan is an atomic read; several need the departures since the query started.
-    if (hasDepartureGap && scanCount > 1 && (missingCells.isEmpty() || message.allowPartial())) {
+    // One scan is an atomic read; several need the departures since the query started. A dropped
+    // ball enlarges other leaves, which a read from before that does not cover.
+    boolean hasOutdatedReads =
+        (hasDepartureGap && scanCount > 1)
+            || startBallChangeCount != context.map().getTree().getBallChangeCount();
+    if (hasOutdatedReads && (missingCells.isEmpty() || message.allowPartial())) {
       restart();
       return;
     }
