@@ -99,6 +99,11 @@ final class CsvParser {
       return;
     }
     if (isLayoutKnown) {
+      if (fields.size() > 1 && fields.stream().noneMatch(NUMERIC_FIELD.asMatchPredicate())) {
+        throw new IllegalArgumentException(
+            "the row %s has no number; remove any title, and keep at most one header row"
+                .formatted(TextValues.quote(String.join(String.valueOf(delimiter), fields))));
+      }
       parseDataRow(fields);
     } else if (!fields.getFirst().startsWith("sep=")) {
       // Spreadsheets write "sep=;" above the first row.

@@ -117,6 +117,7 @@ class PointReaderTest {
         arguments("jsonl", "{\"id\":1}\n", "line 1: the key \"vector\" is missing"),
         arguments("jsonl", "{\"id\":1,\"vector\":[1,2,3]}\n[1,2,3]", "line 2: the id is missing"),
         arguments("csv", "1,2,3\n#N/A,5,6\n", "line 2: column 1: '#N/A' is not a number"),
+        arguments("csv", "Report,,\nx,y,z\n1,2,3\n", "line 2: the row 'x,y,z' has no number"),
         arguments("csv", "x,y,z\n", "no data rows"),
         arguments("csv", "id,x,y,z\n9007199254740992.0,2,3,4\n", "line 2: column 1: id="),
         arguments("jsonl", "[1,2,NaN]\n", "line 1: 'NaN' is not a finite"),
