@@ -148,3 +148,17 @@ def test_only_failed_queries_are_repeated(server: ScriptedServer) -> None:
     assert server.bodies[1][28:] == struct.pack("<f", 20.0)
     assert result.distances.tolist() == [[1, 2], [3, np.inf]]
     assert result.partial == {1: coppice.PartialInfo((7,), 0.5)}
+
+
+def test_queries_that_time_out_together_are_repeated_in_smaller_batches(server: ScriptedServer) -> None:
+    timeouts = [{"index": index, "error": {"code": "DEADLINE_EXCEEDED", "message": "scripted"}} for index in range(16)]
+    answers = [create_results([[row], [row + 1]], []) for row in range(0, 16, 2)]
+    server.replies = [create_results([[]] * 16, timeouts), *answers]
+    result = server.connect_client().search(np.zeros((16, 1)), k=1)
+    assert result.ids[:, 0].tolist() == list(range(16))
+
+
+def test_search_without_progress_raises(server: ScriptedServer) -> None:
+    server.replies = [create_results([[]], [{"index": 0, "error": {"code": "OVERLOADED", "message": "scripted"}}])]
+    with pytest.raises(coppice.CoppiceError, match="OVERLOADED"):
+        server.connect_client().search([1.0])

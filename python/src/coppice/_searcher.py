@@ -3,6 +3,7 @@
 import json
 import math
 import threading
+from concurrent.futures import CancelledError
 from functools import partial
 from typing import Any
 
@@ -17,6 +18,8 @@ from coppice._transport import Transport
 # A node starts this many searches of a batch at once, so one timeout covers the whole batch.
 _MAX_QUERIES_PER_BATCH = 256
 _MAX_NEIGHBORS_PER_BATCH = 100_000
+_CONGESTION_CODES = ("DEADLINE_EXCEEDED", "OVERLOADED")
+_WINDOW_DIVISOR = 8
 
 
 def search_vectors(transport: Transport, queries: NDArray[Any], k: int, allow_partial: bool) -> list[QueryResult]:
@@ -44,26 +47,43 @@ def search_point(transport: Transport, point_id: int, k: int, allow_partial: boo
 def _search_batch(
     transport: Transport, queries: NDArray[Any], k: int, allow_partial: bool, stop: threading.Event
 ) -> list[QueryResult]:
+    """Repeats the failed queries for as long as each round of attempts answers at least one."""
     results: dict[int, QueryResult] = {}
-    pending_rows = list(range(len(queries)))
-    for timeout_s in transport.generate_attempts():
-        body = _binary.encode_queries(queries[pending_rows], k, allow_partial, math.ceil(timeout_s * 1000))
-        reply = transport.send("POST", "/v1/search/batch", body, _binary.MEDIA_TYPE, timeout_s)
-        if isinstance(reply, bytes):
-            for row, outcome in zip(pending_rows, _binary.decode_results(reply), strict=True):
-                if not isinstance(outcome, CoppiceError):
-                    results[row] = outcome
-                elif outcome.code in TRANSIENT_CODES:
+    window_size = len(queries)
+    while len(results) < len(queries):
+        answered_count = len(results)
+        for timeout_s in transport.generate_attempts():
+            rows = [row for row in range(len(queries)) if row not in results][:window_size]
+            outcomes = _send_queries(transport, queries[rows], k, allow_partial, timeout_s)
+            for row, outcome in zip(rows, outcomes, strict=True):
+                if isinstance(outcome, CoppiceError):
                     error = outcome
                 else:
-                    raise outcome
-            pending_rows = [row for row in pending_rows if row not in results]
-            if not pending_rows:
-                return [results[row] for row in range(len(queries))]
-        elif reply.is_transient:
-            error = reply.error
-        else:
+                    results[row] = outcome
+            if any(isinstance(outcome, CoppiceError) and outcome.code in _CONGESTION_CODES for outcome in outcomes):
+                # Expensive queries that run together can all miss their deadline together.
+                window_size = max(1, window_size // _WINDOW_DIVISOR)
+            if len(results) > answered_count or stop.is_set():
+                break
+        if len(results) == answered_count:
+            raise error
+        if stop.is_set() and len(results) < len(queries):
+            raise CancelledError
+    return [results[row] for row in range(len(queries))]
+
+
+def _send_queries(
+    transport: Transport, queries: NDArray[Any], k: int, allow_partial: bool, timeout_s: float
+) -> list[QueryResult | CoppiceError]:
+    """Makes one attempt. Returns the errors that a retry may avoid, and raises the others."""
+    body = _binary.encode_queries(queries, k, allow_partial, math.ceil(timeout_s * 1000))
+    reply = transport.send("POST", "/v1/search/batch", body, _binary.MEDIA_TYPE, timeout_s)
+    if not isinstance(reply, bytes):
+        if not reply.is_transient:
             raise reply.error
-        if stop.is_set():
-            break
-    raise error
+        return [reply.error] * len(queries)
+    outcomes = _binary.decode_results(reply)
+    for outcome in outcomes:
+        if isinstance(outcome, CoppiceError) and outcome.code not in TRANSIENT_CODES:
+            raise outcome
+    return outcomes
