@@ -8,34 +8,53 @@ import dev.coppice.protocol.net.TransportSecurity;
  * Closed-loop searches through the Java client, as the reference of http_throughput.py. The process
  * serves all rounds, so that the JIT compiler warms up once.
  *
- * <p>Arguments: seed address, queries file, ids file, k, searches in flight, and optionally the CA
- * certificate and the token file. Each input line is "vector SECONDS" or "id SECONDS", and gets an
- * output line with the number of successful searches.
+ * <p>Arguments: seed address, queries file, ids file, k, the number of clients, and optionally the
+ * CA certificate and the token file. Each input line is "vector SECONDS" or "id SECONDS", and gets
+ * an output line with the number of successful searches.
  */
 void main(String[] arguments) throws Exception {
   ClientOptions options = ClientOptions.create(List.of(arguments[0]));
   NpyArray queries = NpyArray.open(Path.of(arguments[1]));
   NpyArray ids = NpyArray.open(Path.of(arguments[2]));
   int k = Integer.parseInt(arguments[3]);
-  int inFlightCount = Integer.parseInt(arguments[4]);
+  int clientCount = Integer.parseInt(arguments[4]);
   if (arguments.length > 5) {
     options =
         options.withCredentials(
             Path.of(arguments[5]), TransportSecurity.readToken(Path.of(arguments[6])));
   }
-  try (CoppiceClient client = CoppiceClient.connect(options)) {
-    Function<float[], Query> createQuery = vector -> Query.create(vector, k);
-    Map<String, LongFunction<CompletableFuture<?>>> modes =
-        Map.of(
-            "vector",
-            index -> client.searchAsync(createQuery.apply(readRow(queries, index))),
-            "id",
-            index -> client.searchByIdAsync(ids.getLong(index % ids.getRowCount()), createQuery));
-    for (String line; (line = IO.readln()) != null; ) {
-      String[] fields = line.split(" ");
-      IO.println(runSearches(modes.get(fields[0]), inFlightCount, Double.parseDouble(fields[1])));
-    }
+  var clients = new ArrayList<CoppiceClient>();
+  while (clients.size() < clientCount) {
+    clients.add(CoppiceClient.connect(options));
   }
+  Function<float[], Query> createQuery = vector -> Query.create(vector, k);
+  Map<String, Search> modes =
+      Map.of(
+          "vector",
+          (client, index) -> client.searchAsync(createQuery.apply(readRow(queries, index))),
+          "id",
+          (client, index) ->
+              client.searchByIdAsync(ids.getLong(index % ids.getRowCount()), createQuery));
+  for (String line; (line = IO.readln()) != null; ) {
+    String[] fields = line.split(" ");
+    long deadlineNanos = System.nanoTime() + (long) (Double.parseDouble(fields[1]) * 1e9);
+    var successCount = new LongAdder();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (CoppiceClient client : clients) {
+        threads.execute(
+            () -> runSearches(client, modes.get(fields[0]), deadlineNanos, successCount));
+      }
+    }
+    IO.println(successCount);
+  }
+  clients.forEach(CoppiceClient::close);
+}
+
+/** As many as in one batch of the HTTP load. */
+static final int IN_FLIGHT_COUNT = 256;
+
+interface Search {
+  CompletableFuture<?> start(CoppiceClient client, long queryIndex);
 }
 
 float[] readRow(NpyArray array, long index) {
@@ -44,21 +63,17 @@ float[] readRow(NpyArray array, long index) {
   return vector;
 }
 
-long runSearches(LongFunction<CompletableFuture<?>> startSearch, int inFlightCount, double seconds)
-    throws InterruptedException {
-  long deadlineNanos = System.nanoTime() + (long) (seconds * 1e9);
-  var permits = new Semaphore(inFlightCount);
-  var successCount = new LongAdder();
-  for (long index = 0; System.nanoTime() < deadlineNanos; index++) {
-    permits.acquire();
-    startSearch
-        .apply(index)
+void runSearches(CoppiceClient client, Search search, long deadlineNanos, LongAdder successCount) {
+  var permits = new Semaphore(IN_FLIGHT_COUNT);
+  for (long index = new Random().nextInt(1 << 30); System.nanoTime() < deadlineNanos; index++) {
+    permits.acquireUninterruptibly();
+    search
+        .start(client, index)
         .whenComplete(
             (_, failure) -> {
               successCount.add(failure == null ? 1 : 0);
               permits.release();
             });
   }
-  permits.acquire(inFlightCount);
-  return successCount.sum();
+  permits.acquireUninterruptibly(IN_FLIGHT_COUNT);
 }

@@ -131,7 +131,7 @@ def start_java_loads(
         np.save(f"{directory}/ids.npy", ids)
         command = create_java_command(REPOSITORY / "tools/ClientLoad.java")
         command += [seed, f"{directory}/queries.npy", f"{directory}/ids.npy"]
-        command += [str(arguments.k), str(arguments.processes * BATCH_SIZE)]
+        command += [str(arguments.k), str(arguments.processes)]
         if arguments.credentials:
             command += [str(arguments.credentials / name) for name in ("ca.pem", "read-only.token")]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
@@ -161,7 +161,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("queries", help=f"a .npy file with at least {BATCH_SIZE} queries")
     parser.add_argument("-k", type=int, default=20)
     parser.add_argument("--credentials", type=Path, help="the output of `coppice credentials`")
-    parser.add_argument("--processes", type=int, default=4, help="the HTTP load generators")
+    parser.add_argument("--processes", type=int, default=4, help="the HTTP load generators, and Java clients")
     parser.add_argument("--duration", type=float, default=5, help="seconds per path and round")
     parser.add_argument("--warm-up-rounds", type=int, default=2)
     parser.add_argument("--rounds", type=int, default=3)

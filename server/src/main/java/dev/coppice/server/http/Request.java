@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * An admitted request and its body, which is buffered off-heap. The body is charged to the memory
@@ -23,6 +24,7 @@ final class Request {
   private final long maxBodyBytes;
   private final MemoryReservation reservation;
   private final CompositeByteBuf body;
+  private final AtomicBoolean isBodyReleased = new AtomicBoolean();
   private volatile boolean isCancelled;
 
   Request(
@@ -100,7 +102,7 @@ final class Request {
 
   /** Frees the body. The reservation remains, and covers the decoded form. */
   void releaseBody() {
-    if (body.refCnt() > 0) {
+    if (!isBodyReleased.getAndSet(true)) {
       body.release();
     }
   }
