@@ -129,7 +129,7 @@ public final class SelectionKernels {
     int count = 0;
     for (int block = 0; block < blockCount; block++) {
       long mask = Integer.toUnsignedLong(compareBlock(scores, block * BLOCK_SIZE, threshold));
-      masks[count] = (long) block * BLOCK_SIZE << 32 | mask;
+      masks[count] = ((long) block * BLOCK_SIZE) << 32 | mask;
       count += (int) (-mask >>> 63);
     }
     return count;
