@@ -109,10 +109,7 @@ public final class CellWriter {
     if (task.leader.isClosed()) {
       return;
     }
-    if (task.leaf == null) {
-      task.leaf = context.map().getTree().findLeaf(task.getCurrentVector());
-    }
-    long label = task.leaf.owner();
+    long label = task.route(context.map().getTree()).owner();
     Destination destination = getDestination(label);
     destination.tasks.add(task);
     scheduleSend(label, destination);
@@ -174,7 +171,7 @@ public final class CellWriter {
       if (!task.leader.isClosed()) {
         tasks.add(task);
         task.addCurrentStep(changes);
-        if (!task.isInsertionDue) {
+        if (task.isRemovalDue()) {
           maxRemovedVersions.merge(task.leader.getShard(), task.intent.oldVersion(), Math::max);
         }
       }

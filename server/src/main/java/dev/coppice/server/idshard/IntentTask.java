@@ -2,6 +2,7 @@ package dev.coppice.server.idshard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.PointChanges;
@@ -9,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The execution of one intent by a shard's leader: first the insertion, then the removal. */
+/**
+ * The execution of one intent by a shard's leader: first the insertion, then the removal. If both
+ * concern one leaf, they are one step, because a cell accepts or rejects a leaf as a whole.
+ */
 final class IntentTask {
   final ShardLeader leader;
   final Intent intent;
@@ -26,6 +30,9 @@ final class IntentTask {
 
   boolean isInsertionDue;
 
+  /** Whether the current step is the insertion and the removal together. */
+  private boolean isCombined;
+
   IntentTask(ShardLeader leader, Intent intent, long startNanos) {
     this.leader = leader;
     this.intent = intent;
@@ -33,7 +40,21 @@ final class IntentTask {
     isInsertionDue = intent.newVector() != null;
   }
 
-  float[] getCurrentVector() {
+  /** Routes the current step unless its leaf is known, and returns the leaf. */
+  TreeNode route(RoutingTree tree) {
+    if (leaf == null) {
+      leaf = tree.findLeaf(getCurrentVector());
+    }
+    float[] oldVector = intent.oldVector();
+    isCombined = isInsertionDue && oldVector != null && tree.findLeaf(oldVector).id() == leaf.id();
+    return leaf;
+  }
+
+  boolean isRemovalDue() {
+    return !isInsertionDue || isCombined;
+  }
+
+  private float[] getCurrentVector() {
     return requireNonNull(isInsertionDue ? intent.newVector() : intent.oldVector());
   }
 
@@ -45,11 +66,13 @@ final class IntentTask {
           .add(
               new PointChanges.Insertion(
                   intent.id(), intent.version(), leafId, getCurrentVector()));
+    }
+    if (!isRemovalDue()) {
       return;
     }
     float[] newVector = intent.newVector();
     Departure departure =
-        newVector == null
+        newVector == null || isCombined
             ? null
             : new Departure(
                 intent.id(), intent.version(), getCurrentVector(), newVector, newLeafId);
@@ -60,7 +83,7 @@ final class IntentTask {
 
   /** Records that the current step is done. Returns whether another one follows. */
   boolean advance() {
-    boolean hasNext = isInsertionDue && intent.oldVector() != null;
+    boolean hasNext = !isRemovalDue() && intent.oldVector() != null;
     newLeafId = requireNonNull(leaf).id();
     isInsertionDue = false;
     leaf = null;

@@ -13,7 +13,7 @@ public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
   /** A new row. A leaf id denotes one region for ever, so the cell need not route the vector. */
   public record Insertion(long id, long version, long leafId, float[] vector) {}
 
-  /** The removal of a row; {@code departure} is null for a delete. */
+  /** The removal of a row; {@code departure} is null for a delete or a move within the leaf. */
   public record Removal(long id, long version, long leafId, @Nullable Departure departure) {}
 
   /** Returns an empty instance whose lists the caller fills before it shares them. */

@@ -362,6 +362,8 @@ public final class Replica {
   }
 
   private final class Host implements RaftHost {
+    private long leaderNodeId;
+
     @Override
     public long nanoTime() {
       return context.nanoTime();
@@ -408,6 +410,10 @@ public final class Replica {
     @Override
     public void onLeaderChange(long term, long leaderId) {
       closeOutdatedLeaderRole();
+      if (leaderId == 0 && leaderNodeId != 0) {
+        owner.onLeaderLost(leaderNodeId);
+      }
+      leaderNodeId = Ids.getNodeId(leaderId);
     }
 
     @Override

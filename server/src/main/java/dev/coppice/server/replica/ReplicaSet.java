@@ -273,6 +273,20 @@ public final class ReplicaSet {
     };
   }
 
+  /**
+   * Makes the other groups of a silent leader test it now. Idle groups would otherwise start their
+   * timeouts only when a write needs them, one after the other.
+   */
+  void onLeaderLost(long nodeId) {
+    if (!contacts.isActive(nodeId, context.tuning().raft().minElectionTimeoutNanos())) {
+      for (Replica replica : replicas.values()) {
+        if (replica.getLeaderNodeId() == nodeId) {
+          replica.probeLeader();
+        }
+      }
+    }
+  }
+
   boolean isNodeDown(long nodeId) {
     NodeRecord node = context.map().getNode(nodeId);
     return node != null && (node.state() == NodeState.DOWN || node.state() == NodeState.REPLACED);
