@@ -103,7 +103,9 @@ final class NodeServices implements GroupFactory {
     reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(loadMeter::getLoad);
-    context.caller().setRelayWrapper(request -> new RelayRequest((LeaderRequest) request));
+    context
+        .caller()
+        .setRelayWrapper((nodeId, request) -> new RelayRequest(nodeId, (LeaderRequest) request));
     context.rpc().setDisconnectListener(replicas::onPeerDisconnected);
     context
         .map()
@@ -167,7 +169,8 @@ final class NodeServices implements GroupFactory {
       }
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
-      case RelayRequest relay -> replicas.relayToLeader(relay.request(), request);
+      case RelayRequest relay ->
+          context.caller().relayRequest(relay.nodeId(), relay.request(), request);
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
       case GetRequest get -> shardReader.getPoint(get, request);
       case ExportRequest export -> shardReader.exportPage(export, request);

@@ -1,7 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -13,16 +11,13 @@ import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Calls Raft groups by id. It finds their nodes in the map, and repairs the map on a redirect. */
 public final class GroupCaller {
-
-  /** A relay must have heard from the leader this recently, or it would delay a failover. */
-  private static final long RELAY_CONTACT_NANOS = MILLISECONDS.toNanos(250);
 
   /**
    * The end of a call.
@@ -41,7 +36,7 @@ public final class GroupCaller {
   final Long2LongMap leaderHints = new Long2LongOpenHashMap();
   final HedgePolicy hedgePolicy = new HedgePolicy();
   final ReplicaSelector selector;
-  @Nullable UnaryOperator<Message> relayWrapper;
+  @Nullable BiFunction<Long, Message, Message> relayWrapper;
 
   public GroupCaller(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
@@ -74,24 +69,20 @@ public final class GroupCaller {
     new ReplicaCall(this, groupId, preference, createRequest, deadlineNanos, onDone).start();
   }
 
-  /** Sets the function that turns a request into one that a follower relays. Clients have none. */
-  public void setRelayWrapper(UnaryOperator<Message> relayWrapper) {
+  /** Sets the function that asks for a request to be relayed to a node id. Clients have none. */
+  public void setRelayWrapper(BiFunction<Long, Message, Message> relayWrapper) {
     this.relayWrapper = relayWrapper;
   }
 
   /**
-   * Sends {@code message} once to another node, and answers {@code request} with its reply. Returns
-   * false, and sends only a ping, unless that node has answered a moment ago.
+   * Sends {@code message} once to a node, and answers {@code request} with its reply, or with an
+   * empty redirect unless that node is connected and responsive.
    */
-  public boolean tryRelay(long nodeId, Message message, Request request) {
+  public void relayRequest(long nodeId, Message message, Request request) {
     String address = map.getAddress(nodeId);
-    if (address == null || rpc.isLocal(address)) {
-      return false;
-    }
-    PeerState peer = rpc.getPeer(address);
-    rpc.ping(peer);
-    if (!peer.isConnected || scheduler.nanoTime() - peer.lastReceiveNanos > RELAY_CONTACT_NANOS) {
-      return false;
+    if (address == null || !isReady(nodeId)) {
+      request.reply(new RedirectReply(0, null));
+      return;
     }
     rpc.call(
         address,
@@ -103,7 +94,6 @@ public final class GroupCaller {
                     ? new ErrorReply(
                         ErrorCode.OUTCOME_UNKNOWN, address + " did not answer the relay")
                     : reply));
-    return true;
   }
 
   /** Returns the error for a group that seems to lack a majority. */
@@ -124,6 +114,20 @@ public final class GroupCaller {
       map.learn(List.of(placement));
       synchronizer.refresh(address);
     }
+  }
+
+  /** Returns whether the node is connected and responsive, and pings it if not. */
+  boolean isReady(long nodeId) {
+    String address = map.getAddress(nodeId);
+    if (address == null) {
+      return false;
+    }
+    PeerState peer = rpc.getPeer(address);
+    if (peer.isConnected && !peer.isUnresponsive(scheduler.nanoTime())) {
+      return true;
+    }
+    rpc.ping(peer);
+    return false;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.coppice.protocol.rpc;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A request goes only to a node that is known to be connected and responsive; others get a ping
  * first. A call to a dead group therefore ends as certainly not applied, not as unknown.
  *
- * <p>A leader can keep its majority while one link to it is cut. A node then asks another voter to
- * relay the request.
+ * <p>A group can be healthy while this node's links to some of its voters are cut. Every second
+ * attempt for an unresponsive leader or voter therefore passes through a third node.
  */
 final class LeaderCall {
   static final long MAX_ATTEMPT_NANOS = SECONDS.toNanos(4);
@@ -38,8 +39,10 @@ final class LeaderCall {
   private int noReplyCount;
   private boolean hasUnansweredAttempt;
 
-  /** A node whose redirect named a leader that this process cannot reach, or 0. */
-  private long relayNodeId;
+  private boolean wasLastAttemptRelayed;
+
+  /** The node that named the hinted leader, and that is therefore likely to reach it. */
+  private @Nullable String hintSourceAddress;
 
   private @Nullable ErrorReply lastOverload;
 
@@ -66,58 +69,69 @@ final class LeaderCall {
       finish(lastOverload != null ? lastOverload : caller.createTimeoutError(groupId, true), null);
       return;
     }
-    long nodeId = chooseNode();
+    long hint = caller.leaderHints.get(groupId);
+    boolean isHintReady = caller.isReady(hint);
+    long relayTarget =
+        isHintReady || wasLastAttemptRelayed || caller.relayWrapper == null
+            ? 0
+            : chooseRelayTarget(hint);
+    wasLastAttemptRelayed = relayTarget != 0;
+    if (relayTarget != 0) {
+      String relayAddress =
+          requireNonNullElseGet(hintSourceAddress, caller.synchronizer::chooseAnyAddress);
+      hintSourceAddress = null;
+      Message request = requireNonNull(caller.relayWrapper).apply(relayTarget, createRequest.get());
+      send(relayTarget, relayAddress, request, remainingNanos);
+      return;
+    }
+    long nodeId = isHintReady ? hint : chooseReadyVoter();
     String address = caller.map.getAddress(nodeId);
     if (address == null) {
       retryAfterBackoff();
-      return;
+    } else {
+      send(nodeId, address, createRequest.get(), remainingNanos);
     }
-    long timeoutNanos = Math.min(remainingNanos, MAX_ATTEMPT_NANOS << Math.min(noReplyCount, 3));
-    boolean isRelayed = nodeId == relayNodeId;
-    relayNodeId = 0;
-    Message request = createRequest.get();
-    caller.rpc.call(
-        address,
-        isRelayed ? requireNonNull(caller.relayWrapper).apply(request) : request,
-        timeoutNanos,
-        noReplyCount,
-        reply -> handleReply(nodeId, address, isRelayed, reply));
   }
 
-  /** Returns the hinted leader, the relay or the next voter that can take a request now, or 0. */
-  private long chooseNode() {
-    long hint = caller.leaderHints.get(groupId);
-    if (isReady(hint)) {
-      return hint;
-    }
-    if (isReady(relayNodeId)) {
-      return relayNodeId;
-    }
-    Placement placement = caller.map.getPlacement(groupId);
-    long[] voters = placement == null ? new long[0] : placement.voterNodeIds();
+  private void send(long nodeId, String address, Message request, long remainingNanos) {
+    long timeoutNanos = Math.min(remainingNanos, MAX_ATTEMPT_NANOS << Math.min(noReplyCount, 3));
+    caller.rpc.call(
+        address, request, timeoutNanos, noReplyCount, reply -> handleReply(nodeId, address, reply));
+  }
+
+  /** Returns the hinted leader or else a random voter, provided that it is unresponsive, or 0. */
+  private long chooseRelayTarget(long hint) {
+    long[] voters = getVoters();
+    long nodeId =
+        hint != 0 || voters.length == 0
+            ? hint
+            : voters[caller.scheduler.getRandom().nextInt(voters.length)];
+    String address = caller.map.getAddress(nodeId);
+    return address != null
+            && caller.rpc.getPeer(address).isUnresponsive(caller.scheduler.nanoTime())
+        ? nodeId
+        : 0;
+  }
+
+  /** Returns the next voter that can take a request now, or 0. */
+  private long chooseReadyVoter() {
+    long[] voters = getVoters();
     for (int count = 0; count < voters.length; count++) {
       long voter = voters[nextVoterIndex++ % voters.length];
-      if (isReady(voter)) {
+      if (caller.isReady(voter)) {
         return voter;
       }
     }
     return 0;
   }
 
-  private boolean isReady(long nodeId) {
-    String address = caller.map.getAddress(nodeId);
-    if (address == null) {
-      return false;
-    }
-    PeerState peer = caller.rpc.getPeer(address);
-    if (peer.isConnected && !peer.isUnresponsive(caller.scheduler.nanoTime())) {
-      return true;
-    }
-    caller.rpc.ping(peer);
-    return false;
+  private long[] getVoters() {
+    Placement placement = caller.map.getPlacement(groupId);
+    return placement == null ? new long[0] : placement.voterNodeIds();
   }
 
-  private void handleReply(long nodeId, String address, boolean isRelayed, Message reply) {
+  /** Handles the reply of {@code nodeId}, which came from {@code address}: its own or a relay's. */
+  private void handleReply(long nodeId, String address, Message reply) {
     switch (reply) {
       case NoReply _ -> {
         noReplyCount++;
@@ -133,9 +147,7 @@ final class LeaderCall {
         }
         forgetHint(nodeId);
         if (redirect.leaderNodeId() != 0) {
-          // After a refusal to relay, the next attempt tries another voter.
-          boolean needsRelay = caller.relayWrapper != null && !isReady(redirect.leaderNodeId());
-          relayNodeId = needsRelay && !isRelayed ? nodeId : 0;
+          hintSourceAddress = caller.rpc.isLocal(address) ? null : address;
           caller.leaderHints.put(groupId, redirect.leaderNodeId());
         }
         retryAfterBackoff();
@@ -150,9 +162,7 @@ final class LeaderCall {
         retryAfterBackoff();
       }
       default -> {
-        if (!isRelayed) {
-          caller.leaderHints.put(groupId, nodeId);
-        }
+        caller.leaderHints.put(groupId, nodeId);
         finish(reply, address);
       }
     }

@@ -20,8 +20,8 @@ public sealed interface NodeMessage extends Message {
     long groupId();
   }
 
-  /** Asks a follower to pass {@code request} to its leader, which the sender cannot reach. */
-  record RelayRequest(LeaderRequest request) implements NodeMessage {}
+  /** Asks the receiver to pass {@code request} to a node that the sender cannot reach. */
+  record RelayRequest(long nodeId, LeaderRequest request) implements NodeMessage {}
 
   /** Asks a seed for its cluster. */
   record JoinRequest() implements NodeMessage {}

@@ -21,7 +21,6 @@ import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.HandoffChunk;
-import dev.coppice.server.message.NodeMessage.LeaderRequest;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
@@ -143,18 +142,6 @@ public final class ReplicaSet {
               .formatted(Ids.formatGroup(groupId), store.getWal().getPendingBytes()));
     } else {
       replica.handleLeaderRequest(request);
-    }
-  }
-
-  /** Passes {@code message} to the leader of its group if that is another node, or redirects. */
-  public void relayToLeader(LeaderRequest message, Request request) {
-    Replica replica = replicas.get(message.groupId());
-    if (replica == null
-        || !context.caller().tryRelay(replica.getLeaderNodeId(), message, request)) {
-      if (replica != null) {
-        replica.updateRaft(RaftNode::probeLeader);
-      }
-      request.reply(createRedirect(message.groupId()));
     }
   }
 
