@@ -221,9 +221,10 @@ public final class Cell implements StateMachine {
         continue;
       }
       accepted.removals().add(removal);
-      // A scan reads the whole cell at once, so it cannot miss a point that moves within the cell.
       Departure departure = removal.departure();
-      if (departure != null && !regions.owns(departure.newLeafId())) {
+      if (departure != null && regions.owns(departure.newLeafId())) {
+        departures.addInternal(departure, context.nanoTime());
+      } else if (departure != null) {
         departures.add(departure, context.nanoTime());
       }
     }
@@ -278,7 +279,7 @@ public final class Cell implements StateMachine {
             handoff.movedLeafIds(),
             new LeafTransfer(paths, watermarks.toList(), movedGroups));
     changeRegions(paths, regions.plannedGroups());
-    onOwnershipChanged();
+    load.clearSample();
     context.counters().increment(Counter.HANDOFFS_SEALED);
     return ACCEPTED;
   }
@@ -357,10 +358,11 @@ public final class Cell implements StateMachine {
     activations.put(attempt.donorLabel(), attempt);
     points.absorb(handoffPoints);
     LeafTransfer transfer = activate.transfer();
+    departures.acquire(activate.departures(), regions.leafIds().length > 0, context.nanoTime());
     watermarks.merge(transfer.watermarks());
     changeRegions(
         transfer.pathNodes(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());
-    onOwnershipChanged();
+    load.clearSample();
     context.counters().increment(Counter.HANDOFFS_ACTIVATED);
     return ACTIVATED;
   }
@@ -383,11 +385,6 @@ public final class Cell implements StateMachine {
   private void changeRegions(List<TreeNode> nodes, List<long[]> plannedGroups) {
     regions = regions.merge(dimension, label, nodes, plannedGroups);
     publishFacts();
-  }
-
-  private void onOwnershipChanged() {
-    departures.reset(context.nanoTime());
-    load.clearSample();
   }
 
   private void replaceHandoffPoints(PointStore store) {

@@ -3,11 +3,13 @@ package dev.coppice.server.cell;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.message.HandoffAttempt;
 import dev.coppice.server.message.LeafTransfer;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.Watermark;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry in a cell's log. A command whose precondition fails has no effect. */
 public sealed interface CellCommand {
@@ -58,7 +60,11 @@ public sealed interface CellCommand {
       implements CellCommand {}
 
   /** The recipient takes ownership of the staged points and their leaves. */
-  record Activate(HandoffAttempt attempt, int chunkCount, LeafTransfer transfer)
+  record Activate(
+      HandoffAttempt attempt,
+      int chunkCount,
+      LeafTransfer transfer,
+      @Nullable DepartureHistory departures)
       implements CellCommand {}
 
   /** The recipient drops the staged points of a handoff that the donor has aborted. */

@@ -3,44 +3,111 @@ package dev.coppice.server.cell;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.DepartureHistory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The points that recently moved from this replica's cell to another.
+ * The points that recently moved away from this replica's leaves.
  *
- * <p>A query can read the new cell before the insertion and the old one after the removal. Only a
+ * <p>A query can read the new leaf before the insertion and the old one after the removal. Only a
  * removal after the query's start can cause that, so the log is local and timed by the local clock.
- * It is complete since its <em>horizon</em>; a query that started earlier starts again. A restart,
- * a snapshot or a change of leaves just moves the horizon, so records are neither stored nor
- * copied.
+ * It is complete since its <em>horizon</em>; a query that started earlier starts again. A restart
+ * or a snapshot just moves the horizon. A handoff carries the records along, because a query over
+ * many cells would otherwise never finish during a series of handoffs.
  */
 public final class DepartureLog {
   private static final long RETENTION_NANOS = SECONDS.toNanos(5);
   private static final int MAX_RECORD_COUNT = 20_000;
 
+  /** Limits the vectors that a handoff carries to 256 KiB. */
+  private static final int MAX_TRANSFERRED_COMPONENT_COUNT = 1 << 16;
+
+  /** Converts a duration on another node's clock into one that is not too long on this one. */
+  private static final double MIN_CLOCK_RATE_RATIO = 0.95;
+
   private record TimedDeparture(long timeNanos, Departure departure) {}
 
   private final Deque<TimedDeparture> records = new ArrayDeque<>();
   private long horizonNanos;
+  private long lastAcquisitionNanos;
 
   DepartureLog(long nowNanos) {
     horizonNanos = nowNanos;
+    lastAcquisitionNanos = nowNanos - RETENTION_NANOS;
   }
 
   void add(Departure departure, long nowNanos) {
     records.add(new TimedDeparture(nowNanos, departure));
     while (records.size() > MAX_RECORD_COUNT
         || nowNanos - records.element().timeNanos() > RETENTION_NANOS) {
-      horizonNanos = records.remove().timeNanos() + 1;
+      horizonNanos = Math.max(horizonNanos, records.remove().timeNanos() + 1);
     }
   }
 
-  void reset(long nowNanos) {
+  /**
+   * Handles a move between two leaves of this cell. A scan reads a whole cell at once, so only a
+   * query that started before the cell acquired one of the leaves can miss the point.
+   */
+  void addInternal(Departure departure, long nowNanos) {
+    if (nowNanos - lastAcquisitionNanos < RETENTION_NANOS) {
+      add(departure, nowNanos);
+    } else {
+      horizonNanos = Math.max(horizonNanos, lastAcquisitionNanos);
+    }
+  }
+
+  /** Returns the newest records, for the recipient of leaves that this cell has sealed. */
+  public DepartureHistory createHistory(long nowNanos) {
+    var departures = new ArrayList<Departure>();
+    var ageNanos = new LongArrayList();
+    long sinceNanos = Math.max(horizonNanos, nowNanos - RETENTION_NANOS);
+    int componentCount = 0;
+    for (TimedDeparture timed : records.reversed()) {
+      componentCount += 2 * timed.departure().oldVector().length;
+      if (timed.timeNanos() < sinceNanos || componentCount > MAX_TRANSFERRED_COMPONENT_COUNT) {
+        sinceNanos = Math.max(sinceNanos, timed.timeNanos() + 1);
+        break;
+      }
+      departures.add(timed.departure());
+      ageNanos.add(nowNanos - timed.timeNanos());
+    }
+    return new DepartureHistory(departures, ageNanos.toLongArray(), nowNanos - sinceNanos);
+  }
+
+  /**
+   * Takes over the records of acquired leaves. The transit time makes each record and the horizon
+   * seem later than they were, which is safe.
+   *
+   * @param history null in a log entry of release 0.1.0
+   * @param hadLeaves whether the cell's own horizon still applies
+   */
+  void acquire(@Nullable DepartureHistory history, boolean hadLeaves, long nowNanos) {
+    lastAcquisitionNanos = nowNanos;
+    if (history == null) {
+      horizonNanos = nowNanos;
+      return;
+    }
+    long donorHorizonNanos = convertAge(history.coveredNanos(), nowNanos);
+    horizonNanos = hadLeaves ? Math.max(horizonNanos, donorHorizonNanos) : donorHorizonNanos;
+    var merged = new ArrayList<>(records);
+    for (int index = 0; index < history.ageNanos().length; index++) {
+      merged.add(
+          new TimedDeparture(
+              convertAge(history.ageNanos()[index], nowNanos), history.departures().get(index)));
+    }
+    merged.sort(Comparator.comparingLong(TimedDeparture::timeNanos));
     records.clear();
-    horizonNanos = nowNanos;
+    merged.forEach(timed -> add(timed.departure(), timed.timeNanos()));
+  }
+
+  private static long convertAge(long ageNanos, long nowNanos) {
+    return nowNanos - (long) (MIN_CLOCK_RATE_RATIO * ageNanos);
   }
 
   public long getHorizonNanos() {

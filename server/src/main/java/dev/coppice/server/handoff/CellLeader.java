@@ -147,7 +147,12 @@ public final class CellLeader implements LeaderRole {
   private void proposeActivation(HandoffActivate activate, Request request) {
     boolean hadLeaves = cell.getRegions().leafIds().length > 0;
     replica.propose(
-        new Activate(activate.attempt(), activate.chunkCount(), activate.transfer()).encode(),
+        new Activate(
+                activate.attempt(),
+                activate.chunkCount(),
+                activate.transfer(),
+                activate.departures())
+            .encode(),
         reply -> {
           request.reply(reply);
           if (!isClosed && hadLeaves) {

@@ -203,7 +203,13 @@ final class DonorDriver {
       sendChunk(tail.remove(), MAX_PENDING_CHUNK_COUNT, this::copyTail);
     } else {
       LeafTransfer transfer = requireNonNull(requireNonNull(cell.getOutgoing()).transfer());
-      pipeline.send(new HandoffActivate(recipientLabel, attempt, chunkCount, transfer));
+      pipeline.send(
+          new HandoffActivate(
+              recipientLabel,
+              attempt,
+              chunkCount,
+              transfer,
+              cell.getDepartures().createHistory(context.nanoTime())));
       pipeline.whenPendingBelow(
           1, () -> checkState(false, "an activation was merely accepted", attempt));
     }

@@ -123,7 +123,11 @@ public sealed interface NodeMessage extends Message {
 
   /** Makes the recipient the owner, provided that it has staged {@code chunkCount} chunks. */
   record HandoffActivate(
-      long groupId, HandoffAttempt attempt, int chunkCount, LeafTransfer transfer)
+      long groupId,
+      HandoffAttempt attempt,
+      int chunkCount,
+      LeafTransfer transfer,
+      DepartureHistory departures)
       implements LeaderRequest {}
 
   /** Asks the donor whether a handoff is still open; the answer is accepted or refused. */
