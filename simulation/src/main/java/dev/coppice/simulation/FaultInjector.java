@@ -224,11 +224,15 @@ final class FaultInjector {
       return false;
     }
     String name = events.choose(names);
-    int offset = fault == Fault.CORRUPT_OPEN_SEGMENT ? 0 : random.nextInt((int) disk.getSize(name));
+    if (fault == Fault.CORRUPT_OPEN_SEGMENT) {
+      victim.corruptOpenSegment(name);
+      return true;
+    }
+    int offset = random.nextInt((int) disk.getSize(name));
     environment.trace("file=" + name + " offset=" + offset);
     if (fault == Fault.CORRUPT_LOG) {
       restartWithDisk(victim, disk, downtimeNanos);
-    } else if (fault == Fault.CORRUPT_SEGMENT) {
+    } else {
       victim.crash(downtimeNanos, /* isPowerLoss= */ false);
     }
     disk.corruptByte(name, offset);

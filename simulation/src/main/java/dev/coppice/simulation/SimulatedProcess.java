@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The owner thread of one run of a node or client. Its clock has its own origin and drift. */
@@ -19,6 +20,10 @@ final class SimulatedProcess implements Scheduler {
   private final Queue<Runnable> inputTasks = new ArrayDeque<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private Runnable turnListener = () -> {};
+  private Consumer<RuntimeException> exceptionHandler =
+      e -> {
+        throw e;
+      };
   private long clockOffsetNanos;
   private long wallClockOffsetNanos;
   private long busyUntilNanos;
@@ -60,6 +65,20 @@ final class SimulatedProcess implements Scheduler {
     this.turnListener = turnListener;
   }
 
+  /** Sets the handler of uncaught exceptions. By default they fail the run. */
+  void setExceptionHandler(Consumer<RuntimeException> exceptionHandler) {
+    this.exceptionHandler = exceptionHandler;
+  }
+
+  /** Runs {@code task} now, as any thread of this process. */
+  void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      exceptionHandler.accept(e);
+    }
+  }
+
   /** Runs {@code task} in a later turn. Any code may call it. */
   void execute(Runnable task) {
     if (isAlive) {
@@ -96,13 +115,13 @@ final class SimulatedProcess implements Scheduler {
     }
     busyUntilNanos = events.getNowNanos() + TURN_DURATION.drawNanos(random);
     for (int remaining = inputTasks.size(); isAlive && remaining > 0; remaining--) {
-      inputTasks.remove().run();
+      runTask(inputTasks.remove());
     }
     for (int taskCount = 0; isAlive && !deferredTasks.isEmpty(); taskCount++) {
       if (taskCount == MAX_TASKS_PER_TURN) {
         throw new AssertionError("a turn exceeds deferredTaskCount=" + MAX_TASKS_PER_TURN);
       }
-      deferredTasks.remove().run();
+      runTask(deferredTasks.remove());
     }
     if (isAlive) {
       turnListener.run();

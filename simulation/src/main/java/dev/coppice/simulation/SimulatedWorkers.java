@@ -51,8 +51,12 @@ final class SimulatedWorkers implements Workers {
         startNanos - nowNanos,
         () -> {
           if (process.isAlive()) {
-            T result = work.get();
-            events.schedule(durationNanos, () -> process.deliver(() -> onDone.accept(result)));
+            process.runTask(
+                () -> {
+                  T result = work.get();
+                  events.schedule(
+                      durationNanos, () -> process.deliver(() -> onDone.accept(result)));
+                });
           }
         });
   }
