@@ -12,6 +12,7 @@ import tempfile
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 SIMULATION_DIRECTORY = Path(__file__).resolve().parent
 FAILURE_PATTERN = re.compile(r"^FAILED seed=(\d+) scenario=(\w+) (.*)", re.MULTILINE)
@@ -24,6 +25,12 @@ class Edit:
     name: str
     old: str
     new: str
+
+
+class Failure(NamedTuple):
+    seed: int
+    scenario: str
+    symptom: str
 
 
 def find_source(name: str) -> Path:
@@ -44,8 +51,18 @@ def write_mutated_sources(edits: list[Edit], output_directory: Path) -> None:
         path.write_text(edit.new.join(parts))
 
 
-def run_mutant(edits: list[Edit], arguments: argparse.Namespace) -> tuple[int, str, str] | None:
-    """Returns the first failed seed with its scenario and symptom, or None if all seeds pass."""
+def run_seeds(classpath: str, first_seed: int, seed_count: int, arguments: argparse.Namespace) -> Failure | None:
+    """Returns the lowest seed that fails, or None if all pass."""
+    java = [arguments.java_home / "bin/java", *arguments.java_options.split(), "-cp", classpath]
+    runner = ["dev.coppice.simulation.SimulationRunner", str(first_seed), str(seed_count), "--stop-at-failure"]
+    run = subprocess.run([*java, *runner], capture_output=True, text=True, check=False)
+    failures = [Failure(int(seed), *texts) for seed, *texts in FAILURE_PATTERN.findall(run.stdout)]
+    if run.returncode != 0 and not failures:
+        raise ValueError(f"the simulator ended with returncode={run.returncode}:\n{run.stderr}")
+    return min(failures, default=None)
+
+
+def run_mutant(edits: list[Edit], arguments: argparse.Namespace) -> Failure | None:
     with tempfile.TemporaryDirectory() as directory:
         write_mutated_sources(edits, Path(directory))
         javac = [arguments.java_home / "bin/javac", "-proc:none", "--add-modules=jdk.incubator.vector"]
@@ -58,18 +75,10 @@ def run_mutant(edits: list[Edit], arguments: argparse.Namespace) -> tuple[int, s
         )
         if compilation.returncode != 0:
             raise ValueError(f"the mutant does not compile:\n{compilation.stderr}")
-        java = [arguments.java_home / "bin/java", *arguments.java_options.split()]
-        runner = ["dev.coppice.simulation.SimulationRunner", "0", str(arguments.max_seeds), "--stop-at-failure"]
-        run = subprocess.run(
-            [*java, "-cp", f"{directory}:{arguments.classpath}", *runner],
-            capture_output=True,
-            text=True,
-            check=False,
-        )
-    failures = [(int(seed), scenario, symptom) for seed, scenario, symptom in FAILURE_PATTERN.findall(run.stdout)]
-    if run.returncode != 0 and not failures:
-        raise ValueError(f"the simulator ended with returncode={run.returncode}:\n{run.stderr}")
-    return min(failures, default=None)
+        failure = run_seeds(f"{directory}:{arguments.classpath}", 0, arguments.max_seeds, arguments)
+    if failure is not None and run_seeds(arguments.classpath, failure.seed, 1, arguments) is not None:
+        raise ValueError(f"seed={failure.seed} also fails without the mutation")
+    return failure
 
 
 def main() -> int:

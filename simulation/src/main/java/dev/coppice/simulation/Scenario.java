@@ -18,9 +18,11 @@ import java.util.function.Consumer;
  */
 @SuppressWarnings("ImmutableEnumChecker") // The scripts are static methods and the sets are fixed.
 enum Scenario {
-  RANDOM_FAULTS(300, 1, RandomFaultScripts::injectAnyFaults),
+  RANDOM_FAULTS(280, 1, RandomFaultScripts::injectAnyFaults),
   POWER_CUTS(50, 1, RandomFaultScripts::cutPower),
-  LATE_MESSAGES(70, 3, RandomFaultScripts::delayMessages),
+  LATE_MESSAGES(50, 3, RandomFaultScripts::delayMessages),
+  LATE_RETRY(20, 3, LateWriteScripts::delayFirstAttempt),
+  DEPOSED_SHARD_LEADER(20, 4, LateWriteScripts::resumeDeposedShardLeader),
   CORRUPTION(40, 3, RandomFaultScripts::corruptFile),
   FAULT_AT_STEP(200, 4, RebalancingScripts::injectFaultsAtStep),
   REQUESTS_AT_STEPS(40, 3, RebalancingScripts::sendRequestsAtSteps, AVAILABILITY, LOW_LATENCY),

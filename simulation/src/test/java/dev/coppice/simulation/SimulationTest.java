@@ -15,6 +15,8 @@ final class SimulationTest {
     "RANDOM_FAULTS, 40, handoffs_finished snapshots_installed intents_resumed departures_followed",
     "POWER_CUTS, 8, files_torn disk_operations_interrupted fault_cluster_power_loss",
     "LATE_MESSAGES, 16, writes_deduplicated",
+    "LATE_RETRY, 8, writes_deduplicated writes_abandoned",
+    "DEPOSED_SHARD_LEADER, 8, insertions_fenced",
     "CORRUPTION, 16, corrupt_logs_detected corrupt_segments",
     "FAULT_AT_STEP, 40, handoffs_aborted handoffs_resumed stagings_discarded",
     "REQUESTS_AT_STEPS, 4, stalls_at_steps handoff_tail_changes",
