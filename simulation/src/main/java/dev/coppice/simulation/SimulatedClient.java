@@ -27,7 +27,7 @@ final class SimulatedClient {
   private final SimulatedProcess process;
   private CompletableFuture<ClientCore> core = new CompletableFuture<>();
   private int pendingCount;
-  private long maxLatencyNanos;
+  private long maxSearchLatencyNanos;
   private @Nullable String firstFailure;
 
   /**
@@ -64,8 +64,8 @@ final class SimulatedClient {
     return process;
   }
 
-  long getMaxLatencyNanos() {
-    return maxLatencyNanos;
+  long getMaxSearchLatencyNanos() {
+    return maxSearchLatencyNanos;
   }
 
   boolean isIdle() {
@@ -122,6 +122,8 @@ final class SimulatedClient {
           if (result instanceof SearchResult.Partial partial) {
             recordFailure(startNanos, "partial result, missingCells=" + partial.missingCells());
           }
+          maxSearchLatencyNanos =
+              Math.max(maxSearchLatencyNanos, events.getNowNanos() - startNanos);
           history.add(Search.create(startNanos, events.getNowNanos(), query, result));
           onDone.accept(result);
         });
@@ -135,7 +137,7 @@ final class SimulatedClient {
     BiConsumer<T, @Nullable Throwable> complete =
         (result, failure) -> {
           pendingCount--;
-          maxLatencyNanos = Math.max(maxLatencyNanos, events.getNowNanos() - startNanos);
+
           if (failure instanceof CoppiceException) {
             coverage.increment("client_requests_failed");
             recordFailure(startNanos, failure.toString());

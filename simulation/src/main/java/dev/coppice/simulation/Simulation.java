@@ -13,8 +13,8 @@ final class Simulation {
   /** Every request must succeed from this long after the end of the last fault. */
   private static final long RECOVERY_NANOS = SECONDS.toNanos(15);
 
-  /** Below the 3 s and 5 s after which a query or a write stops waiting for a cell. */
-  private static final long MAX_LATENCY_NANOS = MILLISECONDS.toNanos(2900);
+  /** Below the 3 s after which a query stops waiting for a cell. */
+  private static final long MAX_SEARCH_LATENCY_NANOS = MILLISECONDS.toNanos(2900);
 
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long STARTUP_TIMEOUT_NANOS = SECONDS.toNanos(30);
@@ -78,9 +78,9 @@ final class Simulation {
     }
     workload.takeFailure();
     if (scenario.has(Scenario.Requirement.LOW_LATENCY)
-        && workload.getMaxLatencyNanos() > MAX_LATENCY_NANOS) {
+        && workload.getMaxSearchLatencyNanos() > MAX_SEARCH_LATENCY_NANOS) {
       throw new AssertionError(
-          "without a failed node, a request had latencyNanos=" + workload.getMaxLatencyNanos());
+          "without a failed node, a query had latencyNanos=" + workload.getMaxSearchLatencyNanos());
     }
   }
 

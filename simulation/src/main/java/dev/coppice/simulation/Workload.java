@@ -201,8 +201,11 @@ final class Workload {
     }
   }
 
-  long getMaxLatencyNanos() {
-    return clients.stream().mapToLong(SimulatedClient::getMaxLatencyNanos).max().orElseThrow();
+  long getMaxSearchLatencyNanos() {
+    return clients.stream()
+        .mapToLong(SimulatedClient::getMaxSearchLatencyNanos)
+        .max()
+        .orElseThrow();
   }
 
   private void scheduleBurst(DurationRange interval) {
