@@ -27,7 +27,8 @@ final class Simulation {
   final FaultInjector faults;
   final ConvergenceCheck convergence;
 
-  private Simulation(Scenario scenario, long seed, Consumer<String> traceOutput) {
+  /** Forms the cluster and connects the clients. */
+  Simulation(Scenario scenario, long seed, Consumer<String> traceOutput) {
     events = new EventQueue(seed);
     RunParameters parameters = RunParameters.draw(scenario, events.getRandom());
     environment =

@@ -1,0 +1,127 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each rule of {@code RollbackDetector}, on three production nodes. */
+final class RollbackWitnessTest {
+  private static final long DOWNTIME_NANOS = MILLISECONDS.toNanos(100);
+
+  private Simulation simulation;
+  private SimulatedMachine victim;
+  private SimulatedMachine witness;
+  private SimulatedMachine other;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void oldDiskNeverBecomesReady(long seed) {
+    startCluster(seed);
+    long oldNodeId = victim.getNodeId();
+    simulation.faults.saveDisk(victim);
+    writePoints();
+    simulation.faults.inject(Fault.OLD_DISK, victim, DOWNTIME_NANOS);
+
+    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(5))).isTrue();
+    assertThat(getDetectionCount()).isOne();
+    assertThat(victim.getNodeId()).isNotEqualTo(oldNodeId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void intactDiskKeepsItsIdentityAfterPowerLoss(long seed) {
+    startCluster(seed);
+    long nodeId = victim.getNodeId();
+    for (int round = 0; round < 10; round++) {
+      simulation.workload.upsertAll();
+      simulation.events.runFor(MILLISECONDS.toNanos(5 * round));
+      simulation.faults.inject(Fault.POWER_LOSS, victim, DOWNTIME_NANOS);
+      assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(5))).isTrue();
+      assertThat(victim.getNodeId()).isEqualTo(nodeId);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void witnessesRememberAcrossTheirOwnPowerLoss(long seed) {
+    startCluster(seed);
+    simulation.faults.saveDisk(victim);
+    writePoints();
+    simulation.events.runFor(SECONDS.toNanos(1));
+    simulation.faults.inject(Fault.OLD_DISK, victim, 5 * DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.POWER_LOSS, witness, DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.POWER_LOSS, other, DOWNTIME_NANOS);
+
+    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(5))).isTrue();
+    assertThat(getDetectionCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void restartedNodeWaitsWhileNoPeerAnswers(long seed) {
+    startCluster(seed);
+    simulation.faults.inject(Fault.ISOLATION, victim, SECONDS.toNanos(10));
+    simulation.faults.inject(Fault.KILL, victim, DOWNTIME_NANOS);
+
+    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(9))).isFalse();
+    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(3))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void silentWitnessRejectsOldDiskWhenItReturns(long seed) {
+    startCluster(seed);
+    long oldNodeId = victim.getNodeId();
+    // The other node sees nothing newer than the copy, and later forms no majority with the victim.
+    simulation.faults.inject(Fault.ISOLATION, other, SECONDS.toNanos(3));
+    simulation.faults.addRule(
+        (source, destination, type) ->
+            type.equals("RaftBatch") && List.of(source, destination).contains(other.getAddress())
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(20));
+    simulation.events.runFor(DOWNTIME_NANOS);
+    simulation.faults.saveDisk(victim);
+    simulation.workload.upsertAll();
+    simulation.events.runFor(MILLISECONDS.toNanos(2900));
+    simulation.faults.addRule(
+        (_, _, type) -> type.equals("NodeReport") ? Rule.DROP : 0, SECONDS.toNanos(15));
+    simulation.faults.inject(Fault.OLD_DISK, victim, DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.ISOLATION, witness, SECONDS.toNanos(5));
+
+    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(1))).isFalse();
+    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(2))).isTrue();
+    assertThat(victim.getNodeId()).isEqualTo(oldNodeId);
+    // The question to the witness has expired by the time it returns, so it must object unasked.
+    assertThat(simulation.events.runUntil(() -> getDetectionCount() == 1, SECONDS.toNanos(10)))
+        .isTrue();
+  }
+
+  /** Uses the first seed from {@code 100 * seed} on that gives three nodes. */
+  private void startCluster(long seed) {
+    long candidateSeed = 100 * seed;
+    do {
+      simulation = new Simulation(Scenario.LOST_DISK, candidateSeed++, _ -> {});
+    } while (simulation.cluster.getMachines().size() != 3);
+    writePoints();
+    simulation.convergence.waitUntilConverged();
+    victim = simulation.cluster.getMachines().get((int) seed);
+    witness = simulation.cluster.getMachines().get((int) (seed + 1) % 3);
+    other = simulation.cluster.getMachines().get((int) (seed + 2) % 3);
+  }
+
+  private void writePoints() {
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("without a fault");
+    simulation.events.runFor(SECONDS.toNanos(1));
+  }
+
+  private long getDetectionCount() {
+    return simulation.environment.coverage().getCount("rollbacks_detected");
+  }
+}
