@@ -1,6 +1,6 @@
 # Departure horizon
 
-This was decided by reasoning. The alternatives were not built or measured.
+Keeping the records out of the replicated state was decided by reasoning; that alternative was not built.
 
 **Problem.** While a point moves between cells, a query can scan the new cell before the insertion and the old cell after
 the removal, and miss the point.
@@ -11,9 +11,14 @@ each. By estimate, checking them all would cost as much as a cell scan. Snapshot
 
 **Choice, a deviation from that design.** Only a removal after the query's start matters. Each replica keeps records in
 memory, stamped with its own clock, and searches back only as far as the query's age plus an allowance for transit. It
-keeps 5 s or 20,000 records. The *horizon* is the time since which the records are complete; eviction, a restart, a snapshot
-or a change of ownership advances it. A query with several scans that is older than a horizon restarts, with a larger
-allowance. A move within one cell needs no record, because a scan reads the cell atomically.
+keeps 5 s or 20,000 records. The *horizon* is the time since which the records are complete; eviction, a restart or a snapshot
+advances it. A query with several scans that is older than a horizon restarts, with a larger
+allowance. A move within one cell normally needs no record, because a scan reads the cell atomically.
 
-**Costs.** Queries in flight across a handoff run twice. A query that always outlasts the horizon fails at its deadline.
+**What failed.** At first a change of ownership also advanced the horizon. A query over all cells then never finished
+during a series of handoffs: 4 of 12 `SPLIT_BURST` [simulation](simulation.md) seeds failed a query at its deadline, and 28%
+of the queries restarted. The donor's leader now sends its records, as ages, with `Activate`, and a cell records moves
+within itself for 5 s after it has acquired leaves. None of 24 seeds failed, and 0.6% of the queries restarted.
+
+**Costs.** `Activate` carries up to 256 KiB of vectors. A query that always outlasts the horizon fails at its deadline.
 Comparing durations across nodes assumes clock rates within 5%.

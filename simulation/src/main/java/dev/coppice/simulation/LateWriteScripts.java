@@ -31,6 +31,13 @@ final class LateWriteScripts {
       simulation.faults.inject(Fault.CONNECTION_RESET, machine, DELAY_NANOS + SECONDS.toNanos(1));
     }
     events.runFor(SECONDS.toNanos(1));
+    if (events.getRandom().nextBoolean()) {
+      // The shards forget the request once its client has completed enough later ones.
+      for (int count = 12 * simulation.environment.parameters().clientCount(); count > 0; count--) {
+        simulation.workload.deleteHalf();
+        simulation.workload.waitForRequests();
+      }
+    }
     overwriteAndHandOff(simulation);
   }
 
