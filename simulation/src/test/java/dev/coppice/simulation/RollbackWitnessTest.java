@@ -19,8 +19,8 @@ final class RollbackWitnessTest {
   private SimulatedMachine other;
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2})
-  void oldDiskNeverBecomesReady(long seed) {
+  @ValueSource(ints = {0, 1, 2})
+  void oldDiskNeverBecomesReady(int seed) {
     startCluster(seed);
     long oldNodeId = victim.getNodeId();
     simulation.faults.saveDisk(victim);
@@ -33,13 +33,13 @@ final class RollbackWitnessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2})
-  void intactDiskKeepsItsIdentityAfterPowerLoss(long seed) {
+  @ValueSource(ints = {0, 1, 2})
+  void intactDiskKeepsItsIdentityAfterPowerLoss(int seed) {
     startCluster(seed);
     long nodeId = victim.getNodeId();
     for (int round = 0; round < 10; round++) {
       simulation.workload.upsertAll();
-      simulation.events.runFor(MILLISECONDS.toNanos(5 * round));
+      simulation.events.runFor(MILLISECONDS.toNanos(5L * round));
       simulation.faults.inject(Fault.POWER_LOSS, victim, DOWNTIME_NANOS);
       assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(5))).isTrue();
       assertThat(victim.getNodeId()).isEqualTo(nodeId);
@@ -47,8 +47,8 @@ final class RollbackWitnessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2})
-  void witnessesRememberAcrossTheirOwnPowerLoss(long seed) {
+  @ValueSource(ints = {0, 1, 2})
+  void witnessesRememberAcrossTheirOwnPowerLoss(int seed) {
     startCluster(seed);
     simulation.faults.saveDisk(victim);
     writePoints();
@@ -62,8 +62,8 @@ final class RollbackWitnessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2})
-  void restartedNodeWaitsWhileNoPeerAnswers(long seed) {
+  @ValueSource(ints = {0, 1, 2})
+  void restartedNodeWaitsWhileNoPeerAnswers(int seed) {
     startCluster(seed);
     simulation.faults.inject(Fault.ISOLATION, victim, SECONDS.toNanos(10));
     simulation.faults.inject(Fault.KILL, victim, DOWNTIME_NANOS);
@@ -73,8 +73,8 @@ final class RollbackWitnessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2})
-  void silentWitnessRejectsOldDiskWhenItReturns(long seed) {
+  @ValueSource(ints = {0, 1, 2})
+  void silentWitnessRejectsOldDiskWhenItReturns(int seed) {
     startCluster(seed);
     long oldNodeId = victim.getNodeId();
     // The other node sees nothing newer than the copy, and later forms no majority with the victim.
@@ -103,16 +103,16 @@ final class RollbackWitnessTest {
   }
 
   /** Uses the first seed from {@code 100 * seed} on that gives three nodes. */
-  private void startCluster(long seed) {
-    long candidateSeed = 100 * seed;
+  private void startCluster(int seed) {
+    long candidateSeed = 100L * seed;
     do {
       simulation = new Simulation(Scenario.LOST_DISK, candidateSeed++, _ -> {});
     } while (simulation.cluster.getMachines().size() != 3);
     writePoints();
     simulation.convergence.waitUntilConverged();
-    victim = simulation.cluster.getMachines().get((int) seed);
-    witness = simulation.cluster.getMachines().get((int) (seed + 1) % 3);
-    other = simulation.cluster.getMachines().get((int) (seed + 2) % 3);
+    victim = simulation.cluster.getMachines().get(seed);
+    witness = simulation.cluster.getMachines().get((seed + 1) % 3);
+    other = simulation.cluster.getMachines().get((seed + 2) % 3);
   }
 
   private void writePoints() {

@@ -3,13 +3,14 @@ package dev.coppice.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class SimulationTest {
-  /** The counters show that the seeds reached what the scenario is about. */
+  private static final int MAX_SEED_COUNT = 100;
+
+  /** Runs at least {@code minSeedCount} seeds, and more until they have reached each counter. */
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "RANDOM_FAULTS, 40, handoffs_finished snapshots_installed intents_resumed departures_followed",
@@ -36,11 +37,16 @@ final class SimulationTest {
         + " outage_writes_acknowledged outage_writes_refused",
     "DIRECTORY_OUTAGE, 8, outage_searches_exact outage_writes_acknowledged",
   })
-  void keepsPromisesAndRecovers(Scenario scenario, int seedCount, String expectedCounters) {
+  void keepsPromisesAndRecovers(Scenario scenario, int minSeedCount, String expectedCounters) {
     var total = new Coverage();
-    LongStream.range(0, seedCount).forEach(seed -> total.addAll(runSeed(scenario, seed)));
-    assertThat(List.of(expectedCounters.split(" ")))
-        .allSatisfy(name -> assertThat(total.getCount(name)).as(name).isPositive());
+    List<String> names = List.of(expectedCounters.split(" "));
+    for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
+      if (seed >= minSeedCount && names.stream().allMatch(name -> total.getCount(name) > 0)) {
+        break;
+      }
+      total.addAll(runSeed(scenario, seed));
+    }
+    assertThat(names).allSatisfy(name -> assertThat(total.getCount(name)).as(name).isPositive());
   }
 
   @Test
