@@ -1,10 +1,15 @@
 package dev.coppice.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.message.ClientMessage.DrainRequest;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.Operator.Order;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 
 /** Scripts whose faults occur at random times, under traffic and rebalancing. */
@@ -18,6 +23,9 @@ final class RandomFaultScripts {
 
   /** Restarted nodes exchange their WAL positions within this time. */
   private static final long WITNESS_NANOS = MILLISECONDS.toNanos(2000);
+
+  private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(120);
+  private static final int MAX_DRAIN_ATTEMPT_COUNT = 5;
 
   /** The messages whose late arrival could overwrite, revive or hide a point. */
   private static final List<String> DANGEROUS_TYPES =
@@ -97,6 +105,43 @@ final class RandomFaultScripts {
         simulation.cluster.chooseMachine(),
         events.draw(FAULT_DURATION));
     events.runFor(events.draw(PHASE_DURATION) / 3);
+  }
+
+  /** Adds a node and drains another under faults. The drain must complete once they end. */
+  static void replaceNode(Simulation simulation) {
+    EventQueue events = simulation.events;
+    SimulatedMachine drained = simulation.cluster.chooseMachine();
+    simulation.cluster.addMachine();
+    setDraining(simulation, drained, true);
+    injectFaults(
+        simulation,
+        List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.ISOLATION, Fault.SLOW_LINK));
+    simulation.operator.stop();
+    simulation.workload.stop();
+    simulation.faults.waitUntilEnded();
+    events.waitUntilResolved(
+        () ->
+            drained.isReady() && drained.getReplicas().stream().noneMatch(Replica::isServing)
+                ? null
+                : drained.getAddress() + " is not drained",
+        DRAIN_TIMEOUT_NANOS);
+    simulation.environment.coverage().increment("drains_completed");
+    setDraining(simulation, drained, false);
+  }
+
+  private static void setDraining(
+      Simulation simulation, SimulatedMachine machine, boolean isDraining) {
+    var isAccepted = new AtomicBoolean();
+    for (int attempt = 0; !isAccepted.get(); attempt++) {
+      if (attempt == MAX_DRAIN_ATTEMPT_COUNT) {
+        throw new AssertionError("the directory does not accept isDraining=" + isDraining);
+      }
+      simulation.operator.call(
+          machine.getAddress(),
+          new DrainRequest(machine.getAddress(), isDraining),
+          reply -> isAccepted.set(reply instanceof OkReply));
+      simulation.events.runUntil(isAccepted::get, MILLISECONDS.toNanos(2000));
+    }
   }
 
   /**

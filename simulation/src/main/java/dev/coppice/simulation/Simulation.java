@@ -16,6 +16,7 @@ final class Simulation {
   /** Below the 3 s after which a query stops waiting for a cell. */
   private static final long MAX_SEARCH_LATENCY_NANOS = MILLISECONDS.toNanos(2900);
 
+  private static final DurationRange FOUNDING_DELAY = new DurationRange(1, 300);
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long STARTUP_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
@@ -36,6 +37,9 @@ final class Simulation {
             parameters, events, new SimulatedNetwork(events), new Coverage(), traceOutput);
     environment.trace(scenario + " " + parameters);
     cluster = new SimulatedCluster(environment);
+    if (scenario == Scenario.POWER_CUTS) {
+      cutPowerDuringFounding();
+    }
     events.waitUntilResolved(
         () ->
             cluster.getReadyMachines().size() == parameters.nodeCount()
@@ -63,6 +67,13 @@ final class Simulation {
       throw e;
     }
     return simulation.collectCoverage(scenario);
+  }
+
+  private void cutPowerDuringFounding() {
+    for (int count = 0; count < 3; count++) {
+      events.runFor(events.draw(FOUNDING_DELAY));
+      cluster.chooseMachine().crash(events.draw(FOUNDING_DELAY), /* isPowerLoss= */ true);
+    }
   }
 
   private void runScript(Scenario scenario) {

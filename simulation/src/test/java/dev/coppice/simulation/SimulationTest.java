@@ -19,6 +19,7 @@ final class SimulationTest {
     "LATE_RETRY, 8, writes_deduplicated writes_abandoned",
     "DEPOSED_SHARD_LEADER, 8, insertions_fenced",
     "CORRUPTION, 16, corrupt_logs_detected corrupt_segments",
+    "NODE_REPLACEMENT, 4, drains_completed",
     "FAULT_AT_STEP, 40, handoffs_aborted handoffs_resumed stagings_discarded",
     "REQUESTS_AT_STEPS, 4, stalls_at_steps handoff_tail_changes",
     "OVERLAPPING_ORDERS, 4, handoffs_finished snapshots_installed",
