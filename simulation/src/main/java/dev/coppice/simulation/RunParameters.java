@@ -42,12 +42,14 @@ record RunParameters(
     do {
       nodeCount = NODE_COUNTS.get(random.nextInt(NODE_COUNTS.size()));
     } while (nodeCount < scenario.getMinNodeCount() && scenario.getMinNodeCount() < 7);
-    int idCount = scenario.has(Requirement.MANY_POINTS) ? 200 : 24 << random.nextInt(3);
+    boolean isLarge = scenario.has(Requirement.PRODUCTION_SIZE);
+    int smallIdCount = scenario.has(Requirement.MANY_POINTS) ? 200 : 24 << random.nextInt(3);
+    int idCount = isLarge ? 4 * scenario.getMinNodeCount() : smallIdCount;
     var settings =
         new ClusterSettings(
             random.nextInt(10) == 0 ? random.nextInt(5, 20) : random.nextInt(1, 5),
-            random.nextInt(1, 4),
-            Math.max(12, idCount / random.nextInt(1, 6)),
+            isLarge ? ClusterSettings.DEFAULT_SHARD_COUNT : random.nextInt(1, 4),
+            isLarge ? 12 : Math.max(12, idCount / random.nextInt(1, 6)),
             true,
             random.nextBoolean());
     boolean hasChurn = !scenario.has(Requirement.NO_PLANNER_CHURN) && random.nextInt(3) == 0;

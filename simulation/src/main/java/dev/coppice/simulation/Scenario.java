@@ -6,6 +6,7 @@ import static dev.coppice.simulation.Scenario.Requirement.LONG_LOG;
 import static dev.coppice.simulation.Scenario.Requirement.LOW_LATENCY;
 import static dev.coppice.simulation.Scenario.Requirement.MANY_POINTS;
 import static dev.coppice.simulation.Scenario.Requirement.NO_PLANNER_CHURN;
+import static dev.coppice.simulation.Scenario.Requirement.PRODUCTION_SIZE;
 
 import java.util.Arrays;
 import java.util.Set;
@@ -40,7 +41,9 @@ enum Scenario {
   FULL_DISK(20, 3, AvailabilityScripts::fillOneDisk, AVAILABILITY),
   INVALID_VALUES(5, 1, AvailabilityScripts::sendInvalidValues, AVAILABILITY),
   CELL_OUTAGE(25, 5, MajorityOutage::stopCell, AVAILABILITY, NO_PLANNER_CHURN),
-  DIRECTORY_OUTAGE(10, 9, MajorityOutage::stopDirectory, AVAILABILITY, NO_PLANNER_CHURN);
+  DIRECTORY_OUTAGE(10, 9, MajorityOutage::stopDirectory, AVAILABILITY, NO_PLANNER_CHURN),
+  /** Runs only by name, because one seed takes minutes. */
+  LARGE_CLUSTER(0, 1000, RandomFaultScripts::injectAnyFaults, PRODUCTION_SIZE);
 
   /** What a scenario needs of the run. */
   enum Requirement {
@@ -56,6 +59,8 @@ enum Scenario {
     /** Leaders retain enough entries that a healthy follower needs no snapshot. */
     LONG_LOG,
     MANY_POINTS,
+    /** The default number of ID shards, and about one cell per two nodes. */
+    PRODUCTION_SIZE,
     /** A few hundred queries per second saturate a node. */
     EXPENSIVE_SCANS
   }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The machines of a run, and a global view of their state that no node has. */
 final class SimulatedCluster {
+  private static final int MAX_SEED_COUNT = 9;
+
   private final Environment environment;
   private final List<String> seeds;
   private final List<SimulatedMachine> machines = new ArrayList<>();
@@ -23,10 +25,12 @@ final class SimulatedCluster {
   SimulatedCluster(Environment environment) {
     this.environment = environment;
     seeds =
-        IntStream.range(0, environment.parameters().nodeCount())
+        IntStream.range(0, Math.min(MAX_SEED_COUNT, environment.parameters().nodeCount()))
             .mapToObj(SimulatedCluster::createAddress)
             .toList();
-    seeds.forEach(_ -> addMachine());
+    while (machines.size() < environment.parameters().nodeCount()) {
+      addMachine();
+    }
   }
 
   SimulatedMachine addMachine() {
