@@ -42,6 +42,9 @@ final class MaintenancePolicy {
   /** Merges four segments of equal size. */
   private static final double MIN_SEARCHED_MERGE_RATIO = 0.4;
 
+  /** A rewrite of more than this many flushes is large. */
+  private static final int SMALL_REWRITE_FLUSH_COUNT = 4;
+
   private static final int EARLY_FLUSH_DIVISOR = 32;
 
   private final boolean isSearchable;
@@ -52,6 +55,7 @@ final class MaintenancePolicy {
 
   private long scanCountAtLastFlush;
   private boolean expectsSearches;
+  private long maxRewriteRowCount = Long.MAX_VALUE;
 
   /** Scans per row of the last flush. */
   private double scansPerWrite = Double.POSITIVE_INFINITY;
@@ -67,6 +71,13 @@ final class MaintenancePolicy {
 
   void expectSearches() {
     expectsSearches = true;
+  }
+
+  void setDefersLargeRewrites(boolean defersLargeRewrites) {
+    maxRewriteRowCount =
+        defersLargeRewrites
+            ? (long) SMALL_REWRITE_FLUSH_COUNT * options.flushRowCount()
+            : Long.MAX_VALUE;
   }
 
   /** Returns the next rewrite, or null. Every member must have a live row. */
@@ -98,7 +109,8 @@ final class MaintenancePolicy {
     }
     for (StoreMember member : members) {
       boolean isWasteful =
-          member.deletions.getCount() >= mode.maxDeletedFraction * member.source.getRowCount();
+          member.deletions.getCount() >= mode.maxDeletedFraction * member.source.getRowCount()
+              && member.getLiveRowCount() <= maxRewriteRowCount;
       if (!member.isBuffer() && (isWasteful || (needsCodes && !member.hasCodes()))) {
         return new Plan(List.of(member), needsCodes || member.hasCodes());
       }
@@ -166,6 +178,9 @@ final class MaintenancePolicy {
     int chosenCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
       int size = candidates.get(index).getLiveRowCount();
+      if (rowCount + size > maxRewriteRowCount) {
+        break;
+      }
       if (rowCount + size > options.maxSegmentRowCount()) {
         // The result is more than half the limit, so it is never merged again.
         return candidates.subList(0, index);

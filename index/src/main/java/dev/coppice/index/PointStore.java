@@ -177,6 +177,14 @@ public final class PointStore {
   }
 
   /**
+   * Sets whether {@link #startMaintenance} postpones merges and compactions of more than a few
+   * flushes' worth of rows. Flushes, and the building of missing codes, are never postponed.
+   */
+  public void setDefersLargeRewrites(boolean defersLargeRewrites) {
+    policy.setDefersLargeRewrites(defersLargeRewrites);
+  }
+
+  /**
    * Returns the next flush, merge or compaction; null if there is none or one is outstanding. Call
    * it after writes, after {@link #finishMaintenance} and periodically: how often the store is
    * scanned also decides what is worth doing.

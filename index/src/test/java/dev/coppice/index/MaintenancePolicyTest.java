@@ -53,6 +53,22 @@ class MaintenancePolicyTest {
     assertThat(writtenRowCount).isLessThan(20 * 5000);
   }
 
+  @Test
+  void deferralPostponesLargeRewritesButNotFlushes() {
+    var store = new PointStore(DIMENSION, true, catalog, new StoreOptions(64, 8192));
+    store.setDefersLargeRewrites(true);
+    for (int first = 0; first < 2048; first += 64) {
+      insertRows(store, sampler, first, 64);
+      runMaintenance(store, true);
+      assertThat(store.getBufferedRowCount()).isZero();
+    }
+    assertThat(storage.getFileIds()).hasSize(2048 / 256);
+
+    store.setDefersLargeRewrites(false);
+    runMaintenance(store, true);
+    assertThat(storage.getFileIds()).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deletionReclaimsSpace(boolean isSearchable) {

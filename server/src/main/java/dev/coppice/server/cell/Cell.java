@@ -69,6 +69,7 @@ public final class Cell implements StateMachine {
   private static final Message ACTIVATED = new HandoffReply(HandoffStatus.ACTIVATED);
 
   private final NodeContext context;
+  private final ReplicaStagger stagger;
   private final long label;
   private final int dimension;
   private final PointStore points;
@@ -93,6 +94,7 @@ public final class Cell implements StateMachine {
   public Cell(NodeContext context, long label, byte[] encodedMetadata, List<PointStore> stores) {
     this.context = context;
     this.label = label;
+    stagger = new ReplicaStagger(context, label);
     dimension = context.getSettings().dimension();
     departures = new DepartureLog(context.nanoTime());
     points = stores.isEmpty() ? context.createStore(true) : stores.get(0);
@@ -108,7 +110,7 @@ public final class Cell implements StateMachine {
       isRetired = metadata.isRetired();
     }
     if (outgoing != null && !outgoing.isSealed()) {
-      movingPoints = new MovingPoints(context, points, regions, outgoing.movedLeafIds());
+      movingPoints = classifyPoints(outgoing.movedLeafIds());
     }
     publishFacts();
   }
@@ -194,10 +196,23 @@ public final class Cell implements StateMachine {
     return outgoing != null || incoming != null;
   }
 
+  /**
+   * A merge during a handoff would make the seal classify its points again, on the owner thread.
+   */
+  @Override
+  public boolean defersLargeRewrites() {
+    return movingPoints != null || !stagger.isInSlot();
+  }
+
   @Override
   public void close() {
     releaseMovingPoints();
     StateMachine.super.close();
+  }
+
+  private MovingPoints classifyPoints(long[] movedLeafIds) {
+    return new MovingPoints(
+        context, points, regions, movedLeafIds, stagger.chooseStartDelayNanos());
   }
 
   private Message applyWrite(Write write) {
@@ -254,7 +269,7 @@ public final class Cell implements StateMachine {
         "a moved leaf is not owned (label, movedLeafIds)",
         label,
         movedLeafIds);
-    movingPoints = new MovingPoints(context, points, regions, movedLeafIds);
+    movingPoints = classifyPoints(movedLeafIds);
     return ACCEPTED;
   }
 

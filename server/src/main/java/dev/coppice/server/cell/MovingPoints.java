@@ -6,6 +6,7 @@ import dev.coppice.index.Selection;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Classifies a donor's points in the background as soon as a handoff begins, so that applying the
@@ -14,11 +15,17 @@ import java.util.function.Predicate;
 public final class MovingPoints {
   private final PointStore store;
   private final Predicate<float[]> predicate;
-  private final Selection selection;
-  private boolean isPrepared;
+  private @Nullable Selection selection;
+  private boolean isClassifying;
   private boolean isReleased;
 
-  MovingPoints(NodeContext context, PointStore store, CellRegions regions, long[] movedLeafIds) {
+  /** The classification starts after {@code delayNanos}, so that replicas can take turns. */
+  MovingPoints(
+      NodeContext context,
+      PointStore store,
+      CellRegions regions,
+      long[] movedLeafIds,
+      long delayNanos) {
     this.store = store;
     predicate =
         LeafSelector.create(
@@ -26,21 +33,7 @@ public final class MovingPoints {
             regions.pathNodes(),
             regions.leafIds(),
             movedLeafIds);
-    selection = store.select(predicate);
-    context
-        .workers()
-        .submit(
-            Workers.Lane.COPY,
-            () -> {
-              selection.precompute();
-              return true;
-            },
-            _ -> {
-              isPrepared = true;
-              if (isReleased) {
-                selection.release();
-              }
-            });
+    context.scheduler().schedule(delayNanos, () -> classify(context));
   }
 
   /** Returns the thread-safe test of whether one of the cell's vectors moves. */
@@ -49,13 +42,39 @@ public final class MovingPoints {
   }
 
   PointStore extract() {
+    if (selection == null) {
+      selection = store.select(predicate);
+    }
     return store.extract(selection);
   }
 
   void release() {
     isReleased = true;
-    if (isPrepared) {
+    if (selection != null && !isClassifying) {
       selection.release();
     }
+  }
+
+  private void classify(NodeContext context) {
+    if (isReleased) {
+      return;
+    }
+    Selection started = store.select(predicate);
+    selection = started;
+    isClassifying = true;
+    context
+        .workers()
+        .submit(
+            Workers.Lane.COPY,
+            () -> {
+              started.precompute();
+              return true;
+            },
+            _ -> {
+              isClassifying = false;
+              if (isReleased) {
+                started.release();
+              }
+            });
   }
 }

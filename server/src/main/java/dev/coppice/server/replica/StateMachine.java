@@ -18,6 +18,11 @@ public interface StateMachine {
   /** Returns whether the state needs a leader to finish something, even if no request arrives. */
   boolean hasUnfinishedWork();
 
+  /** Returns whether large merges of the stores should wait. It must not stay true for long. */
+  default boolean defersLargeRewrites() {
+    return false;
+  }
+
   /** Releases the stores. */
   default void close() {
     getStores().forEach(PointStore::close);

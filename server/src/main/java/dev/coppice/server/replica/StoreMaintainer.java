@@ -87,13 +87,15 @@ final class StoreMaintainer {
       if (replica.isClosed()) {
         continue;
       }
+      boolean isDeferring = replica.getMachine().defersLargeRewrites();
       for (PointStore store : replica.getMachine().getStores()) {
+        store.setDefersLargeRewrites(isDeferring);
         MaintenanceTask task = store.startMaintenance(isIdle);
         if (task != null) {
           runTask(replica, store, task, writeNanos);
         }
       }
-      if (!isIdle) {
+      if (!isIdle || isDeferring) {
         lastWriteNanos.put(replica, writeNanos);
       }
     }

@@ -1,0 +1,42 @@
+package dev.coppice.server.cell;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.server.runtime.NodeContext;
+
+/**
+ * Spreads the expensive background work of a cell with read replicas over time. Replicas apply the
+ * same log, so they would otherwise all slow down at once and leave routers no better choice.
+ */
+final class ReplicaStagger {
+  private static final long PERIOD_NANOS = SECONDS.toNanos(10);
+  private static final long SLOT_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_START_DELAY_NANOS = SECONDS.toNanos(2);
+
+  private final NodeContext context;
+  private final long label;
+  private final long phaseNanos;
+
+  ReplicaStagger(NodeContext context, long label) {
+    this.context = context;
+    this.label = label;
+    phaseNanos = context.scheduler().getRandom().nextLong(PERIOD_NANOS);
+  }
+
+  /** Returns whether this replica may start recurring work now. */
+  boolean isInSlot() {
+    return !hasReadReplicas()
+        || Math.floorMod(context.nanoTime() + phaseNanos, PERIOD_NANOS) < SLOT_NANOS;
+  }
+
+  /** Returns how long this replica should wait with work that one log entry starts on all. */
+  long chooseStartDelayNanos() {
+    return hasReadReplicas() ? context.scheduler().getRandom().nextLong(MAX_START_DELAY_NANOS) : 0;
+  }
+
+  private boolean hasReadReplicas() {
+    Placement placement = context.map().getPlacement(label);
+    return placement != null && placement.learnerNodeIds().length > 0;
+  }
+}
