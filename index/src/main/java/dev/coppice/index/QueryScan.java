@@ -2,7 +2,7 @@ package dev.coppice.index;
 
 /** The state of one query during a search. Reused from search to search. */
 final class QueryScan {
-  private static final int MIN_BLOCK_LIMIT = 8;
+  private static final int MIN_BLOCK_LIMIT = 16;
   private static final int MAX_BLOCK_LIMIT = 1 << 20;
 
   private final PartQueue parts = new PartQueue();
@@ -74,6 +74,6 @@ final class QueryScan {
   }
 
   void raiseBlockLimit() {
-    blockLimit = Math.min(MAX_BLOCK_LIMIT, 4 * blockLimit);
+    blockLimit = Math.min(MAX_BLOCK_LIMIT, 16 * blockLimit);
   }
 }

@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
  * <p>The grouping affects only speed, so overflow and NaN need only leave it terminating.
  */
 final class Partitioner {
-  private static final int MAX_PART_ROW_COUNT = 16_384;
+  private static final int MAX_PART_ROW_COUNT = 32_768;
   private static final int MAX_PART_COMPONENT_COUNT = 1 << 22;
   private static final int MIN_PART_ROW_COUNT = 96;
   private static final int SAMPLE_COUNT = 256;
