@@ -84,7 +84,7 @@ class SearcherTest {
   void matchesLinearScanOnFullBatchOfStagedCodes() {
     var store = new PointStore(64, true, catalog);
     Supplier<float[]> sampler = VectorFamily.DECAYING.createSampler(64, 2, SEED);
-    List<Row> rows = insertRows(store, sampler, 0, 6000);
+    List<Row> rows = insertRows(store, sampler, 0, 12_000);
     runMaintenance(store, true);
     var segment = (Segment) store.acquireSnapshot().getViews().getFirst().source();
 

@@ -59,7 +59,7 @@ enum VectorFamily {
                 }
                 yield value * spectrum[index];
               }
-              case DECAYING -> center[index] + noise / Math.sqrt(index + 1.0);
+              case DECAYING -> center[index] + (index < 40 ? Math.pow(0.95, index) : 0.01) * noise;
               case HEAVY_TAILS ->
                   center[index] + Math.exp(normal) * Math.pow(noise, 3) / (index + 1);
               case LATTICE -> Math.rint(0.6 * noise);
