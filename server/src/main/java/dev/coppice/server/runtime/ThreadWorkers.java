@@ -105,7 +105,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public int getParallelism(Lane lane) {
     return switch (lane) {
-      case SCAN -> Math.max(1, coreCount - 1);
+      case SCAN -> coreCount;
       case LOG -> 1;
       case COPY -> 4;
       // At least two, so that file I/O does not wait behind a build.
