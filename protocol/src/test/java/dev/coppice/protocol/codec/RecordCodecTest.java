@@ -32,6 +32,26 @@ class RecordCodecTest {
 
   record Version2(int count, long[] ids, @Nullable Leaf leaf) {}
 
+  record Empty() {}
+
+  private record Primitives(
+      boolean flag,
+      byte tiny,
+      short small,
+      char letter,
+      int count,
+      long id,
+      float ratio,
+      double weight) {}
+
+  record Positive(int count) {
+    Positive {
+      if (count <= 0) {
+        throw new IllegalArgumentException("count=%d is not positive".formatted(count));
+      }
+    }
+  }
+
   sealed interface Colliding {}
 
   record Aa() implements Colliding {}
@@ -63,6 +83,31 @@ class RecordCodecTest {
     assertThat(RecordCodec.of(Version2.class).decode(bytes))
         .usingRecursiveComparison()
         .isEqualTo(new Version2(7, new long[0], null));
+  }
+
+  @Test
+  void encodesPrimitivesAtFullWidthInLittleEndianOrder() {
+    var codec = RecordCodec.of(Primitives.class);
+    var value = new Primitives(true, (byte) -2, (short) 3, 'a', 5, 6, 1f, -2d);
+    assertThat(codec.encode(value))
+        .asHexString()
+        .isEqualTo("0801FE030061000500000006000000000000000000803F00000000000000C0");
+    assertThat(codec.decode(codec.encode(value))).isEqualTo(value);
+  }
+
+  @Test
+  void givesAppendedPrimitivesZero() {
+    byte[] bytes = RecordCodec.of(Empty.class).encode(new Empty());
+    assertThat(RecordCodec.of(Primitives.class).decode(bytes))
+        .isEqualTo(new Primitives(false, (byte) 0, (short) 0, (char) 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void reportsAFailedConstructorAsMalformed() {
+    byte[] bytes = RecordCodec.of(Version1.class).encode(new Version1(-1));
+    assertThatThrownBy(() -> RecordCodec.of(Positive.class).decode(bytes))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessage("invalid Positive: count=-1 is not positive");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.coppice.server.runtime;
 
-
 /** Makes threads yield the CPU to queries. Only Linux is supported; elsewhere nothing changes. */
 public final class ProcessPriority {
   /** Against a busy thread of normal priority this gets about 30% of a core. */

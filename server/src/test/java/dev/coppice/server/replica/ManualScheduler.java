@@ -10,7 +10,7 @@ import java.util.Random;
 import java.util.random.RandomGenerator;
 
 /** A scheduler in virtual time, whose wall clock starts at 0. */
-final class ManualScheduler implements Scheduler {
+public final class ManualScheduler implements Scheduler {
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -21,7 +21,7 @@ final class ManualScheduler implements Scheduler {
   private long taskCount;
 
   /** Runs the tasks that are due within {@code durationMillis}. */
-  void advanceMillis(long durationMillis) {
+  public void advanceMillis(long durationMillis) {
     long endNanos = nowNanos + MILLISECONDS.toNanos(durationMillis);
     while (!tasks.isEmpty() && tasks.element().dueNanos() <= endNanos) {
       Task task = tasks.remove();

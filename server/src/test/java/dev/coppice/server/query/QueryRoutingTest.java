@@ -1,0 +1,110 @@
+package dev.coppice.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** How the client chooses replicas, and how much it repeats. */
+class QueryRoutingTest {
+  @Test
+  void prefersOneReplicaUntilItIsClearlyMoreLoaded() {
+    var cluster = new ScriptedCluster(2);
+    cluster.searchRepeatedly(0, 1000);
+    ScriptedNode preferred = findBusiestNode(cluster);
+    assertThat(preferred.searchCount).isGreaterThan(600);
+
+    preferred.loadMicros = 5000;
+    preferred.searchCount = 0;
+    cluster.searchRepeatedly(0, 1000);
+    assertThat(preferred.searchCount).isBetween(1, 50);
+  }
+
+  @Test
+  void answersEveryQuerySoonWhenItsReplicaIsPaused() {
+    var cluster = new ScriptedCluster(2);
+    cluster.searchRepeatedly(0, 1000);
+    findBusiestNode(cluster).isPaused = true;
+    var results = cluster.searchRepeatedly(0, 1000);
+    for (int index = 0; index < 100; index++) {
+      results.add(cluster.search(0));
+    }
+    cluster.scheduler.advanceMillis(25);
+    assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+  }
+
+  @Test
+  void hedgesRarelyWhenRarelyUsedNodesAreAllSlow() {
+    var cluster = new ScriptedCluster(10);
+    cluster.nodes.forEach(node -> node.latencyMillis = 200);
+    for (int index = 0; index < 1000; index++) {
+      var _ = cluster.search(index % 10);
+      cluster.scheduler.advanceMillis(10);
+    }
+    assertThat(cluster.countSearchRequests()).isBetween(1000, 1080);
+  }
+
+  @Test
+  void failsMostQueriesAtOnceDuringAnOverload() {
+    var cluster = new ScriptedCluster(2);
+    cluster.nodes.forEach(node -> node.isOverloaded = true);
+    var results = cluster.searchRepeatedly(0, 1000);
+    cluster.scheduler.advanceMillis(5);
+    assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(cluster.countSearchRequests()).isBetween(1001, 1060);
+  }
+
+  @Test
+  void waitsForNoConnectionInALargeCluster() {
+    var cluster = new ScriptedCluster(200);
+    for (int cell = 0; cell < 40; cell++) {
+      cluster.searchRepeatedly(cell, 20);
+    }
+    long earlierConnectionCount = cluster.countConnections();
+    for (int index = 0; index < 1000; index++) {
+      var result = cluster.search(40 + index % 160);
+      cluster.scheduler.advanceMillis(2);
+      assertThat(result).isCompleted();
+    }
+    assertThat(cluster.countConnections() - earlierConnectionCount).isBetween(40L, 60L);
+  }
+
+  @Test
+  void connectsToMoreReplicasOnlyUnderLoad() {
+    var cluster = new ScriptedCluster(50);
+    for (int cell = 0; cell < 49; cell++) {
+      cluster.searchRepeatedly(cell, 50);
+    }
+    List<ScriptedNode> replicas = cluster.nodes.subList(147, 150);
+    cluster.searchRepeatedly(49, 500);
+    assertThat(replicas).filteredOn(node -> node.searchCount > 0).hasSize(1);
+
+    replicas.forEach(node -> node.loadMicros = 2000);
+    cluster.searchRepeatedly(49, 500);
+    assertThat(replicas).allMatch(node -> node.searchCount > 0);
+  }
+
+  @Test
+  void fetchesANewMapAtOnceOnlyIfItChangesTheRoute() {
+    var cluster = new ScriptedCluster(2);
+    for (int version = 2; version < 10; version++) {
+      cluster.map.publish(List.of(new Placement(2, version, new long[] {4, 5, 6}, new long[0])));
+      cluster.searchRepeatedly(0, 500);
+    }
+    assertThat(cluster.nodes.stream().mapToInt(node -> node.syncCount).sum()).isEqualTo(1);
+
+    cluster.map.publish(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
+    cluster.searchRepeatedly(0, 200);
+    assertThat(cluster.nodes.get(3).searchCount).isPositive();
+  }
+
+  private static ScriptedNode findBusiestNode(ScriptedCluster cluster) {
+    return cluster.nodes.stream()
+        .max(Comparator.comparingInt(node -> node.searchCount))
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,166 @@
+package dev.coppice.server.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.Query;
+import dev.coppice.client.SearchResult;
+import dev.coppice.geometry.Division;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.MapPage;
+import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.replica.ManualScheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A real client in virtual time, and nodes that answer it as the test sets them up. Cell {@code c}
+ * owns the one-dimensional vectors near {@code c} and is on the nodes {@code 3c} to {@code 3c + 2}.
+ */
+final class ScriptedCluster implements Transport {
+  static final int CONNECT_MILLIS = 8;
+
+  final ManualScheduler scheduler = new ManualScheduler();
+  final ClusterMap map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+  final List<ScriptedNode> nodes = new ArrayList<>();
+  private final ClientCore client;
+  private @Nullable Listener listener;
+
+  ScriptedCluster(int cellCount) {
+    for (int index = 0; index < 3 * cellCount; index++) {
+      nodes.add(new ScriptedNode());
+      map.publish(
+          List.of(new NodeRecord(index + 1, 1, String.valueOf(index), "", "", NodeState.UP)));
+    }
+    float[] centers = new float[cellCount];
+    for (int cell = 0; cell < cellCount; cell++) {
+      centers[cell] = cell;
+    }
+    var division = new Division.NearestCenter(centers, cellCount);
+    map.publish(List.of(new Region(new TreeNode(TreeNode.ROOT_ID, 1, 1, division, 1))));
+    for (long label = 1; label <= cellCount; label++) {
+      long[] voters = LongStream.rangeClosed(3 * label - 2, 3 * label).toArray();
+      map.publish(
+          List.of(
+              new Region(TreeNode.createLeaf(label, label)),
+              new Placement(label, 1, voters, new long[0])));
+    }
+    var connecting = ClientCore.connect(scheduler, this, List.of("0"), Duration.ofSeconds(10));
+    scheduler.advanceMillis(100);
+    client = connecting.resultNow();
+  }
+
+  CompletableFuture<SearchResult> search(int cell) {
+    return client.search(Query.create(new float[] {cell}, 1));
+  }
+
+  /** Sends {@code count} queries to {@code cell}, one per millisecond. */
+  List<CompletableFuture<SearchResult>> searchRepeatedly(int cell, int count) {
+    var results = new ArrayList<CompletableFuture<SearchResult>>();
+    while (results.size() < count) {
+      results.add(search(cell));
+      scheduler.advanceMillis(1);
+    }
+    return results;
+  }
+
+  int countSearchRequests() {
+    return nodes.stream().mapToInt(node -> node.searchCount).sum();
+  }
+
+  long countConnections() {
+    return nodes.stream().filter(node -> node.openNanos > 0).count();
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public Connection getConnection(String address) {
+    return nodes.get(Integer.parseInt(address));
+  }
+
+  final class ScriptedNode implements Connection {
+    int latencyMillis = 1;
+    int loadMicros = 100;
+    boolean isOverloaded;
+    boolean isPaused;
+    int searchCount;
+    int syncCount;
+    private long openNanos;
+
+    @Override
+    public void send(Envelope envelope) {
+      if (openNanos == 0) {
+        openNanos = scheduler.nanoTime() + MILLISECONDS.toNanos(CONNECT_MILLIS);
+      }
+      var reply =
+          new Envelope(envelope.requestId(), true, 0, loadMicros, answer(envelope.message()));
+      if (!isPaused) {
+        scheduler.schedule(
+            Math.max(0, openNanos - scheduler.nanoTime()) + MILLISECONDS.toNanos(latencyMillis),
+            () -> requireNonNull(listener).onEnvelope(this, reply));
+      }
+    }
+
+    private Message answer(Message request) {
+      return switch (request) {
+        case MapPageRequest _ -> new MapPage(map.createDelta(0), null);
+        case SyncRequest sync -> {
+          syncCount++;
+          yield map.createDelta(sync.sinceVersion());
+        }
+        case SearchRequest search -> {
+          searchCount++;
+          yield isOverloaded ? new ErrorReply(ErrorCode.OVERLOADED, "") : createReply(search);
+        }
+        default -> new OkReply();
+      };
+    }
+
+    private SearchReply createReply(SearchRequest search) {
+      long label = map.getTree().findLeaf(search.vector()).owner();
+      long placementVersion = requireNonNull(map.getPlacement(label)).version();
+      return new SearchReply(
+          new long[0],
+          new double[0],
+          new long[0],
+          0,
+          1,
+          1,
+          0,
+          map.getVersion(),
+          label,
+          placementVersion);
+    }
+
+    @Override
+    public Role getRole() {
+      return Role.NODE;
+    }
+  }
+}
