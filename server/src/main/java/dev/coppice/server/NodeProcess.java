@@ -130,7 +130,7 @@ public final class NodeProcess implements AutoCloseable {
             options.zone(),
             options.seeds(),
             options.settings(),
-            NodeTuning.createDefault(),
+            options.isChurnEnabled() ? NodeTuning.createAccelerated() : NodeTuning.createDefault(),
             plannerOptions,
             options.cpuCapacity());
     Runnable onRollback =

@@ -31,4 +31,15 @@ public record NodeTuning(
         512 << 10,
         SECONDS.toNanos(30));
   }
+
+  /** Returns sizes with which a fault test of some minutes truncates the WAL and copies in chunks. */
+  public static NodeTuning createAccelerated() {
+    return new NodeTuning(
+        createDefault().raft(),
+        new StoreOptions(512, 4096),
+        256 << 10,
+        1 << 20,
+        16 << 10,
+        SECONDS.toNanos(1));
+  }
 }
