@@ -1,0 +1,62 @@
+# The cost of a small write
+
+## Problem
+On 4 one-core nodes with 1 million points, 580 single writes/s and only 200 queries/s used 2.0 cores: about 3 ms of CPU
+per write. The event loops took 1.34 cores and the WAL threads 0.48, for 3,170 syncs/s. The profile was flat. System calls
+were 46% of it, and no Java method exceeded 2%: every step ran after a wake-up, with cold caches.
+
+All figures are from a shared machine whose load varied, so the counts of syncs and sends are more reliable than the
+CPU times.
+
+## Roofline
+The work that a write cannot avoid is 7 or 8 copies of 300 bytes, a few hash lookups and one routing: under 20 us. A bulk
+import, which amortizes everything else, costs about 60 us per vector. One `fdatasync` costs 165 us of CPU in a C loop,
+and one message about 35 us at both ends together. An unbatched write has 7 to 11 syncs and over 30 messages. Both are
+per node, not per group, so the only large gain is to let the writes to all groups share them.
+
+## Options
+| Option | Result |
+|---|---|
+| A tick for every hop (send and sync only every P ms) | Not built. A move has 12 hops, so 50 ms allows P = 3 ms, in which 1.7 writes arrive. |
+| A tick at the start only, in phase on all nodes (chosen) | The writes of one tick stay together through all hops. |
+| Replicating at once to a majority only | Not built. With ticks, each peer gets a message anyway. |
+| Preallocated WAL files | 112 instead of 165 us per sync in the C loop, and 101 us with `O_DIRECT`. Not built: with ticks that is 1% of a core per node, and recovery could no longer rely on the file's size. |
+
+The variants were switched within one run, at 4,000 queries/s of `blobs` and 580 writes/s. Sends include about 1,000/s for
+queries. All rows already have the changes under "Fewer messages".
+
+| Write tick | Other ticks | Syncs/s | Sends/s between nodes | WAL threads, cores |
+|---|---|---|---|---|
+| None | | 3,200 | 7,900 | 0.54 |
+| 24 ms | | 1,320 | 4,510 | 0.37 |
+| 24 ms | Sync every 4 ms | 610 | 3,900 | 0.26 |
+| 24 ms | Sync and cell proposals every 4 ms | 630 | 3,970 | 0.27 |
+| 24 ms | Sync every 4 ms; messages wait 1 ms | 680 | 4,030 | 0.26 |
+| 24 ms | Sync every 6 ms | 630 | 4,160 | 0.24 |
+| 48 ms | Sync and cell proposals every 4 ms | 420 | 2,980 | 0.17 |
+
+The write tick alone gained less than expected. The nodes' timers differ by up to 2 ms and a sync takes 0.6 ms, so each
+step of a batch broke into three or four syncs. The sync tick joins them again. Delaying proposals or messages as well
+gained nothing, and was removed.
+
+## When to wait
+A tick only helps where CPU time is scarce, and it slows a client that writes sequentially. A node therefore uses ticks
+only while its scans take 5% of a core and it receives 40 writes/s. The period (12, 24 or 48 ms) is the shortest in which the
+cluster starts 32 writes, so 5,000 writes/s wait at most 12 ms. Lease reads never wait for a tick.
+
+## Fewer messages
+These were not measured one by one; the counts are asserted by tests or follow from the protocol.
+
+| Change | Gain |
+|---|---|
+| Commit notices that no lease holder needs, and early lease renewals, wait up to 24 ms for another message | An ID shard entry needs 2 messages per follower instead of 4 |
+| A follower of three voters confirms its own read request | A lease renewal or ReadIndex takes 2 messages instead of 6 |
+| Recent Raft traffic from a majority of a cell's nodes replaces the quorum probe | 6 messages and 2 round trips for each write to a cell that had none in 400 ms |
+| Both vectors in one leaf: one cell entry | Half the cell cost of a small update |
+| A lease read flushes the Raft node only if a renewal is due | One Raft pass per query |
+
+## Tried and removed: followers that commit by themselves
+With three voters, an entry that is durable on the leader and one follower is committed. Sending the leader's durable
+index lets a lease holder apply it one round trip earlier, which is one of five in an insert. The Raft simulation then
+failed within 7 seeds: a ReadIndex read could miss an entry that a follower had already served. Holding such reads until
+the leader commits would repair that, but would also stop reads while the followers' disks are full.
