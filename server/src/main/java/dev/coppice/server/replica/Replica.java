@@ -10,7 +10,6 @@ import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;
@@ -43,13 +42,13 @@ public final class Replica {
   private final RaftNode raft;
   private final ReadBarrier readBarrier;
   private final ProposalQueue proposals;
+  private final DeadlineTimer timer;
   private StateMachine machine;
   private @Nullable LeaderRole leaderRole;
   private long leaderRoleTerm;
   private @Nullable Reconfigurer reconfigurer;
   private @Nullable SnapshotFetch snapshotFetch;
-  private Scheduler.@Nullable Timer timer;
-  private long timerDeadlineNanos = Long.MAX_VALUE;
+
   private boolean isFlushScheduled;
   private boolean isClosed;
 
@@ -70,6 +69,7 @@ public final class Replica {
             context.scheduler().getRandom());
     readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
     proposals = new ProposalQueue(context.scheduler(), raft);
+    timer = new DeadlineTimer(context.scheduler(), this::scheduleFlush);
     publishPlacement(state.snapshot().configuration());
   }
 
@@ -244,9 +244,7 @@ public final class Replica {
 
   void close() {
     isClosed = true;
-    if (timer != null) {
-      timer.cancel();
-    }
+    timer.cancel();
     closeLeaderRole();
     readBarrier.failAll();
     machine.close();
@@ -297,7 +295,7 @@ public final class Replica {
         scheduleFlush();
       }
     }
-    armTimer();
+    timer.setDeadline(raft.getNextDeadlineNanos());
   }
 
   private void closeOutdatedLeaderRole() {
@@ -317,30 +315,6 @@ public final class Replica {
       role.close();
       proposals.failAll();
     }
-  }
-
-  private void armTimer() {
-    long deadlineNanos = raft.getNextDeadlineNanos();
-    if (deadlineNanos >= timerDeadlineNanos && deadlineNanos != Long.MAX_VALUE) {
-      return;
-    }
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-    }
-    timerDeadlineNanos = deadlineNanos;
-    if (deadlineNanos == Long.MAX_VALUE) {
-      return;
-    }
-    timer =
-        context
-            .scheduler()
-            .schedule(
-                Math.max(0, deadlineNanos - context.nanoTime()),
-                () -> {
-                  timerDeadlineNanos = Long.MAX_VALUE;
-                  scheduleFlush();
-                });
   }
 
   private void notifyWhenDurable(long sequence) {

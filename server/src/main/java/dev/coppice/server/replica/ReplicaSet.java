@@ -11,17 +11,12 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
-import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.MachineImage;
-import dev.coppice.server.message.NodeMessage.CellWrite;
-import dev.coppice.server.message.NodeMessage.HandoffChunk;
-import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
 import dev.coppice.server.persistence.NodeStore;
@@ -43,7 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
 
-  /** Above this backlog of the WAL, appends with entries are dropped; their leaders repeat them. */
   private static final long MAX_PENDING_WAL_BYTES = 128 << 20;
 
   final NodeContext context;
@@ -54,6 +48,7 @@ public final class ReplicaSet {
   private final Scrubber scrubber;
   private final LogTruncator truncator;
   private final WritePacer pacer;
+  private final LogBackpressure backpressure;
   private final PeerContacts contacts;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
   private Runnable structureListener = () -> {};
@@ -75,6 +70,7 @@ public final class ReplicaSet {
             context.getSettings().shardCount(),
             () -> context.counters().get(Counter.SCAN_NANOS));
     store.getWal().setCommitExecutor(pacer::scheduleCommit);
+    backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES);
     contacts = new PeerContacts(context);
     scrubber = new Scrubber(this);
     maintainer = new StoreMaintainer(context, scrubber);
@@ -135,11 +131,8 @@ public final class ReplicaSet {
         bootstrap(placement);
       }
       request.reply(createRedirect(groupId));
-    } else if (isLogBlocked() && replica.getLeaderRole() != null && isWrite(request.getMessage())) {
-      request.replyError(
-          ErrorCode.OVERLOADED,
-          "the leader of %s cannot write its log; its disk is full or too slow (pendingBytes=%d)"
-              .formatted(Ids.formatGroup(groupId), store.getWal().getPendingBytes()));
+    } else if (replica.getLeaderRole() != null && backpressure.shouldRefuse(request.getMessage())) {
+      request.reply(backpressure.createError(groupId));
     } else {
       replica.handleLeaderRequest(request);
     }
@@ -167,7 +160,9 @@ public final class ReplicaSet {
   }
 
   public void deliver(RaftPacket packet) {
-    if (Ids.getNodeId(packet.toMemberId()) != context.nodeId() || shouldDrop(packet.message())) {
+    if (Ids.getNodeId(packet.toMemberId()) != context.nodeId()
+        || (isStopping && packet.message() instanceof RaftMessage.TimeoutNow)
+        || backpressure.shouldDrop(packet.message())) {
       return;
     }
     contacts.recordContact(Ids.getNodeId(packet.fromMemberId()));
@@ -237,27 +232,6 @@ public final class ReplicaSet {
       }
     }
     return isDone;
-  }
-
-  private boolean isLogBlocked() {
-    return store.getWal().isStalled() || store.getWal().getPendingBytes() > MAX_PENDING_WAL_BYTES;
-  }
-
-  private static boolean isWrite(Message message) {
-    return message instanceof WriteRequest
-        || message instanceof CellWrite
-        || message instanceof QuorumProbe
-        || message instanceof HandoffChunk;
-  }
-
-  /** A node that stops, or cannot persist a new term, does not take over leadership. */
-  private boolean shouldDrop(RaftMessage message) {
-    return switch (message) {
-      case RaftMessage.TimeoutNow _ -> isStopping || store.getWal().isStalled();
-      case RaftMessage.AppendRequest append ->
-          !append.entries().isEmpty() && store.getWal().getPendingBytes() > MAX_PENDING_WAL_BYTES;
-      default -> false;
-    };
   }
 
   /**

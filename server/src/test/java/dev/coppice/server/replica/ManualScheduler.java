@@ -4,13 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.runtime.Workers;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** A scheduler in virtual time, whose wall clock starts at 0. */
-public final class ManualScheduler implements Scheduler {
+/** A scheduler in virtual time, whose wall clock starts at 0. Work takes no time. */
+public final class ManualScheduler implements Scheduler, Workers {
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -51,6 +54,31 @@ public final class ManualScheduler implements Scheduler {
     var task = new Task(nowNanos + delayNanos, taskCount++, action);
     tasks.add(task);
     return () -> tasks.remove(task);
+  }
+
+  @Override
+  public <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone) {
+    defer(() -> onDone.accept(work.get()));
+  }
+
+  @Override
+  public int getParallelism(Lane lane) {
+    return 1;
+  }
+
+  @Override
+  public int getCoreCount() {
+    return 1;
+  }
+
+  @Override
+  public long getProcessCpuNanos() {
+    return 0;
+  }
+
+  @Override
+  public long readWorkClockNanos(long vectorCount) {
+    return 0;
   }
 
   @Override

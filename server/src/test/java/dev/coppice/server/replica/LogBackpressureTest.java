@@ -1,0 +1,47 @@
+package dev.coppice.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.raft.Entry;
+import dev.coppice.raft.RaftMessage;
+import dev.coppice.server.message.NodeMessage.HandoffInquiry;
+import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.storage.InMemoryDisk;
+import dev.coppice.server.storage.WriteAheadLog;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class LogBackpressureTest {
+  private static final RaftMessage APPEND =
+      createAppend(List.of(new Entry(1, 1, new byte[1], null)));
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final InMemoryDisk disk = new InMemoryDisk();
+  private final WriteAheadLog wal = WriteAheadLog.open(disk, scheduler, scheduler, _ -> {});
+  private final LogBackpressure backpressure = new LogBackpressure(wal, 1000);
+
+  @Test
+  void fullDiskRefusesWritesAndBoundsTheBacklogUntilSpaceReturns() {
+    disk.setCapacityBytes(0);
+    wal.append(new byte[100]);
+    scheduler.advanceMillis(100);
+    assertThat(backpressure.shouldRefuse(new QuorumProbe(1))).isTrue();
+    assertThat(backpressure.shouldRefuse(new HandoffInquiry(1, 1))).isFalse();
+    assertThat(backpressure.shouldDrop(new RaftMessage.TimeoutNow(1))).isTrue();
+    assertThat(backpressure.shouldDrop(APPEND)).isFalse();
+
+    wal.append(new byte[1000]);
+    assertThat(backpressure.shouldDrop(APPEND)).isTrue();
+    assertThat(backpressure.shouldDrop(createAppend(List.of()))).isFalse();
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    scheduler.advanceMillis(2000);
+    assertThat(wal.getDurableSequence()).isEqualTo(2);
+    assertThat(backpressure.shouldRefuse(new QuorumProbe(1))).isFalse();
+    assertThat(backpressure.shouldDrop(APPEND)).isFalse();
+  }
+
+  private static RaftMessage createAppend(List<Entry> entries) {
+    return new RaftMessage.AppendRequest(1, 1, 0, 0, entries, 0, 0, 0, false);
+  }
+}
