@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,12 @@ public final class BulkImporter {
                     batch.ids(), batch.vectors(), new WriteIdentity(clientId, sequence)),
             onAcknowledged,
             System::nanoTime);
-    batcher = new ShardBatcher(client.getSettings(), this::computeBatchRowCount, uploads::send);
+    batcher =
+        new ShardBatcher(
+            client.getSettings(),
+            ThreadLocalRandom.current().nextInt(client.getSettings().shardCount()),
+            this::computeBatchRowCount,
+            uploads::send);
   }
 
   /** Returns how many random rows {@link #partition} needs; 0 if it would have no effect. */

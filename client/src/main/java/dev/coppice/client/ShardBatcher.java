@@ -35,9 +35,15 @@ final class ShardBatcher {
   private final ObjIntConsumer<PointBatch> onBatch;
   private final Buffer[] buffers;
 
+  /** The shards take turns from this one. Concurrent importers must not all start at the same. */
+  private final int firstShardIndex;
+
   /** Creates a batcher that passes each batch, with its shard index, to {@code onBatch}. */
   ShardBatcher(
-      ClusterSettings settings, IntSupplier preferredRowCount, ObjIntConsumer<PointBatch> onBatch) {
+      ClusterSettings settings,
+      int firstShardIndex,
+      IntSupplier preferredRowCount,
+      ObjIntConsumer<PointBatch> onBatch) {
     this.preferredRowCount = preferredRowCount;
     this.onBatch = onBatch;
     dimension = settings.dimension();
@@ -46,6 +52,7 @@ final class ShardBatcher {
     maxRowCount = Math.clamp(maxComponentCount / dimension, 1, MAX_BATCH_ROW_COUNT);
     buffers = new Buffer[settings.shardCount()];
     Arrays.setAll(buffers, _ -> new Buffer());
+    this.firstShardIndex = firstShardIndex;
   }
 
   void add(long[] ids, float[] vectors) {
@@ -54,8 +61,8 @@ final class ShardBatcher {
       Buffer buffer = buffers[shardIndex];
       if (buffer.targetRowCount == 0) {
         // First batches of different sizes keep the buffers from filling at the same time.
-        buffer.targetRowCount =
-            Math.ceilDiv(computeTargetRowCount() * (shardIndex + 1), buffers.length);
+        int rank = Math.floorMod(shardIndex - firstShardIndex, buffers.length);
+        buffer.targetRowCount = Math.ceilDiv(computeTargetRowCount() * (rank + 1), buffers.length);
       }
       buffer.ids.add(ids[row]);
       buffer.vectors.addElements(buffer.vectors.size(), vectors, row * dimension, dimension);
@@ -68,7 +75,8 @@ final class ShardBatcher {
 
   /** Emits the rows that remain. */
   void flush() {
-    for (int shardIndex = 0; shardIndex < buffers.length; shardIndex++) {
+    for (int rank = 0; rank < buffers.length; rank++) {
+      int shardIndex = (firstShardIndex + rank) % buffers.length;
       if (!buffers[shardIndex].ids.isEmpty()) {
         emitBatch(shardIndex);
       }

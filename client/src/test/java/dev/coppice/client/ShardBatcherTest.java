@@ -9,9 +9,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class ShardBatcherTest {
+  @Test
+  void flushesTheShardsInTurnFromTheFirstShard() {
+    List<Integer> shardIndexes = new ArrayList<>();
+    var batcher =
+        new ShardBatcher(
+            new ClusterSettings(1, 5, 1000, true, true),
+            3,
+            () -> 1000,
+            (_, shardIndex) -> shardIndexes.add(shardIndex));
+    batcher.add(LongStream.range(0, 100).toArray(), new float[100]);
+    batcher.flush();
+    assertThat(shardIndexes).containsExactly(3, 4, 0, 1, 2);
+  }
+
   @Test
   void emitsEachRowOnceToItsShardAndKeepsTheOrderOfAnId() {
     Map<Long, List<Float>> expected = new HashMap<>();
@@ -19,6 +34,7 @@ final class ShardBatcherTest {
     var batcher =
         new ShardBatcher(
             new ClusterSettings(2, 5, 1000, true, true),
+            0,
             () -> 50,
             (batch, shardIndex) -> {
               assertThat(batch.ids().length).isBetween(1, 50);

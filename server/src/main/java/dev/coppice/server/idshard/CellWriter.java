@@ -52,17 +52,26 @@ public final class CellWriter {
   /** How long a failed probe justifies refusals while the next one runs. */
   private static final long UNAVAILABLE_NANOS = PROBE_TIMEOUT_NANOS + SECONDS.toNanos(1);
 
+  /** A failed probe may be outdated, so a refusal also needs a new one to be this overdue. */
+  private static final long RECHECK_NANOS = MILLISECONDS.toNanos(300);
+
   private static final class Destination {
     final Deque<IntentTask> tasks = new ArrayDeque<>();
     final Set<ShardLeader> probeWaiters = new LinkedHashSet<>();
     int callCount;
     boolean isSendScheduled;
     boolean isProbing;
+    long probeStartNanos;
     long availableUntilNanos;
     long unavailableUntilNanos;
 
     /** The time of the first write since the cell's last answer, or 0. */
     long awaitingSinceNanos;
+
+    void wakeProbeWaiters() {
+      probeWaiters.forEach(ShardLeader::scheduleAdmission);
+      probeWaiters.clear();
+    }
 
     /** Returns whether the last probe failed, or a write is overdue. */
     boolean isSuspected(long nowNanos) {
@@ -97,7 +106,8 @@ public final class CellWriter {
     if (!destination.isProbing) {
       probe(label, destination);
     }
-    if (nowNanos < destination.unavailableUntilNanos) {
+    if (nowNanos < destination.unavailableUntilNanos
+        && nowNanos - destination.probeStartNanos >= RECHECK_NANOS) {
       return Health.UNAVAILABLE;
     }
     destination.probeWaiters.add(leader);
@@ -121,11 +131,14 @@ public final class CellWriter {
 
   private void probe(long label, Destination destination) {
     destination.isProbing = true;
+    destination.probeStartNanos = context.nanoTime();
+    if (destination.probeStartNanos < destination.unavailableUntilNanos) {
+      context.scheduler().schedule(RECHECK_NANOS, destination::wakeProbeWaiters);
+    }
     Runnable onDone =
         () -> {
           destination.isProbing = false;
-          destination.probeWaiters.forEach(ShardLeader::scheduleAdmission);
-          destination.probeWaiters.clear();
+          destination.wakeProbeWaiters();
         };
     context
         .caller()
