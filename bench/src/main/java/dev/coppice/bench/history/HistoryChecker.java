@@ -59,12 +59,14 @@ public final class HistoryChecker {
 
   private void checkAll(List<? extends History> histories, long skewNanos) {
     var writes = new ObservedWrites();
+    var shapeChecker = new ShapeChecker();
     for (int index = 0; index < histories.size(); index++) {
       var requests = new ArrayList<WriteRequest>();
       histories
           .get(index)
           .readEvents(
               event -> {
+                shapeChecker.checkEvent(event);
                 if (event instanceof WriteRequest request) {
                   requests.add(request);
                 } else if (event instanceof Fault fault) {

@@ -6,6 +6,7 @@ import static dev.coppice.bench.history.Promise.EXACT_QUERIES;
 import static dev.coppice.bench.history.Promise.EXPLICIT_FAILURE;
 import static dev.coppice.bench.history.Promise.LAST_WRITE_WINS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.coppice.bench.history.HistoryEvent.ClusterFailure;
 import dev.coppice.bench.history.HistoryEvent.Export;
@@ -158,6 +159,15 @@ class HistoryCheckerTest {
     var events = List.of(createFault(5, 9, "a"), createUpsert(4, 6, 1, 1), createGet(7, 1, 1));
     assertThat(HistoryChecker.checkEvents(events).faults())
         .containsExactly(Map.entry("kill", new FaultSummary(1, 1000, 2000)));
+  }
+
+  @Test
+  void refusesEventsOfAnotherDimension() {
+    for (HistoryEvent event : List.of(createGet(2, 1, 1, 1), createExport(new long[] {1, 2}, 1))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> assertViolated(event))
+          .withMessageContaining("dimension=1");
+    }
   }
 
   @Test

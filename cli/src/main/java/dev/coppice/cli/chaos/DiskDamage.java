@@ -32,13 +32,12 @@ final class DiskDamage {
     }
   }
 
-  /** Inverts one bit of a random segment file. Returns false if the node has none. */
-  static boolean corruptSegment(Path dataDirectory, RandomGenerator random) throws IOException {
+  /** Inverts one bit of a random segment file, if the node has any. */
+  static void corruptSegment(Path dataDirectory, RandomGenerator random) throws IOException {
     List<Path> paths = listStoreFiles(dataDirectory, ".seg");
     if (!paths.isEmpty()) {
       invertBit(paths.get(random.nextInt(paths.size())), random);
     }
-    return !paths.isEmpty();
   }
 
   static void invertBit(Path path, RandomGenerator random) throws IOException {
