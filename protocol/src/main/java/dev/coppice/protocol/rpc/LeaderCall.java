@@ -29,12 +29,16 @@ final class LeaderCall {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A refused batch can have megabytes, which the overloaded leader must receive each time. */
+  private static final long MAX_OVERLOAD_BACKOFF_NANOS = MILLISECONDS.toNanos(800);
+
   private final GroupCaller caller;
   private final long groupId;
   private final Supplier<Message> createRequest;
   private final long deadlineNanos;
   private final Consumer<GroupCaller.Outcome> onDone;
   private long backoffNanos = MIN_BACKOFF_NANOS;
+  private long overloadBackoffNanos;
   private int nextVoterIndex;
   private int noReplyCount;
   private boolean hasUnansweredAttempt;
@@ -158,7 +162,12 @@ final class LeaderCall {
       }
       case ErrorReply error when error.code() == ErrorCode.OVERLOADED -> {
         lastOverload = error;
-        backoffNanos = Math.max(backoffNanos, MAX_BACKOFF_NANOS / 4);
+        overloadBackoffNanos =
+            Math.clamp(2 * overloadBackoffNanos, MAX_BACKOFF_NANOS / 4, MAX_OVERLOAD_BACKOFF_NANOS);
+        backoffNanos =
+            Math.max(
+                backoffNanos,
+                Math.min(overloadBackoffNanos, deadlineNanos - caller.scheduler.nanoTime()));
         retryAfterBackoff();
       }
       default -> {
