@@ -121,6 +121,14 @@ final class GroupModel {
     return handoff != null && handoff.message instanceof Split split && split.groupId() == id;
   }
 
+  /** Returns whether the cell is the donor of a split whose new cell gets read replicas. */
+  boolean isSplittingUnderLoad() {
+    return isSplitting()
+        && handoff != null
+        && handoff.message instanceof Split split
+        && split.learnerNodeIds().length > 0;
+  }
+
   /** Returns whether the group could start an operation, and all of its members are serving. */
   boolean isReadyAndHealthy() {
     return isIdle() && !isLeaderBusy() && servingCount > 0 && servingCount == members.getSize();

@@ -35,6 +35,12 @@ final class LoadModel {
   /** Smaller errors in utilization are sampling noise, or below what any router can detect. */
   private static final double IGNORED_ERROR = 0.08;
 
+  /**
+   * After a split most queries scan both halves, and the donor scans its deleted rows until it has
+   * compacted. The read replicas for that are added while the split runs.
+   */
+  private static final double SPLIT_DEMAND_FACTOR = 1.7;
+
   private static final double MIN_DEMAND_CORES = 1e-5;
 
   private final ClusterModel model;
@@ -62,7 +68,9 @@ final class LoadModel {
   }
 
   double getDemandCores(GroupModel cell) {
-    return costFactor * cell.demand.getCores();
+    return costFactor
+        * cell.demand.getCores()
+        * (cell.isSplittingUnderLoad() ? SPLIT_DEMAND_FACTOR : 1);
   }
 
   void update() {

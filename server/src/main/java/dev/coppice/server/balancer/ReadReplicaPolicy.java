@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -134,12 +135,20 @@ final class ReadReplicaPolicy {
         reliefEndNanos = model.nowNanos + model.options.settleTimeNanos() / 4;
       }
     }
+    // No report can confirm the load that a split is about to cause.
+    Set<NodeModel> splittingNodes =
+        model.cells.stream()
+            .filter(GroupModel::isSplittingUnderLoad)
+            .flatMap(cell -> cell.target.streamMembers())
+            .map(member -> member.node)
+            .collect(Collectors.toSet());
     return model.nodes.stream()
+        .filter(node -> node.utilization > thresholds.target())
         .filter(
             node ->
-                model.nowNanos <= reliefEndNanos
-                    && node.utilization > thresholds.target()
-                    && node.smoothedUtilization > loadModel.getMeanUtilization())
+                splittingNodes.contains(node)
+                    || (model.nowNanos <= reliefEndNanos
+                        && node.smoothedUtilization > loadModel.getMeanUtilization()))
         .collect(Collectors.toCollection(ArrayList::new));
   }
 

@@ -231,9 +231,7 @@ final class SplitPolicy {
                 >= BUSY_LEADER_UTILIZATION * leaderLoad.capacityCores();
     boolean hasQueryLoad =
         !cell.members.learners().isEmpty()
-            && loadModel.getDemandCores(cell)
-                >= loadModel.getThresholds().target()
-                    * cell.members.voters().getFirst().node.getCapacity()
+            && loadModel.getDemandCores(cell) >= cell.members.voters().getFirst().node.getCapacity()
             && canAbsorbHalfOfDemand(cell);
     boolean isWriteSplitDue =
         cell.writeLoadTimer.update(hasWriteLoad, model.nowNanos, settleNanos / 2)

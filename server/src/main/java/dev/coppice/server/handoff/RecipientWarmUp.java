@@ -110,10 +110,18 @@ public final class RecipientWarmUp {
     if (learnerNodeIds.length == 0) {
       return;
     }
-    unreadyNodeIds.addAll(LongArrayList.wrap(learnerNodeIds));
+    // The donor may have been given more read replicas since the split was ordered.
+    var nodeIds = new LongLinkedOpenHashSet(learnerNodeIds);
+    Placement placement = context.map().getPlacement(donor.getLabel());
+    if (placement != null) {
+      nodeIds.addAll(LongArrayList.wrap(placement.learnerNodeIds()));
+    }
+    nodeIds.removeAll(LongArrayList.wrap(recipient.voterNodeIds()));
+    unreadyNodeIds.addAll(nodeIds);
     var order =
         new OperationOrder(
-            new Reconfigure(recipient.groupId(), recipient.voterNodeIds(), learnerNodeIds, 0));
+            new Reconfigure(
+                recipient.groupId(), recipient.voterNodeIds(), nodeIds.toLongArray(), 0));
     for (long nodeId : recipient.voterNodeIds()) {
       context.sendToNode(nodeId, order); // Only the leader acts on it.
     }

@@ -169,8 +169,11 @@ final class SimulatedLeaders {
   private void completeHandoff(SimulatedGroup donor) {
     if (donor.handoff instanceof Split split && cluster.random.nextDouble() >= splitAbortShare) {
       SimulatedGroup recipient = cluster.groups.get(split.newLabel());
-      for (long nodeId : split.learnerNodeIds()) {
-        recipient.addReplica(cluster.nodes.get(nodeId), false, 0);
+      if (split.learnerNodeIds().length > 0) {
+        donor.replicas.stream()
+            .map(replica -> replica.node)
+            .filter(node -> recipient.findReplica(node) == null)
+            .forEach(node -> recipient.addReplica(node, false, 0));
       }
       cluster.publish(recipient);
       divideLeaves(donor, recipient);
