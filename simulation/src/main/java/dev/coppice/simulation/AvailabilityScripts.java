@@ -36,6 +36,36 @@ final class AvailabilityScripts {
     }
   }
 
+  /** Cuts some or all links between one node and the others, in one or both directions. */
+  static void cutLinksOfOneNode(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.convergence.waitUntilConverged();
+    RandomFaultScripts.startActivity(simulation);
+    events.runFor(events.draw(BURST_INTERVAL));
+    String victim = simulation.cluster.chooseMachine().getAddress();
+    List<String> peers =
+        simulation.cluster.getMachines().stream()
+            .map(SimulatedMachine::getAddress)
+            .filter(address -> !address.equals(victim) && events.getRandom().nextInt(3) > 0)
+            .toList();
+    boolean isSendingCut = events.getRandom().nextInt(4) > 0;
+    boolean isReceivingCut = !isSendingCut || events.getRandom().nextInt(3) > 0;
+    simulation.environment.trace(
+        "cut victim=%s peers=%s isSendingCut=%b isReceivingCut=%b"
+            .formatted(victim, peers, isSendingCut, isReceivingCut));
+    long durationNanos = 2 * events.draw(FAULT_DURATION);
+    long endNanos = events.getNowNanos() + durationNanos;
+    // As in TCP, the messages arrive when the link returns.
+    simulation.faults.addRule(
+        (source, destination, _) ->
+            (isSendingCut && source.equals(victim) && peers.contains(destination))
+                    || (isReceivingCut && destination.equals(victim) && peers.contains(source))
+                ? endNanos - events.getNowNanos()
+                : 0,
+        durationNanos);
+    simulation.faults.waitUntilEnded();
+  }
+
   /** Fills one disk during appends, compactions and copies. */
   static void fillOneDisk(Simulation simulation) {
     EventQueue events = simulation.events;

@@ -96,12 +96,17 @@ final class MajorityOutage {
     SimulatedCluster cluster = simulation.cluster;
     Map<Long, Placement> placements = cluster.getPlacements();
     var voters = new ArrayList<>(cluster.getVoters(requireNonNull(placements.get(groupId))));
-    Collections.shuffle(voters, simulation.events.getRandom());
     List<SimulatedMachine> victims = voters.subList(0, voters.size() / 2 + 1);
-    for (Placement placement : placements.values()) {
-      long lostCount = cluster.getVoters(placement).stream().filter(victims::contains).count();
-      if (2 * lostCount >= placement.voterNodeIds().length) {
-        lostGroupIds.add(placement.groupId());
+    // Half of the runs look for victims that stop no other group.
+    int attemptCount = simulation.events.getRandom().nextBoolean() ? 1 : 20;
+    for (int attempt = 0; attempt < attemptCount && lostGroupIds.size() != 1; attempt++) {
+      Collections.shuffle(voters, simulation.events.getRandom());
+      lostGroupIds.clear();
+      for (Placement placement : placements.values()) {
+        long lostCount = cluster.getVoters(placement).stream().filter(victims::contains).count();
+        if (2 * lostCount >= placement.voterNodeIds().length) {
+          lostGroupIds.add(placement.groupId());
+        }
       }
     }
     simulation.environment.trace("lostGroupIds=" + lostGroupIds);

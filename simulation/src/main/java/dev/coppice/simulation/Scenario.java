@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  */
 @SuppressWarnings("ImmutableEnumChecker") // The scripts are static methods and the sets are fixed.
 enum Scenario {
-  RANDOM_FAULTS(280, 1, RandomFaultScripts::injectAnyFaults),
+  RANDOM_FAULTS(250, 1, RandomFaultScripts::injectAnyFaults),
   POWER_CUTS(50, 1, RandomFaultScripts::cutPower),
   LATE_MESSAGES(50, 3, RandomFaultScripts::delayMessages),
   LATE_RETRY(20, 3, LateWriteScripts::delayFirstAttempt),
@@ -38,6 +38,7 @@ enum Scenario {
   STALE_REPLICA(20, 3, ReplicaScripts::restartStaleReplica),
   LOST_DISK(40, 3, ReplicaScripts::loseDiskWhileReplicaLags, NO_PLANNER_CHURN),
   SINGLE_FAILURES(40, 3, AvailabilityScripts::failNodesInTurn, AVAILABILITY),
+  CUT_LINKS(30, 3, AvailabilityScripts::cutLinksOfOneNode, AVAILABILITY),
   FULL_DISK(20, 3, AvailabilityScripts::fillOneDisk, AVAILABILITY),
   INVALID_VALUES(5, 1, AvailabilityScripts::sendInvalidValues, AVAILABILITY),
   CELL_OUTAGE(25, 5, MajorityOutage::stopCell, AVAILABILITY, NO_PLANNER_CHURN),

@@ -32,11 +32,12 @@ final class SimulationTest {
     "STALE_REPLICA, 4, fault_kill",
     "LOST_DISK, 8, fault_empty_disk rollbacks_detected",
     "SINGLE_FAILURES, 8, fault_kill fault_pause",
+    "CUT_LINKS, 8, client_acknowledged_writes",
     "FULL_DISK, 4, fault_full_disk",
     "INVALID_VALUES, 1, invalid_requests_refused",
     "CELL_OUTAGE, 8, outage_searches_exact outage_searches_partial outage_searches_failed"
         + " outage_writes_acknowledged outage_writes_refused",
-    "DIRECTORY_OUTAGE, 8, outage_searches_exact outage_writes_acknowledged",
+    "DIRECTORY_OUTAGE, 8, outages_of_directory_alone",
   })
   void keepsPromisesAndRecovers(Scenario scenario, int minSeedCount, String expectedCounters) {
     var total = new Coverage();

@@ -98,6 +98,8 @@ public final class ShardLeader implements LeaderRole {
   public void tick() {
     admittedWrites.removeIf(PendingWrite::isAnswered);
     if (!waitingWrites.isEmpty()) {
+      // A leader that is cut off must step down before it blames the cells and refuses the writes.
+      replica.read(_ -> {});
       scheduleAdmission();
     }
   }
