@@ -153,7 +153,8 @@ public final class CellWriter {
               }
               if (outcome.reply() instanceof OkReply) {
                 markAvailable(destination);
-              } else {
+              } else if (destination.availableUntilNanos <= destination.probeStartNanos) {
+                // No write has succeeded since the probe started.
                 destination.unavailableUntilNanos = context.nanoTime() + UNAVAILABLE_NANOS;
               }
               onDone.run();
