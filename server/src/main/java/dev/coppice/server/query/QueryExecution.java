@@ -3,8 +3,6 @@ package dev.coppice.server.query;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.geometry.RoutingTree;
-import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -14,23 +12,14 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.ReplicaPreference;
-import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.NodeMessage.ScanReply;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
-import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One attempt to answer one query.
  *
  * <p>It scans the home cell, then the owners of the other leaves that the ball meets, nearest first
- * and in growing waves. The result is complete only when each such leaf was in the state that some
- * cell's reply was read from. The routing tree only suggests whom to ask.
+ * and in growing waves. The result is complete when {@link LeafCoverage} needs no more cells.
  */
 final class QueryExecution {
   /**
@@ -70,26 +58,6 @@ final class QueryExecution {
   /** Without a radius yet, the next cell or two will give one that excludes most of the others. */
   private static final int WAVE_SIZE_DIVISOR_WITHOUT_RADIUS = 16;
 
-  private record Candidate(TreeNode leaf, double lowerBound) {}
-
-  /** What the query knows of one cell. */
-  private static final class CellRead {
-    long[] leafIds = LongArrays.EMPTY_ARRAY;
-
-    /** The scan that returned {@link #leafIds}. Scans are numbered from 1. */
-    int scanNumber;
-
-    /** The scan that has not returned yet, or 0. */
-    int inFlightScanNumber;
-
-    boolean isSynced;
-    @Nullable String address;
-    @Nullable ErrorReply failure;
-  }
-
-  /** A departure, and the number of scans that had been sent when it became known. */
-  private record SeenDeparture(Departure departure, int scanCount) {}
-
   private final NodeContext context;
   private final ScanService scanService;
   private final SearchRequest message;
@@ -99,16 +67,9 @@ final class QueryExecution {
   private final long deadlineNanos;
   private final long slackNanos;
   private final NeighborMerger neighbors;
-  private final Long2ObjectMap<CellRead> reads = new Long2ObjectLinkedOpenHashMap<>(4);
-  private final List<SeenDeparture> departures = new ArrayList<>(0);
-
-  /** The leaves that the ball met and that were not yet covered, by increasing lower bound. */
-  private final List<Candidate> candidates = new ArrayList<>();
-
-  private long candidatesTreeChangeCount = -1;
+  private final LeafCoverage coverage;
   private long homeLabel;
   private int waveSize = FIRST_WAVE_SIZE;
-  private int scanCount;
   private int inFlightCount;
   private int staleRoundCount;
   private int pendingSyncCount;
@@ -133,6 +94,7 @@ final class QueryExecution {
     startNanos = context.nanoTime();
     startBallChangeCount = context.map().getTree().getBallChangeCount();
     neighbors = new NeighborMerger(message.k());
+    coverage = new LeafCoverage(context.map(), message.vector());
   }
 
   static void start(
@@ -166,10 +128,8 @@ final class QueryExecution {
   }
 
   private CellRead startRead(long label) {
-    CellRead read = reads.computeIfAbsent(label, (long _) -> new CellRead());
-    read.inFlightScanNumber = ++scanCount;
     inFlightCount++;
-    return read;
+    return coverage.startRead(label);
   }
 
   private void callReplica(long label, CellRead read, ReplicaPreference preference) {
@@ -210,9 +170,11 @@ final class QueryExecution {
       vectorsScanned += reply.vectorsScanned();
       hasDepartureGap |=
           (context.nanoTime() - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
-      reply.departures().forEach(this::recordDeparture);
+      reply.departures().forEach(coverage::recordDeparture);
     } else if (outcome instanceof ErrorReply error) {
       read.failure = error;
+    } else {
+      recordRedirect(read);
     }
     // Finishing early matters only when a last slow cell may no longer be needed.
     if (inFlightCount <= 2) {
@@ -220,13 +182,13 @@ final class QueryExecution {
     }
   }
 
-  private void recordDeparture(Departure departure) {
-    if (departures.stream()
-        .noneMatch(
-            seen ->
-                seen.departure().id() == departure.id()
-                    && seen.departure().newVersion() == departure.newVersion())) {
-      departures.add(new SeenDeparture(departure, scanCount));
+  /** A node that is cut off cannot learn a retired cell's successor. The client asks another. */
+  private void recordRedirect(CellRead read) {
+    if (read.firstRedirectNanos == 0) {
+      read.firstRedirectNanos = context.nanoTime();
+    } else if (context.nanoTime() - read.firstRedirectNanos > CELL_TIMEOUT_NANOS) {
+      read.failure =
+          new ErrorReply(ErrorCode.UNAVAILABLE, "no node that answers knows the owner of a leaf");
     }
   }
 
@@ -234,14 +196,14 @@ final class QueryExecution {
     if (isDone || isWaiting) {
       return;
     }
-    Long2DoubleMap neededCells = findNeededCells();
+    Long2DoubleMap neededCells = coverage.findNeededCells(neighbors);
     if (neededCells.isEmpty()) {
       finish(neededCells);
       return;
     }
     var labelsToScan = new LongArrayList();
     for (long label : neededCells.keySet()) {
-      CellRead read = reads.get(label);
+      CellRead read = coverage.getRead(label);
       if (read != null && read.inFlightScanNumber > 0) {
         return;
       }
@@ -257,66 +219,14 @@ final class QueryExecution {
   }
 
   /**
-   * Returns the owners of the leaves that still need a read, with their lower bounds, nearest
-   * first.
-   */
-  private Long2DoubleMap findNeededCells() {
-    double squaredRadius = neighbors.getSquaredRadius();
-    RoutingTree tree = context.map().getTree();
-    if (candidatesTreeChangeCount != context.map().getTreeChangeCount()) {
-      candidatesTreeChangeCount = context.map().getTreeChangeCount();
-      candidates.clear();
-      tree.findLeaves(
-          message.vector(),
-          squaredRadius,
-          (leaf, lowerBound) -> {
-            if (!isCovered(leaf, 0)) {
-              candidates.add(new Candidate(leaf, lowerBound));
-            }
-          });
-      candidates.sort(Comparator.comparingDouble(Candidate::lowerBound));
-    } else {
-      double radius = Math.nextUp(Math.sqrt(squaredRadius));
-      candidates.removeIf(
-          candidate -> candidate.lowerBound() > radius || isCovered(candidate.leaf(), 0));
-    }
-    if (candidates.isEmpty() && departures.isEmpty()) {
-      return Long2DoubleMaps.EMPTY_MAP;
-    }
-    var neededCells = new Long2DoubleLinkedOpenHashMap();
-    candidates.forEach(
-        candidate -> neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound()));
-    for (SeenDeparture seen : departures) {
-      Departure departure = seen.departure();
-      if (!neighbors.contains(departure.id())
-          && departure.isInBall(message.vector(), squaredRadius)) {
-        // The insertion preceded the departure, so any scan sent after this record was seen finds
-        // it.
-        TreeNode leaf = tree.findLeaf(departure.newVector());
-        if (!isCovered(leaf, seen.scanCount())) {
-          neededCells.put(leaf.owner(), 0);
-        }
-      }
-    }
-    return neededCells;
-  }
-
-  private boolean isCovered(TreeNode leaf, int afterScanNumber) {
-    CellRead read = reads.get(leaf.owner());
-    return read != null
-        && read.scanNumber > afterScanNumber
-        && Arrays.binarySearch(read.leafIds, leaf.id()) >= 0;
-  }
-
-  /**
    * A cell that has answered and is needed again does not own what the tree says, or does not own
    * it yet. Syncs with the nodes that answered, and returns true if the query waits for that.
    */
   private boolean repairRoutes(LongList labels) {
     MapSynchronizer synchronizer = context.synchronizer();
     for (long label : labels) {
-      CellRead read = reads.get(label);
-      if (read != null && !read.isSynced && !isReadAgainForDeparture(label)) {
+      CellRead read = coverage.getRead(label);
+      if (read != null && !read.isSynced && !coverage.isReadAgainForDeparture(label)) {
         read.isSynced = true;
         pendingSyncCount++;
         context.counters().increment(Counter.QUERY_STALE_ROUTES);
@@ -327,14 +237,6 @@ final class QueryExecution {
     }
     isWaiting = pendingSyncCount > 0;
     return isWaiting;
-  }
-
-  /** Returns whether a needed cell has answered, and owned all the leaves that it was asked for. */
-  private boolean isReadAgainForDeparture(long label) {
-    CellRead read = reads.get(label);
-    return read != null
-        && read.scanNumber > 0
-        && candidates.stream().noneMatch(candidate -> candidate.leaf().owner() == label);
   }
 
   private void finishSync() {
@@ -360,7 +262,7 @@ final class QueryExecution {
     waveSize = Math.min(2 * waveSize, MAX_WAVE_SIZE);
     for (int index = 0; index < count; index++) {
       long label = labels.getLong(index);
-      if (isReadAgainForDeparture(label)) {
+      if (coverage.isReadAgainForDeparture(label)) {
         context.counters().increment(Counter.DEPARTURES_FOLLOWED);
       }
       callReplica(label, startRead(label), preference);
@@ -372,7 +274,7 @@ final class QueryExecution {
     // One scan is an atomic read; several need the departures since the query started. A dropped
     // ball enlarges other leaves, which a read from before that does not cover.
     boolean hasOutdatedReads =
-        (hasDepartureGap && scanCount > 1)
+        (hasDepartureGap && coverage.getScanCount() > 1)
             || startBallChangeCount != context.map().getTree().getBallChangeCount();
     if (hasOutdatedReads && (missingCells.isEmpty() || message.allowPartial())) {
       restart();
@@ -382,7 +284,7 @@ final class QueryExecution {
       replyWithNeighbors(missingCells);
       return;
     }
-    CellRead read = reads.get(missingCells.keySet().iterator().nextLong());
+    CellRead read = coverage.getRead(missingCells.keySet().iterator().nextLong());
     ErrorReply failure =
         read == null || read.failure == null ? createDeadlineError() : read.failure;
     if (message.allowPartial() && failure.code() != ErrorCode.OVERLOADED) {
@@ -411,8 +313,8 @@ final class QueryExecution {
   }
 
   private void replyWithNeighbors(Long2DoubleMap missingCells) {
-    var addresses = new ArrayList<@Nullable String>(reads.size());
-    for (CellRead read : reads.values()) {
+    var addresses = new ArrayList<@Nullable String>(coverage.getReads().size());
+    for (CellRead read : coverage.getReads()) {
       if (!addresses.contains(read.address)) {
         addresses.add(read.address);
       }
@@ -428,7 +330,7 @@ final class QueryExecution {
             neighbors.getSquaredDistances(),
             missingCells.keySet().toLongArray(),
             exactWithinDistance,
-            reads.size(),
+            coverage.getReads().size(),
             addresses.size(),
             vectorsScanned,
             context.map().getVersion(),

@@ -32,7 +32,9 @@ public record NodeTuning(
         SECONDS.toNanos(30));
   }
 
-  /** Returns sizes with which a fault test of some minutes truncates the WAL and copies in chunks. */
+  /**
+   * Returns sizes with which a fault test of some minutes truncates the WAL and copies in chunks.
+   */
   public static NodeTuning createAccelerated() {
     return new NodeTuning(
         createDefault().raft(),

@@ -1,0 +1,138 @@
+package dev.coppice.server.query;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.message.Departure;
+import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks which leaves one query has read, and derives the cells that it must still read.
+ *
+ * <p>A leaf is covered only if it was in the state that some cell's reply was read from. The
+ * routing tree only suggests whom to ask.
+ */
+final class LeafCoverage {
+  private record Candidate(TreeNode leaf, double lowerBound) {}
+
+  /** A departure, and the number of scans that had been sent when it became known. */
+  private record SeenDeparture(Departure departure, int scanCount) {}
+
+  private final ClusterMap map;
+  private final float[] query;
+  private final Long2ObjectMap<CellRead> reads = new Long2ObjectLinkedOpenHashMap<>(4);
+  private final List<SeenDeparture> departures = new ArrayList<>(0);
+
+  /** The leaves that the ball met and that were not yet covered, by increasing lower bound. */
+  private final List<Candidate> candidates = new ArrayList<>();
+
+  private long candidatesTreeChangeCount = -1;
+  private int scanCount;
+
+  LeafCoverage(ClusterMap map, float[] query) {
+    this.map = map;
+    this.query = query;
+  }
+
+  /** Numbers a new scan of the cell {@code label}. */
+  CellRead startRead(long label) {
+    CellRead read = reads.computeIfAbsent(label, (long _) -> new CellRead());
+    read.inFlightScanNumber = ++scanCount;
+    return read;
+  }
+
+  @Nullable CellRead getRead(long label) {
+    return reads.get(label);
+  }
+
+  Collection<CellRead> getReads() {
+    return reads.values();
+  }
+
+  int getScanCount() {
+    return scanCount;
+  }
+
+  void recordDeparture(Departure departure) {
+    if (departures.stream()
+        .noneMatch(
+            seen ->
+                seen.departure().id() == departure.id()
+                    && seen.departure().newVersion() == departure.newVersion())) {
+      departures.add(new SeenDeparture(departure, scanCount));
+    }
+  }
+
+  /** Returns whether a needed cell has answered, and owned all the leaves that it was asked for. */
+  boolean isReadAgainForDeparture(long label) {
+    CellRead read = reads.get(label);
+    return read != null
+        && read.scanNumber > 0
+        && candidates.stream().noneMatch(candidate -> candidate.leaf().owner() == label);
+  }
+
+  /**
+   * Returns the owners of the leaves that still need a read, with their lower bounds, nearest
+   * first.
+   */
+  Long2DoubleMap findNeededCells(NeighborMerger neighbors) {
+    double squaredRadius = neighbors.getSquaredRadius();
+    RoutingTree tree = map.getTree();
+    if (candidatesTreeChangeCount != map.getTreeChangeCount()) {
+      candidatesTreeChangeCount = map.getTreeChangeCount();
+      candidates.clear();
+      tree.findLeaves(
+          query,
+          squaredRadius,
+          (leaf, lowerBound) -> {
+            if (!isCovered(leaf, 0)) {
+              candidates.add(new Candidate(leaf, lowerBound));
+            }
+          });
+      candidates.sort(Comparator.comparingDouble(Candidate::lowerBound));
+    } else {
+      double radius = Math.nextUp(Math.sqrt(squaredRadius));
+      candidates.removeIf(
+          candidate -> candidate.lowerBound() > radius || isCovered(candidate.leaf(), 0));
+    }
+    if (candidates.isEmpty() && departures.isEmpty()) {
+      return Long2DoubleMaps.EMPTY_MAP;
+    }
+    var neededCells = new Long2DoubleLinkedOpenHashMap();
+    candidates.forEach(
+        candidate -> neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound()));
+    for (SeenDeparture seen : departures) {
+      Departure departure = seen.departure();
+      if (!neighbors.contains(departure.id()) && departure.isInBall(query, squaredRadius)) {
+        // The insertion preceded the departure, so any scan sent after this record was seen finds
+        // it.
+        TreeNode leaf = tree.findLeaf(departure.newVector());
+        if (!isCovered(leaf, seen.scanCount())) {
+          neededCells.put(leaf.owner(), 0);
+        }
+        if (!isCovered(leaf, 0)
+            && candidates.stream().noneMatch(other -> other.leaf().id() == leaf.id())) {
+          candidates.addFirst(new Candidate(leaf, 0));
+        }
+      }
+    }
+    return neededCells;
+  }
+
+  private boolean isCovered(TreeNode leaf, int afterScanNumber) {
+    CellRead read = reads.get(leaf.owner());
+    return read != null
+        && read.scanNumber > afterScanNumber
+        && Arrays.binarySearch(read.leafIds, leaf.id()) >= 0;
+  }
+}
