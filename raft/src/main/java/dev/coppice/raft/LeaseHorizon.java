@@ -3,10 +3,11 @@ package dev.coppice.raft;
 /**
  * A member's upper bound on the expiry of the leases that it may have helped to confirm.
  *
- * <p>The sender and the receiver of a lease request extend their horizons, and every append and
- * vote carries the sender's remaining time. A lease is granted only after a quorum has done so or
- * answered a later append, so every later leader learns of it from a voter or from the append that
- * brought it a newer entry. A group without recent leases therefore has no wait after an election.
+ * <p>A leader extends its horizon when a lease request arrives, a holder when the grant arrives,
+ * and every append and vote carries the sender's remaining time. A lease is granted only after a
+ * quorum has done so or answered a later append, so every later leader learns of it from a voter or
+ * from the append that brought it a newer entry. A group without recent leases therefore has no
+ * wait after an election.
  */
 final class LeaseHorizon {
   /** Tolerates clocks whose rates differ by one part in this many. */

@@ -66,7 +66,10 @@ public sealed interface RaftMessage {
   record ReadRequest(long term, ReadContext context, long appliedIndex, boolean isDeferrable)
       implements RaftMessage {}
 
-  /** Carries a commit index that was confirmed after the request arrived. Valid in any term. */
+  /**
+   * Carries a commit index that was confirmed after the request arrived. The index is valid in any
+   * term, the lease only in {@code term}.
+   */
   record ReadResponse(long term, ReadContext context, long readIndex, boolean isLeaseGranted)
       implements RaftMessage {}
 

@@ -50,7 +50,8 @@ final class ReadConfirmer {
 
   /**
    * A request of the current term shows what an acknowledgment would: its sender had not voted in a
-   * later term when the reads began, and its lease horizon covers the requested lease.
+   * later term when the reads began, and it uses the lease only if its lease horizon covers it
+   * before any such vote.
    */
   private boolean isSelfConfirming(long memberId, ReadRequest request) {
     Configuration configuration = replica.getConfiguration();

@@ -104,9 +104,7 @@ final class ReadTracker {
       requestedReadId = lastReadId;
       lastRequestNanos = nowNanos;
       lastLeaseRequestNanos = isLeaseDue ? nowNanos : lastLeaseRequestNanos;
-      if (isLeaseDue) {
-        replica.leaseHorizon.onLeaseRequested(nowNanos);
-      }
+
       ReadContext context = new ReadContext(sessionId, lastReadId, nowNanos, isLeaseDue);
       request = new ReadRequest(requestTerm, context, replica.appliedIndex, isDeferrable);
     }
@@ -131,11 +129,16 @@ final class ReadTracker {
       leaseDemandExpiryNanos = Long.MIN_VALUE;
     }
     confirmedReadId = Math.max(confirmedReadId, context.readId());
+    // This member may be part of the quorum behind the lease, so its later votes must carry it.
+    boolean isLeaseUsable = response.isLeaseGranted() && response.term() == replica.getTerm();
+    if (isLeaseUsable) {
+      replica.leaseHorizon.onLeaseRequested(context.sentNanos());
+    }
     Confirmation confirmation =
         new Confirmation(
             response.readIndex(),
             context.readId(),
-            response.isLeaseGranted() ? context.sentNanos() + durationNanos : Long.MIN_VALUE);
+            isLeaseUsable ? context.sentNanos() + durationNanos : Long.MIN_VALUE);
     if (confirmations.size() == MAX_CONFIRMATIONS) {
       confirmation = confirmation.merge(confirmations.removeLast());
     }

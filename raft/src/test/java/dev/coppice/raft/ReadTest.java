@@ -114,6 +114,18 @@ final class ReadTest {
   }
 
   @Test
+  void unansweredRenewalsDoNotProlongTheWaitOfTheNextLeader() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    group.acquireLease(2);
+    long grantNanos = group.scheduler.getNowNanos();
+    group.getMember(1).crash();
+    group.scheduler.runFor(300 * MILLISECOND);
+    group.getMember(2).submit(RaftNode::requestLease);
+    group.writeUntilReported(2, 3);
+    assertThat(group.scheduler.getNowNanos() - grantNanos).isLessThan(1100 * MILLISECOND);
+  }
+
+  @Test
   void concurrentReadsShareOneRound() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 5, 0);
     long messageCount = group.network.messageCount;
