@@ -48,6 +48,10 @@ public final class DistanceEstimator {
     return checkSum(firstSum + secondSum + thirdSum + fourthSum, vector, rows, offset);
   }
 
+  public int getCenterCount() {
+    return table.getCenterCount();
+  }
+
   /** Returns the error bound of this table's estimates, which is 0 for a short table. */
   double getRelativeError() {
     return columns.length == 0 ? 0 : computeRelativeError(columns.length);

@@ -1,5 +1,6 @@
 package dev.coppice.geometry;
 
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,10 @@ public record TreeNode(
   /** Returns the number of children, which is 0 for a leaf. */
   public int getChildCount() {
     return division == null ? 0 : division.getChildCount();
+  }
+
+  public LongStream streamChildIds() {
+    return LongStream.range(0, getChildCount()).map(index -> firstChildId + index);
   }
 
   /** Returns the next version of this node, owned by {@code newOwner}. */

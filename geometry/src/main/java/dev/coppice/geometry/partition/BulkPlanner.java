@@ -72,9 +72,11 @@ public final class BulkPlanner {
     List<Probe> probes = ClusterFinder.createProbes(points, new NeighborGraph(points, true), true);
     DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
     List<List<Region>> parts = new ArrayList<>();
-    for (ClusterSeparator.Unit unit : new ClusterSeparator(probes).separateWholeSpace(draft)) {
-      boolean hasFewParts = Region.computeWeight(unit.leaves()) <= MAX_BINARY_PART_COUNT * capacity;
-      cutToCapacity(unit.leaves(), hasFewParts ? clusterCapacity : capacity, true, parts, random);
+    ClusterSeparator separator = new ClusterSeparator(probes);
+    separator.encloseWholeSpace(draft);
+    for (List<Region> unit : separator.createCenterSeparator().separate(draft.listLeaves())) {
+      boolean hasFewParts = Region.computeWeight(unit) <= MAX_BINARY_PART_COUNT * capacity;
+      cutToCapacity(unit, hasFewParts ? clusterCapacity : capacity, true, parts, random);
     }
     List<List<Region>> groups = new AffinityGraph(parts).packGroups(capacity);
     if (groups.size() == 1) {

@@ -22,7 +22,7 @@ public record CellSample(
     float[] points,
     List<QueryBall> queries) {
   /** The number of points to sample from a cell that has more. */
-  public static final int MAX_POINT_COUNT = 32_768;
+  public static final int MAX_POINT_COUNT = 16_384;
 
   /** The number of queries to keep. */
   public static final int MAX_QUERY_COUNT = 512;

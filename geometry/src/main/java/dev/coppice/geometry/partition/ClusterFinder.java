@@ -4,6 +4,7 @@ import dev.coppice.geometry.DistanceEstimator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Finds the clusters of a sample at any scale: the connected components of its neighbor graph,
@@ -22,6 +23,14 @@ final class ClusterFinder {
 
   /** A component that surrounds this many much smaller ones is background, not a cluster. */
   private static final int MIN_SURROUNDED_COUNT = 3;
+
+  /**
+   * So is one of at most this many points that is much wider than the typical cluster, such as the
+   * last points of many deleted clusters. Its ball would capture later clusters and never empty.
+   */
+  private static final int MAX_SPARSE_SIZE = 64;
+
+  private static final double MIN_SPARSE_RADIUS_RATIO = 4;
 
   private ClusterFinder() {}
 
@@ -95,6 +104,14 @@ final class ClusterFinder {
     DistanceEstimator table =
         Vectors.createEstimator(balls.stream().map(Enclosure::center).toList());
     double[] squaredDistances = new double[balls.size()];
+    double medianRadius =
+        IntStream.range(0, balls.size())
+            .boxed()
+            .flatMap(index -> components.get(index).stream().map(_ -> balls.get(index).radius()))
+            .sorted()
+            .skip(components.stream().mapToInt(List::size).sum() / 2)
+            .findFirst()
+            .orElseThrow();
     for (int outer = 0; outer < balls.size(); outer++) {
       Enclosure ball = balls.get(outer);
       table.estimateSquaredDistances(ball.center(), squaredDistances);
@@ -108,7 +125,10 @@ final class ClusterFinder {
         }
       }
       isBackground[outer] =
-          surroundedCount >= MIN_SURROUNDED_COUNT || surroundedSize > components.get(outer).size();
+          surroundedCount >= MIN_SURROUNDED_COUNT
+              || surroundedSize > components.get(outer).size()
+              || (components.get(outer).size() <= MAX_SPARSE_SIZE
+                  && ball.radius() > MIN_SPARSE_RADIUS_RATIO * medianRadius);
     }
     return isBackground;
   }

@@ -1,10 +1,7 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.DistanceEstimator;
 import dev.coppice.geometry.Division;
-import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -16,42 +13,25 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Refines a draft until each leaf serves one cluster.
+ * Encloses the clusters of a sample in balls.
  *
  * <p>Balls come first, so that the space between the clusters stays in one remainder and a cluster
  * that arrives later is not cut by boundaries that predate it. Bisectors prune better than balls,
- * so a ball that the queries of several clusters intersect is then divided by their centers.
+ * so a ball that the queries of several clusters intersect is then divided by a {@link
+ * CenterSeparator}.
  */
 final class ClusterSeparator {
   /** A ball is at most this fraction of the radius of the ball that it is nested in. */
   private static final double MAX_RADIUS_RATIO = 0.5;
 
-  /** A leaf is divided for a cluster only if this share of the cluster's probes visit it. */
-  private static final double MIN_VISITOR_SHARE = 0.02;
-
-  /** A cluster with this share of its points in a leaf gets a center there. */
-  private static final double MIN_MEMBER_SHARE = 0.1;
-
-  /** Any other cluster gets one if that ends this share of its visits to the dominant cluster. */
-  private static final double MIN_PRUNED_SHARE = 0.7;
-
-  /**
-   * A cluster that arrives under existing bisectors visits all their leaves. Dividing each of them
-   * would double the subtree for every such cluster, so a plan divides only the most visited.
-   */
-  private static final int MAX_SPARSE_LEAF_COUNT = 4;
-
   /** Limits the growth of a ball that takes in the clusters that it overlaps. */
-  private static final double MAX_GROWTH = 1.5;
+  private static final double MAX_GROWTH = 1.25;
 
   /** A bulk import starts with balls only if a probe visits at most this many on average. */
   private static final double MAX_BALL_VISITS = 2;
 
   /** Enclosures form one group if their centers are within this many median member distances. */
   private static final double GROUP_DISTANCE_RATIO = 1;
-
-  /** The leaves that one cluster visits most, or one leaf that serves no cluster. */
-  record Unit(int cluster, List<Region> leaves) {}
 
   private final List<List<Probe>> clusters = new ArrayList<>();
   private final List<Enclosure> clusterBalls;
@@ -84,22 +64,28 @@ final class ClusterSeparator {
     }
   }
 
-  /** Refines {@code draft}, and returns its leaves grouped by cluster. */
-  List<Unit> separate(DraftTree draft) {
-    draft.listLeaves().forEach(this::divideByBalls);
-    return separateWithinBalls(draft);
+  /** Gives each cluster a ball, unless it has one. */
+  void encloseClusters(DraftTree draft) {
+    CenterSeparator centerSeparator = createCenterSeparator();
+    draft.listLeaves().forEach(leaf -> divideByBalls(leaf, centerSeparator));
+  }
+
+  /** Returns the separator that divides the balls further. */
+  CenterSeparator createCenterSeparator() {
+    return new CenterSeparator(clusters, clusterBalls.stream().map(Enclosure::center).toList());
   }
 
   /**
-   * Like {@link #separate}, for a draft that is all of space and a sample of all the data. If most
-   * queries would intersect several balls, each ball would need a center for nearly every cluster,
-   * so bisectors between the groups of overlapping clusters come first.
+   * Like {@link #encloseClusters}, for a draft that is all of space and a sample of all the data.
+   * If most queries would intersect several balls, each ball would need a center for nearly every
+   * cluster, so bisectors between the groups of overlapping clusters come first.
    */
-  List<Unit> separateWholeSpace(DraftTree draft) {
+  void encloseWholeSpace(DraftTree draft) {
     Region root = draft.listLeaves().getFirst();
     List<float[]> groupCenters = findGroupCenters();
     if (groupCenters.size() < 2 || computeMeanBallVisits() <= MAX_BALL_VISITS) {
-      return separate(draft);
+      encloseClusters(draft);
+      return;
     }
     Division division =
         new Division.NearestCenter(Vectors.concatenate(groupCenters), groupCenters.size());
@@ -107,13 +93,12 @@ final class ClusterSeparator {
       List<Probe> members =
           group.members.stream().filter(probe -> probe.cluster() != Probe.NO_CLUSTER).toList();
       if (!members.isEmpty()) {
-        group.refine(createBalls(List.of(Enclosure.fit(members))));
+        group.refine(Enclosure.createBalls(List.of(Enclosure.fit(members))));
       }
     }
-    return separateWithinBalls(draft);
   }
 
-  /** Returns the center of each set of enclosures that lie within each other's bulk. */
+  /** Returns the center of each set of enclosures that lie within each other. */
   private List<float[]> findGroupCenters() {
     if (enclosures.isEmpty()) {
       return List.of();
@@ -144,37 +129,9 @@ final class ClusterSeparator {
   private double computeMeanBallVisits() {
     Region region = new Region(Double.POSITIVE_INFINITY);
     clusters.forEach(members -> members.stream().limit(4).forEach(region.visitors::add));
-    List<Region> children = region.refine(createBalls(enclosures));
+    List<Region> children = region.refine(Enclosure.createBalls(enclosures));
     return (double) children.stream().mapToInt(child -> child.visitors.size()).sum()
         / region.visitors.size();
-  }
-
-  private List<Unit> separateWithinBalls(DraftTree draft) {
-    List<Region> leaves = new ArrayList<>(draft.listLeaves());
-    leaves.sort(Comparator.comparingInt(leaf -> -leaf.visitors.size()));
-    int sparseLeafCount = 0;
-    for (Region leaf : leaves) {
-      boolean isSparse = isSparse(leaf);
-      if (!isSparse || sparseLeafCount < MAX_SPARSE_LEAF_COUNT) {
-        divideByCenters(leaf);
-        sparseLeafCount += isSparse && leaf.getDivision() != null ? 1 : 0;
-      }
-    }
-    List<Unit> units = new ArrayList<>();
-    Unit[] unitsByCluster = new Unit[clusters.size()];
-    for (Region leaf : draft.listLeaves()) {
-      int cluster = findDominantCluster(leaf);
-      if (cluster == Probe.NO_CLUSTER) {
-        units.add(new Unit(cluster, List.of(leaf)));
-        continue;
-      }
-      if (unitsByCluster[cluster] == null) {
-        unitsByCluster[cluster] = new Unit(cluster, new ArrayList<>());
-        units.add(unitsByCluster[cluster]);
-      }
-      unitsByCluster[cluster].leaves().add(leaf);
-    }
-    return units;
   }
 
   private void addEnclosure(int seed, DistanceEstimator clusterCenters) {
@@ -205,103 +162,17 @@ final class ClusterSeparator {
     enclosures.add(ball);
   }
 
-  private void divideByBalls(Region leaf) {
+  private void divideByBalls(Region leaf, CenterSeparator centerSeparator) {
     List<Enclosure> balls =
-        streamVisitingClusters(leaf)
+        centerSeparator
+            .streamVisitingClusters(leaf)
             .map(cluster -> enclosureIndexes[cluster])
             .distinct()
             .mapToObj(enclosures::get)
             .filter(ball -> ball.radius() < MAX_RADIUS_RATIO * leaf.enclosingRadius)
             .toList();
     if (!balls.isEmpty()) {
-      leaf.refine(createBalls(balls));
+      leaf.refine(Enclosure.createBalls(balls));
     }
-  }
-
-  /** Small balls come first: they are the least likely to intersect the queries of later ones. */
-  private static Division createBalls(List<Enclosure> enclosures) {
-    List<Enclosure> balls =
-        enclosures.stream().sorted(Comparator.comparingDouble(Enclosure::radius)).toList();
-    return new Division.Balls(
-        Vectors.concatenate(balls.stream().map(Enclosure::center).toList()),
-        balls.stream().mapToDouble(Enclosure::radius).toArray());
-  }
-
-  /**
-   * Gives a center to the dominant cluster, and to each other cluster that has many points in the
-   * leaf or whose visits a bisector would end. Without this test each split would repeat the
-   * bisectors that already bound the leaf, and the tree would grow exponentially.
-   */
-  private void divideByCenters(Region leaf) {
-    int dominant = findDominantCluster(leaf);
-    if (Double.isInfinite(leaf.enclosingRadius)) {
-      return;
-    }
-    Int2IntSortedMap memberCounts = countByCluster(leaf.members);
-    Int2IntSortedMap visitorCounts = countByCluster(leaf.visitors);
-    Int2IntSortedMap prunedCounts =
-        countByCluster(leaf.visitors.stream().filter(probe -> isPruned(probe, dominant)).toList());
-    List<float[]> centers = new ArrayList<>();
-    for (int cluster : streamVisitingClusters(leaf).toArray()) {
-      int size = clusters.get(cluster).size();
-      int prunedCount = prunedCounts.get(cluster);
-      if (cluster == dominant
-          || memberCounts.get(cluster) >= MIN_MEMBER_SHARE * size
-          || (prunedCount >= MIN_PRUNED_SHARE * visitorCounts.get(cluster)
-              && prunedCount >= MIN_VISITOR_SHARE * size)) {
-        centers.add(clusterBalls.get(cluster).center());
-      }
-    }
-    if (centers.size() > 1) {
-      leaf.refine(new Division.NearestCenter(Vectors.concatenate(centers), centers.size()));
-    }
-  }
-
-  /** Returns whether the leaf holds only small fragments of clusters. */
-  private boolean isSparse(Region leaf) {
-    Int2IntSortedMap memberCounts = countByCluster(leaf.members);
-    return streamVisitingClusters(leaf)
-        .noneMatch(
-            cluster ->
-                memberCounts.get(cluster) >= MIN_MEMBER_SHARE * clusters.get(cluster).size());
-  }
-
-  /** Returns whether the probe is wholly on its cluster's side of the bisector with another. */
-  private boolean isPruned(Probe probe, int otherCluster) {
-    if (probe.cluster() == otherCluster
-        || probe.cluster() == Probe.NO_CLUSTER
-        || otherCluster == Probe.NO_CLUSTER) {
-      return false;
-    }
-    float[] own = clusterBalls.get(probe.cluster()).center();
-    float[] other = clusterBalls.get(otherCluster).center();
-    return Distance.computeSquaredDistance(probe.center(), other)
-            - Distance.computeSquaredDistance(probe.center(), own)
-        > 2 * probe.radius() * Math.sqrt(Distance.computeSquaredDistance(own, other));
-  }
-
-  private IntStream streamVisitingClusters(Region leaf) {
-    Int2IntSortedMap counts = countByCluster(leaf.visitors);
-    return Arrays.stream(counts.keySet().toIntArray())
-        .filter(cluster -> cluster != Probe.NO_CLUSTER)
-        .filter(cluster -> counts.get(cluster) >= MIN_VISITOR_SHARE * clusters.get(cluster).size());
-  }
-
-  /** An unbounded leaf serves no cluster, so that it is never cut together with one. */
-  private static int findDominantCluster(Region leaf) {
-    Int2IntSortedMap counts = countByCluster(leaf.visitors);
-    int dominant = Probe.NO_CLUSTER;
-    for (int cluster : counts.keySet()) {
-      if (counts.get(cluster) > counts.get(dominant) && Double.isFinite(leaf.enclosingRadius)) {
-        dominant = cluster;
-      }
-    }
-    return dominant;
-  }
-
-  private static Int2IntSortedMap countByCluster(List<Probe> probes) {
-    Int2IntRBTreeMap counts = new Int2IntRBTreeMap();
-    probes.forEach(probe -> counts.addTo(probe.cluster(), 1));
-    return counts;
   }
 }

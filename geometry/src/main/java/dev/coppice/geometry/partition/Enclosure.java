@@ -1,7 +1,9 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.Distance;
+import dev.coppice.geometry.Division;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -30,6 +32,15 @@ record Enclosure(float[] center, double radius, double medianDistance) {
     double inflation = INFLATION + 1.0 / count;
     return new Enclosure(
         center, inflation * extents[(int) (COVERED_SHARE * count)], distances[count / 2]);
+  }
+
+  /** Small balls come first: they are the least likely to intersect the queries of later ones. */
+  static Division createBalls(List<Enclosure> enclosures) {
+    List<Enclosure> balls =
+        enclosures.stream().sorted(Comparator.comparingDouble(Enclosure::radius)).toList();
+    return new Division.Balls(
+        Vectors.concatenate(balls.stream().map(Enclosure::center).toList()),
+        balls.stream().mapToDouble(Enclosure::radius).toArray());
   }
 
   /** Returns whether most members of {@code other}, whose center is this far away, are inside. */

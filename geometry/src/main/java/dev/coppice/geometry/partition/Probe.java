@@ -1,5 +1,8 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.Distance;
+import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import java.util.List;
 
 /**
@@ -19,6 +22,19 @@ record Probe(float[] center, double radius, int cluster, boolean isCounted) {
 
   static List<float[]> listCenters(List<Probe> probes) {
     return probes.stream().map(Probe::center).toList();
+  }
+
+  static Int2IntSortedMap countByCluster(List<Probe> probes) {
+    Int2IntRBTreeMap counts = new Int2IntRBTreeMap();
+    probes.forEach(probe -> counts.addTo(probe.cluster(), 1));
+    return counts;
+  }
+
+  /** Returns whether this ball is wholly on the side of {@code near} of the two centers. */
+  boolean isBeyondBisector(float[] near, float[] far) {
+    return Distance.computeSquaredDistance(center, far)
+            - Distance.computeSquaredDistance(center, near)
+        > 2 * radius * Math.sqrt(Distance.computeSquaredDistance(near, far));
   }
 
   Probe withCluster(int newCluster) {

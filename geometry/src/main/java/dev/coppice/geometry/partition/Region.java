@@ -75,10 +75,12 @@ final class Region {
         : parentRadius;
   }
 
+  static List<Region> listLeaves(List<Region> regions) {
+    return regions.stream().flatMap(region -> region.listLeaves().stream()).toList();
+  }
+
   /** Returns the leaves at or below this region, in child order. */
   List<Region> listLeaves() {
-    return children.isEmpty()
-        ? List.of(this)
-        : children.stream().flatMap(child -> child.listLeaves().stream()).toList();
+    return children.isEmpty() ? List.of(this) : listLeaves(children);
   }
 }

@@ -7,12 +7,7 @@ import java.util.List;
  * A refinement of a cell's leaves followed by a handoff.
  *
  * @param refinements new versions of owned leaves and their new descendants, parents first; empty
- *     if the existing leaves suffice. The new ids are consecutive.
+ *     if the existing leaves suffice.
  * @param movedLeafIds the leaves to hand off after the refinement; never none or all of them
  */
-public record SplitPlan(List<TreeNode> refinements, long[] movedLeafIds) {
-  /** Returns the number of node ids that the plan allocates. */
-  public int getNewNodeCount() {
-    return refinements.stream().mapToInt(TreeNode::getChildCount).sum();
-  }
-}
+public record SplitPlan(List<TreeNode> refinements, long[] movedLeafIds) {}

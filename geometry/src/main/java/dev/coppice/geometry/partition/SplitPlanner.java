@@ -1,5 +1,6 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.AffinityGraph.Bipartition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,8 +12,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Plans how one cell gives up part of its region. In every plan the new nodes have consecutive ids
- * from {@code firstFreeNodeId} and the owner {@code label}, and the moved leaves hold at most half
+ * Plans how one cell gives up part of its region. In every plan the new nodes have ids from {@code
+ * firstFreeNodeId} and the owner {@code label}, and the leaves that a split moves hold at most half
  * of the cell's points, up to a sampling error of four standard deviations.
  */
 public final class SplitPlanner {
@@ -21,6 +22,9 @@ public final class SplitPlanner {
 
   /** A split between clusters that costs less than this is not compared with cutting a cluster. */
   private static final double ACCEPTABLE_COST = 0.25;
+
+  /** A size split that costs less than this along existing boundaries and balls adds no centers. */
+  private static final double MAX_UNDIVIDED_COST = 1;
 
   /** The share of the weight that a cut aims for, which is safely under half. */
   private static final double CUT_SHARE = 0.45;
@@ -52,7 +56,7 @@ public final class SplitPlanner {
     DraftTree draft = new DraftTree(sample, probes);
     double minShare = MIN_MOVED_SHARE * Math.min(1, (double) maxCellSize / sample.pointCount());
     double maxShare = sample.computeMaxMovedShare(points.size());
-    return findBipartition(draft, probes, minShare, maxShare, random)
+    return findBipartition(draft, probes, minShare, maxShare, MAX_UNDIVIDED_COST, random)
         .map(sides -> draft.buildSplit(sides.first(), sides.second(), label, firstFreeNodeId));
   }
 
@@ -77,7 +81,7 @@ public final class SplitPlanner {
     if (queries.size() < MIN_LOAD_QUERY_COUNT || sample.points().length == 0) {
       return Optional.empty();
     }
-    List<float[]> points = sample.selectPoints(CellSample.MAX_POINT_COUNT / 4, random);
+    List<float[]> points = sample.selectPoints(CellSample.MAX_POINT_COUNT / 2, random);
     List<Probe> probes = new ArrayList<>(ClusterFinder.createProbes(points, false));
     probes.addAll(queries);
     DraftTree draft = new DraftTree(sample, probes);
@@ -85,7 +89,7 @@ public final class SplitPlanner {
       return Optional.empty();
     }
     double maxMovedCount = sample.computeMaxMovedShare(points.size()) * points.size();
-    return findBipartition(draft, probes, MIN_LOAD_SHARE, 0.5, random)
+    return findBipartition(draft, probes, MIN_LOAD_SHARE, 0.5, ACCEPTABLE_COST, random)
         .filter(sides -> computeStraddlingShare(sides) <= MAX_STRADDLING_SHARE)
         .map(sides -> countPoints(sides.first()) <= maxMovedCount ? sides : sides.swap())
         .filter(sides -> countPoints(sides.first()) <= maxMovedCount)
@@ -93,37 +97,50 @@ public final class SplitPlanner {
   }
 
   /**
-   * Plans to hand the regions that another cell's queries intersect to that cell, so that those
-   * queries no longer visit this one. The regions are empty, or hold a small part of a cluster that
-   * is mostly in the other cell; at most 15% of {@code maxCellSize} moves.
+   * Plans to hand leaves to a cell that their visitors need anyway, so that those queries no longer
+   * visit this one. The leaves are empty, or hold data of which the other cell has more; at most
+   * half of {@code maxCellSize} moves.
    *
-   * @param homeLabels for each of {@code sample.queries()}, the owner of the leaf that contains its
-   *     center, according to the complete routing tree
-   * @return empty unless queries that the plan was not fitted to show a gain
+   * <p>Failing that, it returns the balls of deleted clusters to the cell that can drop them.
+   *
+   * @param tree the complete routing tree, which the calling thread must own
+   * @return empty unless queries that the refinements were not fitted to show a gain
    */
   public static Optional<RepairPlan> planFanOutRepair(
       CellSample sample,
-      long[] homeLabels,
+      RoutingTree tree,
       long label,
       long firstFreeNodeId,
       int maxCellSize,
       RandomGenerator random) {
-    if (homeLabels.length != sample.queries().size()) {
-      throw new IllegalArgumentException(
-          "homeLabels.length=%d differs from the query count=%d"
-              .formatted(homeLabels.length, sample.queries().size()));
-    }
-    return FanOutRepair.plan(sample, homeLabels, label, firstFreeNodeId, maxCellSize, random);
+    List<QueryRoute> routes =
+        sample.queries().stream().map(query -> QueryRoute.find(tree, query)).toList();
+    return FanOutRepair.plan(sample, routes, label, firstFreeNodeId, maxCellSize, random)
+        .or(() -> UnusedBalls.planReturn(sample, tree, label));
   }
 
+  /**
+   * Tries ever finer units: whole leaves, single clusters, and the halves of the heaviest cluster.
+   * A cluster that arrives later must be separated anew in every leaf that it visits, so needless
+   * divisions multiply.
+   */
   private static Optional<Bipartition> findBipartition(
       DraftTree draft,
       List<Probe> probes,
       double minShare,
       double maxShare,
+      double maxUndividedCost,
       RandomGenerator random) {
-    List<List<Region>> units = new ArrayList<>();
-    new ClusterSeparator(probes).separate(draft).forEach(unit -> units.add(unit.leaves()));
+    ClusterSeparator separator = new ClusterSeparator(probes);
+    separator.encloseClusters(draft);
+    CenterSeparator centerSeparator = separator.createCenterSeparator();
+    Optional<Bipartition> undivided =
+        new AffinityGraph(centerSeparator.groupLeaves(draft.listLeaves()))
+            .findBipartition(minShare, maxShare);
+    if (undivided.isPresent() && undivided.get().cost() <= maxUndividedCost) {
+      return undivided;
+    }
+    List<List<Region>> units = centerSeparator.separate(draft.listLeaves());
     Optional<Bipartition> uncut = new AffinityGraph(units).findBipartition(minShare, maxShare);
     int totalWeight = Region.computeWeight(draft.listLeaves());
     if (totalWeight < 2 || (uncut.isPresent() && uncut.get().cost() <= ACCEPTABLE_COST)) {
@@ -137,7 +154,8 @@ public final class SplitPlanner {
     cutUnits.remove(heaviest);
     cutUnits.addAll(ClusterCutter.cutInTwo(heaviest, Math.min(0.5, share), random));
     Optional<Bipartition> cut = new AffinityGraph(cutUnits).findBipartition(minShare, maxShare);
-    return Stream.concat(uncut.stream(), cut.stream())
+    return Stream.of(undivided, uncut, cut)
+        .flatMap(Optional::stream)
         .min(Comparator.comparingDouble(Bipartition::cost));
   }
 

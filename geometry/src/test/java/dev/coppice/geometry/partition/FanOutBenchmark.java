@@ -28,8 +28,8 @@ import java.util.stream.IntStream;
 final class FanOutBenchmark {
   private static final int NEIGHBOR_COUNT = 20;
   private static final int TEST_QUERY_COUNT = 2000;
-  private static final int REPAIR_QUERY_COUNT = 20_000;
-  private static final int MAX_REPAIR_ROUNDS = Integer.getInteger("repairRounds", 12);
+  private static final int REPAIR_QUERY_COUNT = 40_000;
+  private static final int MAX_REPAIR_ROUNDS = Integer.getInteger("repairRounds", 30);
 
   private final List<List<float[]>> clusters = new ArrayList<>();
   private final List<float[]> points = new ArrayList<>();
@@ -96,14 +96,19 @@ final class FanOutBenchmark {
     int repairCount = 1;
     for (int round = 0; round < MAX_REPAIR_ROUNDS && repairCount > 0; round++) {
       repairQueries = repairQueries == null ? createQueries(REPAIR_QUERY_COUNT) : repairQueries;
-      repairCount = cluster.repairFanOut(repairQueries);
+      Collections.shuffle(repairQueries, random);
+      repairCount = cluster.repairFanOut(repairQueries.subList(0, REPAIR_QUERY_COUNT / 3));
+      cluster.mergeSmallCells();
       output.accept(
-          "round=%d repairs=%d visits=%.2f nodes=%d"
+          "round=%d repairs=%d visits=%.2f cells=%d nodes=%d movedPerPoint=%.2f planS=%.1f"
               .formatted(
                   round + 1,
                   repairCount,
                   cluster.computeMeanVisits(testQueries),
-                  cluster.getTree().getNodeCount()));
+                  cluster.getLabels().size(),
+                  cluster.getTree().getNodeCount(),
+                  (double) cluster.getMovedPointCount() / points.size(),
+                  cluster.getRepairNanos() / 1e9));
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.LeafSelector;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A cluster in one thread that applies the planners' plans as the server does. */
 final class ModelCluster {
@@ -36,6 +39,8 @@ final class ModelCluster {
   private long nextLabel = 2;
   private double maxMovedShare;
   private long maxSplitNanos;
+  private long repairNanos;
+  private long movedPointCount;
 
   ModelCluster(int dimension, int maxCellSize, long seed) {
     this.dimension = dimension;
@@ -68,6 +73,16 @@ final class ModelCluster {
     return maxMovedShare;
   }
 
+  /** Returns the time spent on repair plans so far. */
+  long getRepairNanos() {
+    return repairNanos;
+  }
+
+  /** Returns the number of points that handoffs have moved so far. */
+  long getMovedPointCount() {
+    return movedPointCount;
+  }
+
   long getMaxSplitNanos() {
     return maxSplitNanos;
   }
@@ -75,8 +90,12 @@ final class ModelCluster {
   /** Stores a point, and splits its cell if that is then too large. */
   void insert(float[] point) {
     long label = tree.findLeaf(point).owner();
+    cells.get(label).points.add(point);
+    splitIfTooLarge(label);
+  }
+
+  private void splitIfTooLarge(long label) {
     Cell cell = cells.get(label);
-    cell.points.add(point);
     int size = cell.points.size();
     if (size > maxCellSize && size > 1.25 * cell.sizeAtLastRefusal) {
       CellSample sample = sampleCell(label, List.of());
@@ -86,6 +105,7 @@ final class ModelCluster {
       maxSplitNanos = Math.max(maxSplitNanos, System.nanoTime() - startNanos);
       plan.ifPresentOrElse(each -> split(label, each), () -> cell.sizeAtLastRefusal = size);
       maxMovedShare = Math.max(maxMovedShare, 1 - (double) cell.points.size() / size);
+      splitIfTooLarge(label);
     }
   }
 
@@ -123,29 +143,28 @@ final class ModelCluster {
 
   /** Lets each cell make one fan-out repair, and returns the number of repairs. */
   int repairFanOut(List<Query> queries) {
-    Map<Long, List<Query>> queriesByCell = new TreeMap<>();
+    Map<Long, List<Query>> visitorsByLabel = new TreeMap<>();
     for (Query query : queries) {
       for (long label : findVisitedCells(query)) {
-        queriesByCell.computeIfAbsent(label, _ -> new ArrayList<>()).add(query);
+        visitorsByLabel.computeIfAbsent(label, _ -> new ArrayList<>()).add(query);
       }
     }
     int repairCount = 0;
-    for (Map.Entry<Long, List<Query>> entry : queriesByCell.entrySet()) {
-      long label = entry.getKey();
-      Collections.shuffle(entry.getValue(), random);
+    for (long label : getLabels()) {
+      List<Query> visitors = visitorsByLabel.getOrDefault(label, new ArrayList<>());
+      Collections.shuffle(visitors, random);
       List<QueryBall> balls =
-          entry.getValue().stream()
+          visitors.stream()
               .limit(CellSample.MAX_QUERY_COUNT)
-              .map(query -> new QueryBall(query.center(), query.radius(), isUseful(label, query)))
+              .map(query -> new QueryBall(query.center(), query.radius(), true))
               .toList();
-      long[] homeLabels =
-          balls.stream().mapToLong(ball -> tree.findLeaf(ball.center()).owner()).toArray();
+      CellSample sample = sampleCell(label, balls);
+      long startNanos = System.nanoTime();
       Optional<RepairPlan> repair =
-          SplitPlanner.planFanOutRepair(
-              sampleCell(label, balls), homeLabels, label, nextNodeId, maxCellSize, random);
+          SplitPlanner.planFanOutRepair(sample, tree, label, nextNodeId, maxCellSize, random);
+      repairNanos += System.nanoTime() - startNanos;
       if (repair.isPresent()) {
-        refine(label, repair.get().plan().refinements());
-        handOff(label, repair.get().plan().movedLeafIds(), repair.get().recipientLabel());
+        applyRepair(label, repair.get());
         repairCount++;
       }
     }
@@ -169,6 +188,16 @@ final class ModelCluster {
     }
   }
 
+  /** Returns the number of points that the tree does not route to the cell that stores them. */
+  long countMisplacedPoints() {
+    return cells.entrySet().stream()
+        .flatMap(
+            entry ->
+                entry.getValue().points.stream()
+                    .filter(point -> tree.findLeaf(point).owner() != entry.getKey()))
+        .count();
+  }
+
   double computeMeanVisits(List<Query> queries) {
     return queries.stream().mapToInt(query -> findVisitedCells(query).size()).average().orElse(0);
   }
@@ -176,22 +205,30 @@ final class ModelCluster {
   private void merge(long label, long partner) {
     handOff(label, cells.get(label).leafIds.toLongArray(), partner);
     cells.remove(label);
-    LongSortedSet leafIds = cells.get(partner).leafIds;
+    rebuildSubtrees(partner);
+    UnusedBalls.planReturn(sampleCell(partner, List.of()), tree, partner)
+        .ifPresent(repair -> applyRepair(partner, repair));
+  }
+
+  private void applyRepair(long label, RepairPlan repair) {
+    refine(label, repair.plan().refinements());
+    handOff(label, repair.plan().movedLeafIds(), repair.recipientLabel());
+    rebuildSubtrees(repair.recipientLabel());
+    splitIfTooLarge(repair.recipientLabel());
+  }
+
+  private void rebuildSubtrees(long label) {
+    LongSortedSet leafIds = cells.get(label).leafIds;
     long[] ids = leafIds.toLongArray();
     tree.setRemovalListener(leafIds::remove);
-    tree.merge(RebuildPlanner.planCollapse(tree.getPathNodes(ids), ids, partner))
+    tree.merge(RebuildPlanner.planCollapse(tree.getPathNodes(ids), ids, label)).stream()
+        .filter(TreeNode::isLeaf)
         .forEach(leaf -> leafIds.add(leaf.id()));
   }
 
-  private boolean isUseful(long label, Query query) {
-    return query.neighbors().stream().anyMatch(point -> tree.findLeaf(point).owner() == label);
-  }
-
-  private LongSortedSet findVisitedCells(Query query) {
-    LongSortedSet labels = new LongRBTreeSet();
-    tree.findLeaves(
-        query.center(), query.radius() * query.radius(), (leaf, _) -> labels.add(leaf.owner()));
-    return labels;
+  private LongSet findVisitedCells(Query query) {
+    return QueryRoute.find(tree, new QueryBall(query.center(), query.radius(), true))
+        .visitedLabels();
   }
 
   private void refine(long label, List<TreeNode> refinements) {
@@ -200,7 +237,7 @@ final class ModelCluster {
     }
     for (TreeNode node : refinements) {
       cells.get(label).leafIds.remove(node.id());
-      nextNodeId += node.getChildCount();
+      nextNodeId = Math.max(nextNodeId, node.id() + 1);
       if (node.isLeaf()) {
         cells.get(label).leafIds.add(node.id());
       }
@@ -209,6 +246,9 @@ final class ModelCluster {
 
   private void handOff(long donorLabel, long[] leafIds, long recipientLabel) {
     Cell donor = cells.get(donorLabel);
+    long[] ownedIds = donor.leafIds.toLongArray();
+    Predicate<float[]> isMoved =
+        LeafSelector.create(dimension, tree.getPathNodes(ownedIds), ownedIds, leafIds);
     for (long id : leafIds) {
       if (!donor.leafIds.remove(id)) {
         throw new AssertionError("label=%d does not own leaf id=%d".formatted(donorLabel, id));
@@ -217,9 +257,10 @@ final class ModelCluster {
     }
     tree.merge(
         Arrays.stream(leafIds).mapToObj(id -> tree.getNode(id).withOwner(recipientLabel)).toList());
-    List<float[]> points = List.copyOf(donor.points);
-    donor.points.clear();
-    points.forEach(point -> cells.get(tree.findLeaf(point).owner()).points.add(point));
+    List<float[]> received = cells.get(recipientLabel).points;
+    movedPointCount -= received.size();
+    donor.points.removeIf(point -> isMoved.test(point) && received.add(point));
+    movedPointCount += received.size();
   }
 
   private CellSample sampleCell(long label, List<QueryBall> queries) {
@@ -232,7 +273,9 @@ final class ModelCluster {
 
   private float[] samplePoints(List<float[]> points, int maxCount) {
     List<float[]> shuffled = new ArrayList<>(points);
-    Collections.shuffle(shuffled, random);
+    for (int index = 0; index < Math.min(maxCount, points.size()); index++) {
+      Collections.swap(shuffled, index, random.nextInt(index, points.size()));
+    }
     return points.isEmpty()
         ? new float[0]
         : Vectors.concatenate(shuffled.subList(0, Math.min(maxCount, points.size())));

@@ -164,6 +164,61 @@ class PlannerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
+  void repairUnitesAClusterUnlessItWouldSplitAgain(int seed) {
+    for (int maxCellSize : new int[] {3000, 10_000}) {
+      SplittableRandom random = new SplittableRandom(seed);
+      float[] center = new float[64];
+      float[] distantCenter = createGaussian(center, 5, random);
+      ModelCluster cluster = new ModelCluster(64, maxCellSize, seed);
+      float[] halves = new float[128];
+      halves[64] = 1;
+      List<TreeNode> nodes =
+          List.of(
+              new TreeNode(0, 2, 1, new Division.Balls(center, new double[] {25}), 1),
+              new TreeNode(1, 1, 1, new Division.NearestCenter(halves, 2), 3),
+              TreeNode.createLeaf(2, 1),
+              TreeNode.createLeaf(3, 1),
+              TreeNode.createLeaf(4, 1));
+      long label = cluster.split(1, new SplitPlan(nodes, new long[] {3}));
+      List<float[]> points = generate(3500, () -> createGaussian(center, 1, random));
+      points.forEach(cluster::insert);
+      generate(500, () -> createGaussian(distantCenter, 1, random)).forEach(cluster::insert);
+      List<Query> queries =
+          FanOutBenchmark.findNeighbors(
+              generate(400, () -> createGaussian(center, 1, random)), points);
+      boolean hasRoom = maxCellSize > points.size();
+      assertThat(cluster.repairFanOut(queries)).isEqualTo(hasRoom ? 1 : 0);
+      assertThat(cluster.getCellSize(label) == points.size()).isEqualTo(hasRoom);
+      assertThat(cluster.repairFanOut(queries)).isZero();
+    }
+  }
+
+  /** The first ball overlaps the second, which another cell owns; the third overlaps nothing. */
+  @Test
+  void rebuildDropsOnlyBallsWhoseSpaceStaysInTheCell() {
+    List<TreeNode> nodes = new ArrayList<>();
+    float[] centers = {0, 1, 10, 20};
+    long[] owners = {1, 2, 1, 2};
+    for (int ball = 0; ball < centers.length; ball++) {
+      Division division = new Division.Balls(new float[] {centers[ball]}, new double[] {1});
+      nodes.add(new TreeNode(2L * ball, 1, 1, division, 2L * ball + 1));
+      nodes.add(TreeNode.createLeaf(2L * ball + 1, owners[ball]));
+    }
+    nodes.add(TreeNode.createLeaf(8, 1));
+    RoutingTree tree = new RoutingTree(1);
+    tree.merge(nodes);
+    long[] otherIds = {3, 7};
+    assertThat(RebuildPlanner.planCollapse(tree.getPathNodes(otherIds), otherIds, 2)).isEmpty();
+    long[] ids = {1, 5, 8};
+    tree.merge(RebuildPlanner.planCollapse(tree.getPathNodes(ids), ids, 1));
+    assertThat(tree.getNodes())
+        .map(TreeNode::id)
+        .containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 4L, 7L, 8L);
+    assertThat(tree.findLeaf(new float[] {10}).id()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
   void treeStaysBoundedWhileClustersGrowAndShrink(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     ModelCluster cluster = new ModelCluster(16, MAX_CELL_SIZE, seed);
@@ -175,6 +230,25 @@ class PlannerTest {
       }
       cluster.deletePoints(0.5);
       cluster.mergeSmallCells();
+      assertThat(cluster.getLabels()).hasSizeLessThan(20);
+      assertThat(cluster.getTree().getNodeCount()).as("epoch=%d", epoch).isLessThan(150);
+    }
+    assertInvariants(cluster.getTree());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void treeStaysBoundedWhenClustersNeverRecur(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    ModelCluster cluster = new ModelCluster(16, MAX_CELL_SIZE, seed);
+    for (int epoch = 0; epoch < 200; epoch++) {
+      for (int index = 0; index < 4; index++) {
+        float[] center = createGaussian(new float[16], 5, random);
+        generate(600, () -> createGaussian(center, 0.2, random)).forEach(cluster::insert);
+      }
+      cluster.deletePoints(0.5);
+      cluster.mergeSmallCells();
+      assertThat(cluster.countMisplacedPoints()).isZero();
       assertThat(cluster.getLabels()).hasSizeLessThan(20);
       assertThat(cluster.getTree().getNodeCount()).as("epoch=%d", epoch).isLessThan(150);
     }

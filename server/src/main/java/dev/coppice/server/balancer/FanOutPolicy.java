@@ -2,34 +2,47 @@ package dev.coppice.server.balancer;
 
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.message.Operation.RepairFanOut;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 
 /**
- * Orders fan-out repairs for cells that many queries visit in vain. On some data no predicate
- * helps, so a cell is repaired again soon only if its last repair reduced its vain scans per query.
+ * Orders fan-out repairs for cells that many queries visit in vain, and for cells to which a merge
+ * may have given unused balls. A leader declines a repair that shows no gain on its query sample.
+ * On some data no predicate helps, so that cell then waits until its leaves change or a long
+ * backoff has elapsed.
  */
 final class FanOutPolicy {
-  private static final double MIN_VAIN_SHARE = 0.5;
+  private static final double MIN_VAIN_SHARE = 1.0 / 3;
 
   /**
    * The least vain scan rate that is worth a repair, as a share of the mean scan rate of a cell.
    */
-  private static final double MIN_RELATIVE_VAIN_RATE = 0.5;
+  private static final double MIN_RELATIVE_VAIN_RATE = 0.2;
 
   private static final double MIN_VAIN_SCANS_PER_SECOND = 5;
 
-  /** A repair was effective if it left at most this share of the vain scans per query. */
-  private static final double MAX_REMAINING_SHARE = 0.8;
+  /** One repair starts per retry interval for each this many cells. */
+  private static final int CELLS_PER_REPAIR = 32;
+
+  /** Merges must have added this many leaves before a cell is checked for unused balls. */
+  private static final int MIN_UNCHECKED_LEAF_COUNT = 8;
 
   /** One cell's record of its repairs. */
   static final class History {
     private final ConditionTimer timer = new ConditionTimer();
     private final Backoff backoff = new Backoff();
+    private int leafCountAtLastRepair;
 
-    /**
-     * The vain scans per query before the last repair, until that repair has been judged; else 0.
-     */
-    private double previousVainScansPerQuery;
+    /** The leaf count when the cell was last known to have no unused balls. */
+    private int checkedLeafCount;
+
+    private boolean hasAbsorbedCell;
+
+    void recordMerge() {
+      hasAbsorbedCell = true;
+    }
   }
 
   private final ClusterModel model;
@@ -43,35 +56,38 @@ final class FanOutPolicy {
     this.budget = budget;
   }
 
-  /** Starts at most one repair per retry interval: that of the cell with the most vain scans. */
+  /** Starts the repairs of the cells with the most vain scans, once per retry interval. */
   void plan() {
     double meanScanRate =
         model.cells.stream().mapToDouble(cell -> cell.scanRate).average().orElse(0);
-    double queryRate =
-        Math.max(
-            1,
-            model.nodes.stream()
-                .mapToDouble(node -> node.isLive && node.load != null ? node.load.queryRate() : 0)
-                .sum());
     double minVainRate = Math.max(MIN_VAIN_SCANS_PER_SECOND, MIN_RELATIVE_VAIN_RATE * meanScanRate);
-    GroupModel worst = null;
+    List<GroupModel> candidates = new ArrayList<>();
     for (GroupModel cell : model.cells) {
+      History history = cell.fanOutHistory;
       double vainRate = getVainRate(cell);
-      boolean isWasteful = vainRate >= minVainRate && vainRate >= MIN_VAIN_SHARE * cell.scanRate;
-      if (cell.fanOutHistory.timer.update(
-          isWasteful, model.nowNanos, model.options.settleTimeNanos() / 2)) {
-        judgeLastRepair(cell.fanOutHistory, vainRate / queryRate);
-        if (cell.fanOutHistory.backoff.isElapsed(model.nowNanos)
-            && cell.isReadyAndHealthy()
-            && (worst == null || vainRate > getVainRate(worst))) {
-          worst = cell;
-        }
+      boolean isWasteful =
+          history.timer.update(
+              vainRate >= minVainRate && vainRate >= MIN_VAIN_SHARE * cell.scanRate,
+              model.nowNanos,
+              model.options.settleTimeNanos() / 8);
+      if (cell.leafCount != history.leafCountAtLastRepair) {
+        history.backoff.reset(model.nowNanos);
+      }
+      history.checkedLeafCount = Math.min(history.checkedLeafCount, cell.leafCount);
+      if (((isWasteful && history.backoff.isElapsed(model.nowNanos)) || mayHaveUnusedBalls(cell))
+          && cell.isReadyAndHealthy()) {
+        candidates.add(cell);
       }
     }
-    if (worst != null
-        && model.nowNanos - lastRepairNanos >= model.options.retryIntervalNanos()
-        && budget.canSend(CopyPriority.BACKGROUND, worst)) {
-      startRepair(worst, queryRate);
+    if (model.nowNanos - lastRepairNanos >= model.options.retryIntervalNanos()) {
+      candidates.sort(Comparator.comparingDouble(cell -> -getVainRate(cell)));
+      int remainingCount = Math.ceilDiv(model.cells.size(), CELLS_PER_REPAIR);
+      for (GroupModel cell : candidates) {
+        if (remainingCount > 0 && budget.canSend(CopyPriority.BACKGROUND, cell)) {
+          remainingCount--;
+          startRepair(cell);
+        }
+      }
     }
   }
 
@@ -79,41 +95,37 @@ final class FanOutPolicy {
     return cell.leaderReport == null ? 0 : cell.leaderReport.vainScanShare() * cell.scanRate;
   }
 
-  private void judgeLastRepair(History history, double vainScansPerQuery) {
-    if (history.previousVainScansPerQuery == 0) {
-      return;
-    }
-    if (vainScansPerQuery <= MAX_REMAINING_SHARE * history.previousVainScansPerQuery) {
-      history.backoff.reset(model.nowNanos);
-    } else {
-      long cooldownNanos = model.options.cooldownNanos();
-      history.backoff.recordFailure(model.nowNanos, 2 * cooldownNanos, 32 * cooldownNanos);
-    }
-    history.previousVainScansPerQuery = 0;
+  private static boolean mayHaveUnusedBalls(GroupModel cell) {
+    History history = cell.fanOutHistory;
+    return history.hasAbsorbedCell
+        && cell.leafCount >= history.checkedLeafCount + MIN_UNCHECKED_LEAF_COUNT;
   }
 
-  private void startRepair(GroupModel cell, double queryRate) {
+  /** The backoff starts now, and ends early if the repair changes the cell's leaves. */
+  private void startRepair(GroupModel cell) {
+    String reason =
+        mayHaveUnusedBalls(cell)
+            ? "Merges left the cell with %d leaves, of which some may be unused."
+                .formatted(cell.leafCount)
+            : String.format(
+                Locale.ROOT,
+                "%.0f of the cell's %.0f scans/s find no neighbor.",
+                getVainRate(cell),
+                cell.scanRate);
     lastRepairNanos = model.nowNanos;
     History history = cell.fanOutHistory;
-    double vainRate = getVainRate(cell);
-    PendingHandoff.Listener listener =
-        _ -> {
-          history.timer.reset();
-          history.previousVainScansPerQuery = vainRate / queryRate;
-        };
-    String reason =
-        String.format(
-            Locale.ROOT,
-            "%.0f of the cell's %.0f scans/s find no neighbor.",
-            vainRate,
-            cell.scanRate);
+    history.hasAbsorbedCell = false;
+    history.checkedLeafCount = cell.leafCount;
+    history.leafCountAtLastRepair = cell.leafCount;
+    long cooldownNanos = model.options.cooldownNanos();
+    history.backoff.recordFailure(model.nowNanos, 2 * cooldownNanos, 32 * cooldownNanos);
     tracker.handOff(
         new PendingHandoff(
             cell,
             new RepairFanOut(cell.id),
             null,
             CopyPriority.BACKGROUND,
-            listener,
+            _ -> history.timer.reset(),
             model.nowNanos),
         EventKind.FAN_OUT_REPAIR,
         reason);

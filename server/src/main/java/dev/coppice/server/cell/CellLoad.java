@@ -1,5 +1,6 @@
 package dev.coppice.server.cell;
 
+import dev.coppice.geometry.partition.CellSample;
 import dev.coppice.geometry.partition.QueryBall;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -7,7 +8,7 @@ import java.util.List;
 
 /** The work that one replica of a cell has been offered. It is local and affects no answer. */
 public final class CellLoad {
-  private static final int SAMPLE_CAPACITY = 256;
+  private static final int SAMPLE_CAPACITY = CellSample.MAX_QUERY_COUNT;
   private static final int SAMPLE_INTERVAL = 4;
   private static final double COST_SMOOTHING = 0.05;
   private static final double INITIAL_SCAN_NANOS = 100_000;
@@ -33,7 +34,8 @@ public final class CellLoad {
       double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
     meanScanNanos +=
         COST_SMOOTHING * (Math.min(scanNanos, MAX_COST_RATIO * meanScanNanos) - meanScanNanos);
-    if (completedScanCount++ % SAMPLE_INTERVAL == 0 && Double.isFinite(squaredRadius)) {
+    if ((querySample.size() < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
+        && Double.isFinite(squaredRadius)) {
       if (querySample.size() == SAMPLE_CAPACITY) {
         querySample.remove();
       }

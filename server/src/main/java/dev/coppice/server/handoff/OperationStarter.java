@@ -1,5 +1,7 @@
 package dev.coppice.server.handoff;
 
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.CellSample;
 import dev.coppice.geometry.partition.QueryBall;
 import dev.coppice.geometry.partition.SplitPlan;
@@ -115,18 +117,17 @@ final class OperationStarter {
   }
 
   private void startFanOutRepair(CellRegions regions) {
-    List<QueryBall> queries = cell.getLoad().getQuerySample();
-    long[] homeLabels =
-        queries.stream()
-            .mapToLong(query -> context.map().getTree().findLeaf(query.center()).owner())
-            .toArray();
+    List<TreeNode> treeNodes = context.map().getTree().getNodes();
     int maxCellSize = context.getSettings().maxCellSize();
     planInBackground(
         regions,
-        queries,
-        (sample, random) ->
-            SplitPlanner.planFanOutRepair(
-                sample, homeLabels, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
+        cell.getLoad().getQuerySample(),
+        (sample, random) -> {
+          var tree = new RoutingTree(sample.dimension());
+          tree.merge(treeNodes);
+          return SplitPlanner.planFanOutRepair(
+              sample, tree, cell.getLabel(), regions.nextNodeId(), maxCellSize, random);
+        },
         repair ->
             repair.ifPresentOrElse(
                 found -> beginToExistingCell(regions, found.plan(), found.recipientLabel()),

@@ -1,0 +1,148 @@
+package dev.coppice.geometry.partition;
+
+import dev.coppice.geometry.Division;
+import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Divides bounded leaves by the centers of the clusters that visit them, until each leaf serves one
+ * cluster.
+ */
+final class CenterSeparator {
+  /** A leaf is divided for a cluster only if this share of the cluster's probes visit it. */
+  private static final double MIN_VISITOR_SHARE = 0.02;
+
+  /** A cluster with this share of its points in a leaf gets a center there. */
+  private static final double MIN_MEMBER_SHARE = 0.1;
+
+  /** Any other cluster gets one if that ends this share of its visits to the dominant cluster. */
+  private static final double MIN_PRUNED_SHARE = 0.7;
+
+  /**
+   * A cluster that arrives under existing bisectors visits all their leaves. Dividing each of them
+   * would double the subtree for every such cluster, so a plan divides only the most visited.
+   */
+  private static final int MAX_SPARSE_LEAF_COUNT = 4;
+
+  private final int[] sizes;
+  private final List<float[]> clusterCenters;
+
+  /** Both lists are indexed by {@link Probe#cluster}. */
+  CenterSeparator(List<List<Probe>> clusters, List<float[]> clusterCenters) {
+    sizes = clusters.stream().mapToInt(List::size).toArray();
+    this.clusterCenters = clusterCenters;
+  }
+
+  /** Divides the leaves that several clusters visit, and returns the new leaves by cluster. */
+  List<List<Region>> separate(List<Region> regions) {
+    divideLeaves(regions);
+    return groupLeaves(regions);
+  }
+
+  /** Divides those leaves at or below {@code regions} that several clusters visit. */
+  private void divideLeaves(List<Region> regions) {
+    List<Region> leaves = new ArrayList<>(Region.listLeaves(regions));
+    leaves.sort(Comparator.comparingInt(leaf -> -leaf.visitors.size()));
+    int sparseLeafCount = 0;
+    for (Region leaf : leaves) {
+      boolean isSparse = isSparse(leaf);
+      if (!isSparse || sparseLeafCount < MAX_SPARSE_LEAF_COUNT) {
+        divideByCenters(leaf);
+        sparseLeafCount += isSparse && leaf.getDivision() != null ? 1 : 0;
+      }
+    }
+  }
+
+  /** Returns the leaves that each cluster visits most, and singly those that serve no cluster. */
+  List<List<Region>> groupLeaves(List<Region> regions) {
+    List<List<Region>> units = new ArrayList<>();
+    Map<Integer, List<Region>> unitsByCluster = new HashMap<>();
+    for (Region leaf : Region.listLeaves(regions)) {
+      int cluster = findDominantCluster(leaf);
+      List<Region> unit =
+          cluster == Probe.NO_CLUSTER
+              ? new ArrayList<>()
+              : unitsByCluster.computeIfAbsent(cluster, _ -> new ArrayList<>());
+      if (unit.isEmpty()) {
+        units.add(unit);
+      }
+      unit.add(leaf);
+    }
+    return units;
+  }
+
+  /**
+   * Gives a center to the dominant cluster, and to each other cluster that has many points in the
+   * leaf or whose visits a bisector would end. Without this test each split would repeat the
+   * bisectors that already bound the leaf, and the tree would grow exponentially.
+   */
+  private void divideByCenters(Region leaf) {
+    int dominant = findDominantCluster(leaf);
+    if (Double.isInfinite(leaf.enclosingRadius)) {
+      return;
+    }
+    Int2IntSortedMap memberCounts = Probe.countByCluster(leaf.members);
+    Int2IntSortedMap visitorCounts = Probe.countByCluster(leaf.visitors);
+    Int2IntSortedMap prunedCounts =
+        Probe.countByCluster(
+            leaf.visitors.stream().filter(probe -> isPruned(probe, dominant)).toList());
+    List<float[]> centers = new ArrayList<>();
+    for (int cluster : streamVisitingClusters(leaf).toArray()) {
+      int size = sizes[cluster];
+      int prunedCount = prunedCounts.get(cluster);
+      if (cluster == dominant
+          || memberCounts.get(cluster) >= MIN_MEMBER_SHARE * size
+          || (prunedCount >= MIN_PRUNED_SHARE * visitorCounts.get(cluster)
+              && prunedCount >= MIN_VISITOR_SHARE * size)) {
+        centers.add(clusterCenters.get(cluster));
+      }
+    }
+    if (centers.size() > 1) {
+      leaf.refine(new Division.NearestCenter(Vectors.concatenate(centers), centers.size()));
+    }
+  }
+
+  /** Returns whether the leaf holds only small fragments of clusters. */
+  private boolean isSparse(Region leaf) {
+    Int2IntSortedMap memberCounts = Probe.countByCluster(leaf.members);
+    return streamVisitingClusters(leaf)
+        .noneMatch(cluster -> memberCounts.get(cluster) >= MIN_MEMBER_SHARE * sizes[cluster]);
+  }
+
+  /** Returns whether the probe is wholly on its cluster's side of the bisector with another. */
+  private boolean isPruned(Probe probe, int otherCluster) {
+    int cluster = probe.cluster();
+    if (cluster == otherCluster
+        || cluster == Probe.NO_CLUSTER
+        || otherCluster == Probe.NO_CLUSTER) {
+      return false;
+    }
+    return probe.isBeyondBisector(clusterCenters.get(cluster), clusterCenters.get(otherCluster));
+  }
+
+  /** Returns the clusters of which a significant share of the probes visit {@code leaf}. */
+  IntStream streamVisitingClusters(Region leaf) {
+    Int2IntSortedMap counts = Probe.countByCluster(leaf.visitors);
+    return Arrays.stream(counts.keySet().toIntArray())
+        .filter(cluster -> cluster != Probe.NO_CLUSTER)
+        .filter(cluster -> counts.get(cluster) >= MIN_VISITOR_SHARE * sizes[cluster]);
+  }
+
+  /** An unbounded leaf serves no cluster, so that it is never cut together with one. */
+  private static int findDominantCluster(Region leaf) {
+    Int2IntSortedMap counts = Probe.countByCluster(leaf.visitors);
+    int dominant = Probe.NO_CLUSTER;
+    for (int cluster : counts.keySet()) {
+      if (counts.get(cluster) > counts.get(dominant) && Double.isFinite(leaf.enclosingRadius)) {
+        dominant = cluster;
+      }
+    }
+    return dominant;
+  }
+}
