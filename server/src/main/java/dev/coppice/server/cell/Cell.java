@@ -237,9 +237,7 @@ public final class Cell implements StateMachine {
       }
       accepted.removals().add(removal);
       Departure departure = removal.departure();
-      if (departure != null && regions.owns(departure.newLeafId())) {
-        departures.addInternal(departure, context.nanoTime());
-      } else if (departure != null) {
+      if (departure != null) {
         departures.add(departure, context.nanoTime());
       }
     }

@@ -13,7 +13,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The points that recently moved away from this replica's leaves.
+ * The points that recently moved from one of this replica's leaves to any other leaf. Moves within
+ * the cell count too, because a handoff may separate the two leaves while a query follows the
+ * point.
  *
  * <p>A query can read the new leaf before the insertion and the old one after the removal. Only a
  * removal after the query's start can cause that, so the log is local and timed by the local clock.
@@ -35,11 +37,9 @@ public final class DepartureLog {
 
   private final Deque<TimedDeparture> records = new ArrayDeque<>();
   private long horizonNanos;
-  private long lastAcquisitionNanos;
 
   DepartureLog(long nowNanos) {
     horizonNanos = nowNanos;
-    lastAcquisitionNanos = nowNanos - RETENTION_NANOS;
   }
 
   void add(Departure departure, long nowNanos) {
@@ -47,18 +47,6 @@ public final class DepartureLog {
     while (records.size() > MAX_RECORD_COUNT
         || nowNanos - records.element().timeNanos() > RETENTION_NANOS) {
       horizonNanos = Math.max(horizonNanos, records.remove().timeNanos() + 1);
-    }
-  }
-
-  /**
-   * Handles a move between two leaves of this cell. A scan reads a whole cell at once, so only a
-   * query that started before the cell acquired one of the leaves can miss the point.
-   */
-  void addInternal(Departure departure, long nowNanos) {
-    if (nowNanos - lastAcquisitionNanos < RETENTION_NANOS) {
-      add(departure, nowNanos);
-    } else {
-      horizonNanos = Math.max(horizonNanos, lastAcquisitionNanos);
     }
   }
 
@@ -88,7 +76,6 @@ public final class DepartureLog {
    * @param hadLeaves whether the cell's own horizon still applies
    */
   void acquire(@Nullable DepartureHistory history, boolean hadLeaves, long nowNanos) {
-    lastAcquisitionNanos = nowNanos;
     if (history == null) {
       horizonNanos = nowNanos;
       return;
