@@ -158,7 +158,8 @@ final class ScanBenchmark {
     Cell cell = cells.getLast();
     Map<String, Integer> rowCountByCodeBytes = new TreeMap<>();
     int partCount = 0;
-    for (RowView view : cell.snapshot().getViews()) {
+    for (RowView view :
+        cells.stream().flatMap(each -> each.snapshot().getViews().stream()).toList()) {
       if (view.source() instanceof Segment segment) {
         for (int index = 0; index < segment.getPartCount(); index++, partCount++) {
           PartModel model = segment.getPart(index).model();
@@ -172,7 +173,8 @@ final class ScanBenchmark {
       }
     }
     System.out.printf(
-        "last cell: build %.2f us/row, %d bytes/row, %d members, %d parts, rows by code bytes %s%n",
+        "last cell: build %.2f us/row, %d bytes/row, %d members; all cells: %d parts, rows by code"
+            + " bytes %s%n",
         buildNanosPerRow / 1000,
         cell.store().getByteCount() / cell.store().getRowCount(),
         cell.snapshot().getViews().size(),

@@ -36,8 +36,8 @@ public final class KernelWarmUp {
   /** On one core, the pause between rounds leaves the CPU to the compiler. */
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
-  /** Ends the wait for a kernel on a JVM that never compiles it, such as one without C2. */
-  private static final long KERNEL_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  /** Ends the wait on a JVM that never compiles the kernels, such as one without C2. */
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(15);
 
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final SplittableRandom random = new SplittableRandom(0);
@@ -93,14 +93,13 @@ public final class KernelWarmUp {
             () ->
                 FloatKernels.combineRows(
                     matrix, drawCount(), drawColumnCount(), matrix, 0, results, 0));
-    calls.forEach(this::callUntilCompiled);
+    long startNanos = System.nanoTime();
+    calls.forEach(call -> callUntilCompiled(call, startNanos));
   }
 
-  private void callUntilCompiled(Runnable call) {
-    long startNanos = System.nanoTime();
+  private void callUntilCompiled(Runnable call, long startNanos) {
     int cleanRoundCount = 0;
-    while (cleanRoundCount < CLEAN_ROUND_COUNT
-        && System.nanoTime() - startNanos < KERNEL_TIMEOUT_NANOS) {
+    while (cleanRoundCount < CLEAN_ROUND_COUNT && System.nanoTime() - startNanos < TIMEOUT_NANOS) {
       long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
       for (int index = 0; index < ROUND_CALL_COUNT; index++) {
         call.run();

@@ -26,6 +26,10 @@ final class CodePlanner {
   private static final int VARIANCE_SAMPLE_COUNT = 256;
   private static final int PROBE_COUNT = FloatKernels.COLUMN_ALIGNMENT;
   private static final int PROBED_ROW_COUNT = 4096;
+
+  /** How many results a query is expected to find in its part. */
+  private static final int NEIGHBOR_COUNT = 12;
+
   private static final int BIN_COUNT = 1024;
 
   // The mean squared error of a field relative to the variance of a normal feature.
@@ -44,7 +48,7 @@ final class CodePlanner {
   /**
    * Blocks pass a stage this many times as often as rows; less than 32, as their rows are close.
    */
-  private static final double BLOCK_SURVIVAL_FACTOR = 6;
+  private static final double BLOCK_SURVIVAL_FACTOR = 4;
 
   /** With less of the variance in the first stage, the rows of a block are not close. */
   private static final double MIN_FIRST_STAGE_SHARE = 0.4;
@@ -113,18 +117,11 @@ final class CodePlanner {
       }
     }
     double binsPerUnit = BIN_COUNT / totalVariance;
+    // The radius also covers the rows that a probe was made from.
+    int rank = Math.min(count, 1 + Math.ceilDiv(NEIGHBOR_COUNT * count, rowCount));
     double weight = 1.0 / distances.length;
     for (int probe = 0; probe < PROBE_COUNT; probe++) {
-      // The search radius is taken to reach the second nearest row, as the nearest may be the
-      // probe.
-      float nearest = Float.POSITIVE_INFINITY;
-      float radius = Float.POSITIVE_INFINITY;
-      for (int position = probe; position < distances.length; position += PROBE_COUNT) {
-        if (distances[position] < radius) {
-          radius = Math.max(nearest, distances[position]);
-          nearest = Math.min(nearest, distances[position]);
-        }
-      }
+      float radius = findNearDistance(distances, probe, rank);
       for (int position = probe; position < distances.length; position += PROBE_COUNT) {
         long bin = (long) ((distances[position] - radius) * binsPerUnit);
         survivorFractions[Math.clamp(bin, 0, BIN_COUNT)] += weight;
@@ -133,6 +130,19 @@ final class CodePlanner {
     for (int bin = 1; bin <= BIN_COUNT; bin++) {
       survivorFractions[bin] += survivorFractions[bin - 1];
     }
+  }
+
+  /** Returns the {@code rank}-th smallest distance of one probe. */
+  private static float findNearDistance(float[] distances, int probe, int rank) {
+    float[] nearest = new float[rank];
+    Arrays.fill(nearest, Float.POSITIVE_INFINITY);
+    for (int position = probe; position < distances.length; position += PROBE_COUNT) {
+      for (int index = rank - 1; index >= 0 && distances[position] < nearest[index]; index--) {
+        nearest[Math.min(index + 1, rank - 1)] = nearest[index];
+        nearest[index] = distances[position];
+      }
+    }
+    return nearest[rank - 1];
   }
 
   private Plan tryRotation(Plan unrotated) {

@@ -12,7 +12,7 @@ import java.lang.foreign.MemorySegment;
  * word still holds its higher fields, so each multiplier cancels the one before it.
  */
 final class IntegerWeights {
-  /** Adding this rounds a float64 below 2^31 to an integer, which the low bits then hold. */
+  /** Adding this rounds a float64 below 2^51 to an integer, which the low bits then hold. */
   private static final double ROUNDING_BIAS = 0x1.8p52;
 
   /** By field. An empty field holds 0, so its weight does not matter. */
