@@ -25,6 +25,27 @@ In the last rounds a query cost about 43 us alone, 15 us in a JSON batch and 1.2
 probably because the JIT compiler shares the one core; that was not profiled. The Python client sent one million points in
 1.2, 0.7 and 0.6 s. A JSON upsert of 10,000 points with 1,024 dimensions (212 MB) took 4.7 s on a cold JVM.
 
+## End to end
+docs/http-api.md has the current figures. On a one-core node with 200,000 `drives` points, a search cost 42 us of CPU from the
+Java client, 65 us in a binary batch, 82 us in a JSON batch and 143 us alone. By thread, in other runs, JSON took 13-15 us per
+search, the gateway's routing client 8-12 us in a batch and 16-23 us alone, and the HTTP I/O thread 53-63 us alone, over a third
+of it in the kernel. Two changes aimed at single searches, the largest gap. Neither was kept.
+
+| Change | Result |
+|---|---|
+| HTTP and the routing client on one epoll event loop, which saves two thread changes; a plain buffer for small bodies | 76 us on that thread, against 68-81 us on the two before. One run, which ended early: the plain buffer was released twice. |
+| One I/O thread per two cores | 31,800 searches/s (31,100-32,200) against 32,600 (31,900-32,900), and 244 us of CPU against 221 us; 3 nodes of 4 cores, 3 alternating runs. The Python generators may have been the limit. The TLS figures of docs/security.md come from this build. |
+
+The one-core figures predate the removal of the launcher's `dontinline` rules for the server's classes. Not tried: starting the
+searches of a JSON batch while the rest is parsed. A connection now waits for parsing, searching and encoding in turn.
+
+## Request memory
+At first only bodies and batch results counted against the budget. Twelve clients that sent 27 MB of JSON zeros each ended a
+node with a 512 MiB heap: two bytes of body became four of float32, and about eight copies of those until the acknowledgment.
+With a 2 GiB heap the node survived, but writes and a concurrent search timed out. A request now also pays for its decoded form.
+Under the same load at 512 MiB, and under 20 clients with 50 MB binary writes at 1 GiB, no concurrent search failed. Its p99 was
+84 ms while all writes were refused, and 450-600 ms while large ones were stored, with node and clients on the same 2 cores.
+
 ## Decisions
 - **A write that exceeds the request memory gets 413 with `Retry-After`, not 429.** A write that fails with 429 lists its
   unacknowledged ids, and a caller takes all others as acknowledged. An unread body has no known ids, so a 429 would claim that
