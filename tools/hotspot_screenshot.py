@@ -37,8 +37,6 @@ def main() -> None:
             assert demo.stdout
             url = next(line for line in demo.stdout if line.startswith(URL_PREFIX)).removeprefix(URL_PREFIX).strip()
             next(line for line in demo.stdout if line.startswith(LOAD_PREFIX))
-            # The charts start when the page opens, so the warm-up does not dominate their scale.
-            next(line for line in demo.stdout if line[0].isspace() and line.strip())
             browser.get(url)
             wait_for_read_replica(url)
             time.sleep(arguments.delay)
