@@ -79,7 +79,74 @@ C2 spent 4.4 s on a benchmark run, 1.8 s of it on three callers into which it in
 `-XX:CompileCommand=dontinline` for the scan methods of `dev.coppice.index.kernel` it spent 2.7 s. `Searcher.warmUp` took 4.8
 instead of 5.4 s.
 
+## Stages
+The problem: `photos` took about 1,000 us per query, 63% of it in scoring, and boxes excluded only half of the rows. A NumPy
+model with exact features and the true radius gave the share of all blocks in which some row passes:
+
+| Features scored | Boxes only | 9 | 12 | 15 | 18 | 24 | 30 |
+|---|---|---|---|---|---|---|---|
+| **Leading axes** | 0.48 | 0.34 | 0.24 | 0.16 | 0.10 | 0.042 | 0.019 |
+| Also the norm of the remaining axes | 0.46 | 0.26 | 0.18 | 0.12 | 0.08 | 0.035 | 0.017 |
+
+The norm is worth about three features and costs two, so stages are independent codes whose scores add. Splitting blocks
+along local principal axes instead of coordinates passed 8% fewer blocks at 15 features, and 9% more at the boxes.
+
+The host had 25 to 40 busy cores during the following. Ratios are medians of paired runs in one process, unless marked.
+
+| Change, by itself | Effect on `photos`, 13 cells, 32 or 64 queries per batch |
+|---|---|
+| Stages of any length with the general kernel, and 64 queries per pass instead of 8 | 1,052 to 963 us (separate processes, fastest runs) |
+| One shape of 12 features, with its multipliers in registers | 8.7 to 5.8 ns per cached block (microbenchmark) |
+| One outlier part per segment, boxes on fewer axes, scattered blocks priced as random reads | 0.93 |
+| At most 4 stages instead of 5 or 6 | 0.93; 3 stages were 5% slower than 4 |
+| Parts of 32,768 rows instead of 16,384 | 0.95; 65,536 gave no more |
+| Extracting selected scores four at a time, without a branch per bit | 1.00; 0.97 on `BLOBS` and cached `SHEETS` |
+
+A query now scores about 15,000 blocks in the first stage, 8,000 in the second and 3,500 in the others, and re-ranks 500
+rows. At 5.5 ns for a cached block and 1.5 to compact the list, that is 185 us before any cache miss or per-part work. The
+first query of a batch pays 35 to 75 ns per block, as one core read only 7 to 12 GB/s.
+
+What failed:
+- Compacting the surviving blocks inside the scoring loop: 6.5 against 5.6 ns cached, and 76 against 56 from memory.
+- `asSlice` per block, to save four bounds checks: no gain in the microbenchmark, and in the real scan C2 did not inline it
+  and allocated every slice. An unbounded segment and shift counts in vectors (`vpsrlvw`) gained nothing.
+- Reading a whole stage sequentially before a batch reads it piecemeal: 0.99 to 1.05. Wrong guess: that the scattered reads
+  were limited by latency.
+- Huge pages for the codes: no gain.
+- Stages on isotropic data. The planner chose six, and `BLOBS` went from 129 to 210 us cold. The first stage must now hold
+  40% of the variance. With variances of 1/i, six stages were 1.07 to 1.39 times slower than one.
+
+## The shortlist
+Exact distances, ids and heap updates were paid for every row that was ever among the k nearest. Keeping float32 distances
+until the end pays them for k rows. Together with a one-pass search for the first threshold and a sorted collector, that
+gave 0.86 at k = 1,000, 0.83 at 16 dimensions and 0.91 on `SHEETS`, cached, and nothing on `BLOBS`. Those ratios include the
+row checksums, about 70 ns per result, which are affordable only on the final rows.
+
+Verifying the codes too would take a checksum word per row and stage, which is a fifth more bytes in a short stage.
+
+## Probes
+Rows written as small perturbations of a few thousand points have near duplicates. Probes taken from them saw a tiny radius,
+so the planner chose 31 to 35 axes for isotropic data, and queries re-ranked much of the cell. Mixing half of the probes with
+another row took a scan of 130,000 such rows from 1,861 to 587 us. The first version took a mixture's two parents for its
+neighbors, which made parts of 2,500 rows 1.2 times slower; the radius now holds a dozen rows.
+
+## Merging under writes
+A searched store merged as eagerly at ten writes per scan as at one. Scaling the merge ratio by scans per write took the
+rewrites per row from 7.0 to 3.3, for 4.5 instead of 2.2 segments on average (100,000 rows, ten writes per scan).
+
+## Warming up only the kernels
+Synthetic builds and searches took 4.7 to 6 s on one core, and compiled the scan with a profile that real queries refuted.
+
+| Warm-up | Seconds |
+|---|---|
+| Each kernel until it allocates nothing | 2.9 |
+| Also `CompileThresholdScaling` 0.05 for the kernels | 1.7 |
+| **Also 2,048 further calls per kernel, to provoke deoptimizations** | 2.1 |
+
+C2's profiled loop predicates discarded `scoreBoxes` and `combineRows` four times after warm-up. With
+`-XX:-UseProfiledLoopPredicate`, and loop conditions that need no overflow check, three runs of 23,000 searches discarded no kernel.
+
 ## Not tried
-- A short first-stage code for `photos`, where scoring is 63% of the time and boxes exclude half of the rows.
-- Sharing the shifts between queries in registers: at most 27% of the kernel's instructions.
-- A cheaper collector for k = 1,000, where the heap and the id set take a quarter of the time.
+- Sharing loads and shifts between queries in registers. Boxes and stages give each query different blocks, so it would help
+  only isotropic cells, by at most a third of the kernel.
+- One kernel for both passes at 768 dimensions, where the codes alone are 10 MB per 20,000 rows.
