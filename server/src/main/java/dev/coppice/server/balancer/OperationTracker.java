@@ -145,6 +145,10 @@ final class OperationTracker {
     if (operation.isComplete() || group.lastPlacedRound < model.round) {
       group.reconfigureBackoff.reset(model.nowNanos);
       end(operation);
+    } else if (operation.kind == EventKind.ADD_READ_REPLICA
+        && operation.hasFailedDestination()
+        && group.members.hasLiveMajority()) {
+      dropFailedDestinations(operation);
     } else if (operation.hasFailedDestination()
         || model.nowNanos - operation.startNanos > timeoutNanos) {
       cancel(operation);
@@ -153,6 +157,22 @@ final class OperationTracker {
       operation.lastSendNanos = model.nowNanos;
       send(group, operation.message, null, "The membership change is not complete.");
     }
+  }
+
+  /** The other copies go on: a hotspot cannot wait for them to start again. */
+  private void dropFailedDestinations(PendingReconfiguration operation) {
+    GroupModel group = operation.group;
+    Membership target = group.target;
+    for (ReplicaModel member : operation.addedMembers) {
+      if (!member.node.isLive && target.learners().contains(member)) {
+        target = target.remove(member);
+      }
+    }
+    send(
+        group,
+        startReconfiguration(group, target, null, operation.kind, operation.priority).message,
+        null,
+        "A destination has failed.");
   }
 
   /** Gives up a membership change, and orders the leader to stop the copies that it started. */

@@ -2,7 +2,9 @@ package dev.coppice.server.balancer;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.status.NodeLoad;
+import dev.coppice.server.message.Operation;
 import dev.coppice.server.message.ReplicaReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,23 @@ public final class Planner {
    */
   public int getPendingOperationCount() {
     return isWarm ? tracker.getPendingCount() : 1;
+  }
+
+  /** Returns the additions of read replicas that a node, as the leader, has yet to start. */
+  public List<Operation> findUrgentOrders(long nodeId) {
+    NodeModel node = model.findNode(nodeId);
+    var orders = new ArrayList<Operation>();
+    for (GroupModel group : node == null ? List.<GroupModel>of() : node.votedGroups) {
+      PendingReconfiguration pending = group.reconfiguration;
+      if (pending != null
+          && group.isAddingReadReplicas()
+          && group.leader != null
+          && group.leader.id == nodeId
+          && !group.members.hasSameMembers(group.target)) {
+        orders.add(pending.message);
+      }
+    }
+    return orders;
   }
 
   /** Returns the node's last reported load, or null if it has not reported. */

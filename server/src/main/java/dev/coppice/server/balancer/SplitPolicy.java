@@ -23,6 +23,9 @@ final class SplitPolicy {
 
   private static final double MIN_QUERY_SPLIT_SIZE = 0.5;
 
+  /** Planning a split takes a busy leader a second or two, and most are declined. */
+  private static final double MIN_QUERY_SPLIT_NODE_COUNT = 2;
+
   /** The growth after which a cell that had no predicate is tried again. */
   private static final double UNSPLITTABLE_GROWTH = 1.25;
 
@@ -231,7 +234,8 @@ final class SplitPolicy {
                 >= BUSY_LEADER_UTILIZATION * leaderLoad.capacityCores();
     boolean hasQueryLoad =
         !cell.members.learners().isEmpty()
-            && loadModel.getDemandCores(cell) >= cell.members.voters().getFirst().node.getCapacity()
+            && loadModel.getDemandCores(cell)
+                >= MIN_QUERY_SPLIT_NODE_COUNT * cell.members.voters().getFirst().node.getCapacity()
             && canAbsorbHalfOfDemand(cell);
     boolean isWriteSplitDue =
         cell.writeLoadTimer.update(hasWriteLoad, model.nowNanos, settleNanos / 2)

@@ -119,7 +119,8 @@ public final class DirectoryLeader implements LeaderRole {
     proposePending();
     return new ReportReply(
         directory.map.createDelta(report.mapVersion()),
-        !completelyReportedNodeIds.contains(nodeId));
+        !completelyReportedNodeIds.contains(nodeId),
+        planner.findUrgentOrders(nodeId));
   }
 
   private void register(NodeRecord reported) {

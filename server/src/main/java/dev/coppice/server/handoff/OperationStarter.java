@@ -99,6 +99,7 @@ final class OperationStarter {
       long pointCount = cell.getPoints().getRowCount();
       boolean isByLoad = split.cause() == SplitCause.QUERY_LOAD;
       planInBackground(
+          isByLoad ? Workers.Lane.BACKGROUND : Workers.Lane.COPY,
           regions,
           cell.getLoad().getQuerySample(),
           (sample, random) ->
@@ -120,6 +121,7 @@ final class OperationStarter {
     List<TreeNode> treeNodes = context.map().getTree().getNodes();
     int maxCellSize = context.getSettings().maxCellSize();
     planInBackground(
+        Workers.Lane.BACKGROUND,
         regions,
         cell.getLoad().getQuerySample(),
         (sample, random) -> {
@@ -134,7 +136,9 @@ final class OperationStarter {
                 this::end));
   }
 
+  /** Only a split for size is urgent enough to compete with queries at their priority. */
   private <T> void planInBackground(
+      Workers.Lane lane,
       CellRegions regions,
       List<QueryBall> queries,
       BiFunction<CellSample, RandomGenerator, Optional<T>> plan,
@@ -145,7 +149,7 @@ final class OperationStarter {
     context
         .workers()
         .submit(
-            Workers.Lane.COPY,
+            lane,
             () -> {
               float[] points =
                   snapshot.sampleVectors(

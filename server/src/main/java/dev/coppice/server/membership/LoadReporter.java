@@ -13,6 +13,7 @@ import dev.coppice.server.cell.Cell;
 import dev.coppice.server.handoff.CellLeader;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.message.NodeMessage.NodeReport;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.ReportReply;
 import dev.coppice.server.message.ReplicaReport;
 import dev.coppice.server.persistence.NodeStore;
@@ -149,6 +150,10 @@ public final class LoadReporter {
               isInFlight = false;
               if (outcome.reply() instanceof ReportReply reply) {
                 map.merge(reply.delta());
+                reply
+                    .orders()
+                    .forEach(
+                        order -> context.sendToNode(context.nodeId(), new OperationOrder(order)));
               }
               if (!(outcome.reply() instanceof ReportReply reply) || reply.needsCompleteReport()) {
                 nextCompleteNanos = 0;

@@ -175,8 +175,14 @@ public sealed interface NodeMessage extends Message {
     }
   }
 
-  /** The map delta that the reporting node lacks. */
-  record ReportReply(MapDelta delta, boolean needsCompleteReport) implements NodeMessage {}
+  /**
+   * The map delta that the reporting node lacks.
+   *
+   * @param orders urgent orders that the node has not carried out. An overloaded node may be slow
+   *     to accept the directory's connection, whereas the report's connection is known to work.
+   */
+  record ReportReply(MapDelta delta, boolean needsCompleteReport, List<Operation> orders)
+      implements NodeMessage {}
 
   /** Forwards an operator's request to the directory. */
   record DirectoryRequest(ClientMessage request) implements LeaderRequest {

@@ -27,13 +27,13 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotDownload {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
-  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(4);
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(6);
 
   /** Lets a call outlast the silence of a source that is overloaded. */
   private static final int ASSUMED_FAILURE_COUNT = 4;
 
   /** The chunks that are requested or received, and not yet passed to the disk. */
-  private static final int MAX_PENDING_CHUNK_COUNT = 8;
+  private static final int MAX_PENDING_CHUNK_COUNT = 24;
 
   /** Receives the result once no write is running. */
   interface Listener {

@@ -156,6 +156,39 @@ final class QueryLoadTest {
   }
 
   @Test
+  void keepsOtherCopiesWhenOneDestinationFails() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(15, 100, 60);
+    cluster.demandCores = 20;
+    cluster.runFor(10);
+    SimulatedGroup cell = cluster.getCells().get(10);
+    cluster.nodes.values().forEach(node -> node.isStalled = true);
+    cluster.setHotspot(10, 1, 0.8);
+    cluster.runFor(3);
+    List<SimulatedNode> destinations = cell.getNodes(false);
+    destinations.getFirst().isRunning = false;
+    cluster.stepListener =
+        () ->
+            assertThat(cell.getNodes(false))
+                .containsAll(destinations.subList(1, destinations.size()));
+    cluster.runFor(8);
+    assertThat(destinations).hasSizeGreaterThan(5);
+  }
+
+  @Test
+  void repeatsUrgentOrderUntilLeaderHasStartedIt() {
+    SimulatedCluster cluster = createServing(16, 80);
+    SimulatedGroup cell = cluster.getCells().get(10);
+    cluster.setHotspot(10, 1, 0.4);
+    while (cluster.events.isEmpty()) {
+      cluster.runFor(0.1);
+    }
+    assertThat(cluster.planner.findUrgentOrders(cell.leader.id))
+        .anyMatch(order -> order.groupId() == cell.id);
+    cluster.runFor(10);
+    assertThat(cluster.planner.findUrgentOrders(cell.leader.id)).isEmpty();
+  }
+
+  @Test
   void leavesBalancedLoadAlone() {
     SimulatedCluster cluster = createServing(8, 80);
     cluster.runFor(60);
