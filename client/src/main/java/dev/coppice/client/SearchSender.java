@@ -7,6 +7,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -51,28 +52,37 @@ final class SearchSender {
 
   CompletableFuture<SearchResult> search(Query query, long deadlineNanos) {
     var future = new CompletableFuture<SearchResult>();
-    send(query, deadlineNanos, FIRST_BACKOFF_NANOS, future);
+    send(query, /* isWide= */ false, deadlineNanos, FIRST_BACKOFF_NANOS, future);
     return future;
   }
 
   private void send(
-      Query query, long deadlineNanos, long backoffNanos, CompletableFuture<SearchResult> future) {
+      Query query,
+      boolean isWide,
+      long deadlineNanos,
+      long backoffNanos,
+      CompletableFuture<SearchResult> future) {
     long homeLabel = map.getTree().findLikelyLeaf(query.vector()).owner();
     caller.callReplica(
         homeLabel,
-        ReplicaPreference.ANY_NODE,
+        isWide ? ReplicaPreference.RANDOM_NODE : ReplicaPreference.ANY_NODE,
         () ->
             new SearchRequest(
                 query.vector(),
                 query.k(),
                 query.allowPartial(),
-                Replies.getRemainingMillis(scheduler, deadlineNanos)),
+                Replies.getRemainingMillis(scheduler, deadlineNanos),
+                isWide),
         deadlineNanos,
         outcome -> {
           if (outcome.reply() instanceof SearchReply reply) {
             retryTokens = Math.min(MAX_RETRY_TOKENS, retryTokens + RETRY_TOKENS_PER_ANSWER);
             updateMap(homeLabel, reply, outcome.address());
             future.complete(createResult(reply));
+            return;
+          }
+          if (outcome.reply() instanceof WideQueryReply && !isWide) {
+            send(query, /* isWide= */ true, deadlineNanos, backoffNanos, future);
             return;
           }
           ErrorReply error = Replies.toError(outcome.reply());
@@ -84,7 +94,7 @@ final class SearchSender {
               long nextBackoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
               scheduler.schedule(
                   scheduler.getRandom().nextLong(backoffNanos / 2, backoffNanos),
-                  () -> send(query, deadlineNanos, nextBackoffNanos, future));
+                  () -> send(query, isWide, deadlineNanos, nextBackoffNanos, future));
               return;
             }
           }

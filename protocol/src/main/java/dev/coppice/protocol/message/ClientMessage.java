@@ -56,9 +56,21 @@ public sealed interface ClientMessage extends Message {
       long[] publishedVersions)
       implements ClientMessage {}
 
-  /** Asks the node to coordinate one query. */
-  record SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis)
-      implements ClientMessage {}
+  /**
+   * Asks the node to coordinate one query.
+   *
+   * @param isWide the query has had a {@link WideQueryReply}
+   */
+  record SearchRequest(
+      float[] vector, int k, boolean allowPartial, int timeoutMillis, boolean isWide)
+      implements ClientMessage {
+    public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
+      this(vector, k, allowPartial, timeoutMillis, false);
+    }
+  }
+
+  /** The query needs many cells. The client should have a random node coordinate it. */
+  record WideQueryReply() implements ClientMessage {}
 
   /**
    * The neighbors in ascending order.

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -39,6 +40,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
    * The limit on an encoded envelope. A request or reply beyond it fails with {@code TOO_LARGE}.
    */
   public static final int MAX_FRAME_BYTES = 64 << 20;
+
+  private static final int MAX_ACCEPT_COUNT_PER_TURN = 256;
 
   private final EventLoop loop;
   private final MessageCodec codec;
@@ -118,6 +121,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
             .group(loop.getIoLoop())
             .channelFactory(channelFactory)
             .option(ChannelOption.SO_REUSEADDR, true)
+            // By default a turn accepts 16, which starves the others while turns are long.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .maxMessagesPerRead(MAX_ACCEPT_COUNT_PER_TURN))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

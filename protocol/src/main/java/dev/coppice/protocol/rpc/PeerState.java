@@ -25,6 +25,9 @@ public final class PeerState {
   /** A load that is this old no longer describes the peer's queue. */
   private static final long RECENT_LOAD_NANOS = MILLISECONDS.toNanos(15);
 
+  /** Half of the load that a node reports while it sheds queries. */
+  private static final double SHORT_QUEUE_MICROS = 4000;
+
   private static final double LOAD_DISCOUNT = 0.97;
 
   /** Ordinary replies arrive within this time, so a shorter silence says nothing. */
@@ -78,6 +81,10 @@ public final class PeerState {
     if (!hasRecentLoad(nowNanos)) {
       reportedLoad *= LOAD_DISCOUNT;
     }
+  }
+
+  boolean hasShortQueue(long nowNanos) {
+    return hasRecentLoad(nowNanos) && estimateWaitMicros(nowNanos) < SHORT_QUEUE_MICROS;
   }
 
   boolean hasRecentLoad(long nowNanos) {

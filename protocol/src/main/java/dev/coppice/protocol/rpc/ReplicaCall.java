@@ -72,10 +72,25 @@ final class ReplicaCall {
   /** Sends the request to a peer that this round has not tried. Returns false if there is none. */
   private boolean sendAttempt() {
     long nowNanos = caller.scheduler.nanoTime();
-    PeerState peer = nowNanos < deadlineNanos ? choosePeer(nowNanos) : null;
-    if (peer == null) {
+    PeerState peer = choosePeer(nowNanos);
+    if (peer != null) {
+      send(peer, nowNanos);
+    }
+    return peer != null;
+  }
+
+  /** An attempt on a peer that has just reported a short queue cannot feed an overload. */
+  private boolean sendAttemptAfterOverload() {
+    long nowNanos = caller.scheduler.nanoTime();
+    PeerState peer = choosePeer(nowNanos);
+    if (peer == null || !(peer.hasShortQueue(nowNanos) || caller.hedgePolicy.tryAcquireToken())) {
       return false;
     }
+    send(peer, nowNanos);
+    return true;
+  }
+
+  private void send(PeerState peer, long nowNanos) {
     triedPeers.add(peer);
     outstandingCount++;
     setTimer(hedgeDelayNanos, () -> hedge(peer));
@@ -85,7 +100,6 @@ final class ReplicaCall {
         deadlineNanos - nowNanos,
         noReplyCount,
         reply -> handleReply(peer, nowNanos, reply));
-    return true;
   }
 
   private void hedge(PeerState slowPeer) {
@@ -102,7 +116,8 @@ final class ReplicaCall {
                 && slowPeer.getSilenceNanos(nowNanos)
                     >= caller.hedgePolicy.getDelayNanos() * 3 / 2);
     hedgeDelayNanos = Math.min(MAX_HEDGE_DELAY_NANOS, nowNanos - startNanos);
-    if (isStopped || caller.hedgePolicy.tryAcquireToken()) {
+    boolean isLong = preference == ReplicaPreference.RANDOM_NODE;
+    if (isStopped || (!isLong && caller.hedgePolicy.tryAcquireToken())) {
       if (sendAttempt()) {
         return;
       }
@@ -126,12 +141,12 @@ final class ReplicaCall {
           }
           case RedirectReply redirect -> {
             caller.learnRedirect(redirect, peer.address);
-            yield !caller.isRetired(groupId);
+            yield !isRetired();
           }
           case ErrorReply error when error.code() == ErrorCode.UNAVAILABLE ->
               ++unavailableCount < MAX_UNAVAILABLE_COUNT;
           case ErrorReply error when error.code() == ErrorCode.OVERLOADED ->
-              outstandingCount > 0 || (caller.hedgePolicy.tryAcquireToken() && sendAttempt());
+              outstandingCount > 0 || sendAttemptAfterOverload();
           case ErrorReply _ -> false;
           case SearchReply search
               when search.missingCells().length > 0 && partialOutcome == null -> {
@@ -139,7 +154,9 @@ final class ReplicaCall {
             yield true;
           }
           default -> {
-            caller.hedgePolicy.recordAnswer(caller.scheduler.nanoTime() - sentNanos);
+            if (preference != ReplicaPreference.RANDOM_NODE) {
+              caller.hedgePolicy.recordAnswer(caller.scheduler.nanoTime() - sentNanos);
+            }
             yield false;
           }
         };
@@ -154,7 +171,7 @@ final class ReplicaCall {
     if (sendAttempt() || outstandingCount > 0) {
       return;
     }
-    if (caller.isRetired(groupId) && preference != ReplicaPreference.ANY_NODE) {
+    if (isRetired()) {
       finish(new RedirectReply(0, caller.map.getPlacement(groupId)), null);
     } else if (caller.scheduler.nanoTime() >= deadlineNanos) {
       finish(caller.createTimeoutError(groupId, true), null);
@@ -165,7 +182,20 @@ final class ReplicaCall {
     }
   }
 
+  /** Returns whether the request needs a replica of the group, and the group has none any more. */
+  private boolean isRetired() {
+    return caller.isRetired(groupId)
+        && preference != ReplicaPreference.ANY_NODE
+        && preference != ReplicaPreference.RANDOM_NODE;
+  }
+
   private @Nullable PeerState choosePeer(long nowNanos) {
+    if (nowNanos >= deadlineNanos) {
+      return null;
+    }
+    if (preference == ReplicaPreference.RANDOM_NODE) {
+      return caller.selector.chooseRandomNode(triedPeers);
+    }
     PeerState peer = caller.selector.choosePeer(groupId, preference, triedPeers, nowNanos);
     return peer != null || preference != ReplicaPreference.ANY_NODE || outstandingCount > 0
         ? peer

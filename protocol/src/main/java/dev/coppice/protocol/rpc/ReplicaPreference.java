@@ -12,5 +12,7 @@ public enum ReplicaPreference {
    */
   CACHE_AFFINITY,
   /** As {@code CACHE_AFFINITY}, but any node can serve the request if the replicas cannot. */
-  ANY_NODE
+  ANY_NODE,
+  /** A random node, for a long request that any node can serve. Slowness causes no hedge. */
+  RANDOM_NODE
 }

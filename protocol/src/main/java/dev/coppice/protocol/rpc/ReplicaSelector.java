@@ -114,7 +114,11 @@ final class ReplicaSelector {
   /** Returns any node that is not among {@code triedPeers}, for a group without usable replicas. */
   @Nullable PeerState chooseAnyNode(long groupId, List<PeerState> triedPeers, long nowNanos) {
     PeerState proxy = chooseProxy(groupId, triedPeers, nowNanos);
-    PeerState peer = proxy == null ? rpc.getPeer(synchronizer.chooseAnyAddress()) : proxy;
+    return proxy == null ? chooseRandomNode(triedPeers) : proxy;
+  }
+
+  @Nullable PeerState chooseRandomNode(List<PeerState> triedPeers) {
+    PeerState peer = rpc.getPeer(synchronizer.chooseAnyAddress());
     return triedPeers.contains(peer) ? null : peer;
   }
 

@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.runtime.Scheduler;
 
@@ -32,8 +33,17 @@ public final class LoadMeter {
   /** An overload ends when no query has been shed for this long. */
   private static final long OVERLOAD_END_NANOS = MILLISECONDS.toNanos(500);
 
+  /**
+   * A new process is slow until the JIT compiler has seen some queries. It adds a falling amount to
+   * its load for this long, so that its share of the queries grows gradually.
+   */
+  private static final double SLOW_START_NANOS = SECONDS.toNanos(20);
+
+  private static final double SLOW_START_WAIT_NANOS = MILLISECONDS.toNanos(10);
+
   private final Scheduler scheduler;
   private final int parallelism;
+  private final long startNanos;
   private double queuedNanos;
   private int queuedQueryCount;
   private long overloadEndNanos;
@@ -47,7 +57,8 @@ public final class LoadMeter {
   public LoadMeter(Scheduler scheduler, int parallelism) {
     this.scheduler = scheduler;
     this.parallelism = parallelism;
-    windowStartNanos = scheduler.nanoTime();
+    startNanos = scheduler.nanoTime();
+    windowStartNanos = startNanos;
   }
 
   /**
@@ -68,7 +79,10 @@ public final class LoadMeter {
       windowStartNanos += elapsedNanos;
       windowBusyNanos = 0;
     }
-    return (int) (getWaitNanos() / 1e3 + TYPICAL_SERVICE_MICROS * utilization / (1 - utilization));
+    double coldShare = Math.max(0, 1 - (scheduler.nanoTime() - startNanos) / SLOW_START_NANOS);
+    return (int)
+        ((getWaitNanos() + SLOW_START_WAIT_NANOS * coldShare * coldShare) / 1e3
+            + TYPICAL_SERVICE_MICROS * utilization / (1 - utilization));
   }
 
   /** Returns whether a query that has done no work yet should be refused. */

@@ -48,6 +48,10 @@ final class NeighborMerger {
     return firstIds.length == k ? firstSquaredDistances[k - 1] : Double.POSITIVE_INFINITY;
   }
 
+  boolean isIncomplete() {
+    return getSquaredRadius() == Double.POSITIVE_INFINITY;
+  }
+
   boolean contains(long id) {
     return collector == null ? LongArrayList.wrap(firstIds).contains(id) : collector.contains(id);
   }

@@ -16,32 +16,59 @@ public final class QueryCoordinator {
       new ErrorReply(
           ErrorCode.OVERLOADED, "the node has more queries than it can serve; retry later");
 
+  /** Their cost is in messages, which the scan backlog does not show. */
+  private static final int MAX_WIDE_QUERY_COUNT = 4;
+
+  /** Bounds the heap of queries that wait for other nodes, which no local queue shows. */
+  private static final long MAX_ACTIVE_BYTES_PER_CORE = 64 << 20;
+
+  // Estimates of the heap that an active query holds.
+  private static final int QUERY_BYTES = 8 << 10;
+  private static final int NEIGHBOR_BYTES = 64;
+
   private final NodeContext context;
   private final ScanService scanService;
+  private final QueryExecution.LocalScanner localScanner;
   private final LoadMeter loadMeter;
   private final Histogram latencyMicros = new Histogram(2);
+  private final long maxActiveBytes;
+  private long activeBytes;
+  private int wideQueryCount;
 
   public QueryCoordinator(NodeContext context, ScanService scanService, LoadMeter loadMeter) {
     this.context = context;
     this.scanService = scanService;
+    localScanner = scanService::tryScanUnderLease;
     this.loadMeter = loadMeter;
+    maxActiveBytes = MAX_ACTIVE_BYTES_PER_CORE * context.workers().getCoreCount();
   }
 
   /** Runs a query that has been validated. */
   public void search(SearchRequest message, Request request) {
     context.counters().increment(Counter.QUERIES);
-    if (loadMeter.shouldShedQuery()) {
+    long byteCount =
+        QUERY_BYTES
+            + (long) message.k() * NEIGHBOR_BYTES
+            + (long) message.vector().length * Float.BYTES;
+    int wideCount = message.isWide() ? 1 : 0;
+    if (loadMeter.shouldShedQuery()
+        || activeBytes + byteCount > maxActiveBytes
+        || wideQueryCount + wideCount > MAX_WIDE_QUERY_COUNT) {
       context.counters().increment(Counter.QUERIES_SHED);
       scanService.recordShedQuery(context.map().getTree().findLikelyLeaf(message.vector()).owner());
       request.reply(OVERLOADED_REPLY);
       return;
     }
+    wideQueryCount += wideCount;
+    activeBytes += byteCount;
     long startNanos = context.nanoTime();
     QueryExecution.start(
         context,
-        scanService,
+        localScanner,
         message,
         reply -> {
+          wideQueryCount -= wideCount;
+          activeBytes -= byteCount;
           latencyMicros.recordValue(NANOSECONDS.toMicros(context.nanoTime() - startNanos));
           request.reply(reply);
         });

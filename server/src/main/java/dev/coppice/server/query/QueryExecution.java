@@ -8,6 +8,7 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapSynchronizer;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to answer one query.
  *
- * <p>It scans the home cell, then the owners of the other leaves that the ball meets, nearest first
- * and in growing waves. The result is complete when {@link LeafCoverage} needs no more cells.
+ * <p>It scans the home cell, then the owners of the other leaves that the ball meets, nearest
+ * first. The result is complete when {@link LeafCoverage} needs no more cells.
  */
 final class QueryExecution {
   /**
@@ -40,26 +41,50 @@ final class QueryExecution {
   private static final long CELL_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   /** The first allowance for the transit of a scan and its reply; see {@code DepartureLog}. */
-  private static final long INITIAL_SLACK_NANOS = MILLISECONDS.toNanos(50);
+  private static final long INITIAL_SLACK_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Some of a wide query's many scans are always slow, and a restart would repeat all of them. */
+  private static final long WIDE_SLACK_NANOS = SECONDS.toNanos(1);
 
   private static final long MAX_STALE_DELAY_NANOS = MILLISECONDS.toNanos(50);
   private static final double MAX_CLOCK_RATE_RATIO = 1.05;
 
-  /** Each wave costs a round trip, so the first is wide enough to be the last for most queries. */
-  private static final int FIRST_WAVE_SIZE = 32;
+  /**
+   * Each wave costs a round trip, so up to this many cells are scanned at once. A query that needs
+   * more, even after a probing wave, is <em>wide</em>. Its scans have a low priority.
+   */
+  private static final int MAX_NARROW_CELL_COUNT = 32;
 
-  private static final int MAX_WAVE_SIZE = 256;
+  /** The nearest few cells usually give a radius that excludes most of the others. */
+  private static final int PROBE_CELL_COUNT = 4;
+
+  /**
+   * With more nodes than this, a wide query costs a message per cell. Such queries share few home
+   * cells, so the client takes them to a random node.
+   */
+  private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 32;
+
+  private static final int LARGE_CLUSTER_WINDOW_SIZE = 16;
+  private static final int SMALL_CLUSTER_WINDOW_SIZE = 256;
+
+  /**
+   * A result that will be partial anyway stops growing after this many scans. Otherwise every query
+   * of an unavailable cell, which has no neighbor elsewhere, would scan the whole cluster.
+   */
+  private static final int MAX_PARTIAL_SCAN_COUNT = MAX_NARROW_CELL_COUNT;
 
   /**
    * A smaller wave prefers local replicas: its messages would cost more than shared passes save.
    */
   private static final int MIN_AFFINITY_WAVE_SIZE = 4;
 
-  /** Without a radius yet, the next cell or two will give one that excludes most of the others. */
-  private static final int WAVE_SIZE_DIVISOR_WITHOUT_RADIUS = 16;
+  /** Queues a scan on a local replica that holds a read lease, or returns false. */
+  interface LocalScanner {
+    boolean tryScan(ScanRequest message, long arrivalNanos, Consumer<Message> onReply);
+  }
 
   private final NodeContext context;
-  private final ScanService scanService;
+  private final LocalScanner localScanner;
   private final SearchRequest message;
   private final Consumer<Message> onReply;
   private final long startNanos;
@@ -69,28 +94,35 @@ final class QueryExecution {
   private final NeighborMerger neighbors;
   private final LeafCoverage coverage;
   private long homeLabel;
-  private int waveSize = FIRST_WAVE_SIZE;
+  private @Nullable ScanWindow window;
+  private boolean hasProbed;
+  private boolean isWide;
   private int inFlightCount;
   private int staleRoundCount;
   private int pendingSyncCount;
   private long vectorsScanned;
   private boolean hasDepartureGap;
+
+  /** The caller allows a partial result, and no needed cell has asked it to retry later. */
+  private boolean isPartialPossible;
+
   private boolean isWaiting;
   private boolean isDone;
 
   private QueryExecution(
       NodeContext context,
-      ScanService scanService,
+      LocalScanner localScanner,
       SearchRequest message,
       long deadlineNanos,
       long slackNanos,
       Consumer<Message> onReply) {
     this.context = context;
-    this.scanService = scanService;
+    this.localScanner = localScanner;
     this.message = message;
     this.deadlineNanos = deadlineNanos;
     this.slackNanos = slackNanos;
     this.onReply = onReply;
+    isPartialPossible = message.allowPartial();
     startNanos = context.nanoTime();
     startBallChangeCount = context.map().getTree().getBallChangeCount();
     neighbors = new NeighborMerger(message.k());
@@ -99,13 +131,14 @@ final class QueryExecution {
 
   static void start(
       NodeContext context,
-      ScanService scanService,
+      LocalScanner localScanner,
       SearchRequest message,
       Consumer<Message> onReply) {
     long deadlineNanos =
         context.nanoTime()
             + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
-    new QueryExecution(context, scanService, message, deadlineNanos, INITIAL_SLACK_NANOS, onReply)
+    long slackNanos = message.isWide() ? WIDE_SLACK_NANOS : INITIAL_SLACK_NANOS;
+    new QueryExecution(context, localScanner, message, deadlineNanos, slackNanos, onReply)
         .scanHomeCell();
   }
 
@@ -121,8 +154,7 @@ final class QueryExecution {
             finishRead(read, reply, context.rpc().getLocalAddress());
           }
         };
-    if (!scanService.tryScanUnderLease(
-        createScanRequest(homeLabel, read, startNanos), startNanos, onLocalReply)) {
+    if (!localScanner.tryScan(createScanRequest(homeLabel, startNanos), startNanos, onLocalReply)) {
       callReplica(homeLabel, read, ReplicaPreference.LOCAL);
     }
   }
@@ -138,20 +170,21 @@ final class QueryExecution {
         .callReplica(
             label,
             preference,
-            () -> createScanRequest(label, read, context.nanoTime()),
+            () -> createScanRequest(label, context.nanoTime()),
             Math.min(deadlineNanos, context.nanoTime() + CELL_TIMEOUT_NANOS),
             outcome -> finishRead(read, outcome.reply(), outcome.address()));
   }
 
-  private ScanRequest createScanRequest(long label, CellRead read, long nowNanos) {
+  private ScanRequest createScanRequest(long label, long nowNanos) {
     return new ScanRequest(
         label,
         message.vector(),
         message.k(),
         neighbors.getSquaredRadius(),
-        (long) ((nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO) + slackNanos,
+        (long) ((nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO)
+            + (isWide ? Math.max(slackNanos, WIDE_SLACK_NANOS) : slackNanos),
         deadlineNanos - nowNanos,
-        read.inFlightScanNumber > 1 + FIRST_WAVE_SIZE);
+        isWide);
   }
 
   private void finishRead(CellRead read, Message outcome, @Nullable String address) {
@@ -173,9 +206,11 @@ final class QueryExecution {
       reply.departures().forEach(coverage::recordDeparture);
     } else if (outcome instanceof ErrorReply error) {
       read.failure = error;
+      window = null;
     } else {
       recordRedirect(read);
     }
+    fillWindow();
     // Finishing early matters only when a last slow cell may no longer be needed.
     if (inFlightCount <= 2) {
       advance();
@@ -202,19 +237,35 @@ final class QueryExecution {
       return;
     }
     var labelsToScan = new LongArrayList();
-    for (long label : neededCells.keySet()) {
-      CellRead read = coverage.getRead(label);
+    double maxLowerBound = Double.POSITIVE_INFINITY;
+    for (Long2DoubleMap.Entry cell : neededCells.long2DoubleEntrySet()) {
+      CellRead read = coverage.getRead(cell.getLongKey());
       if (read != null && read.inFlightScanNumber > 0) {
         return;
       }
       if (read == null || read.failure == null) {
-        labelsToScan.add(label);
+        labelsToScan.add(cell.getLongKey());
+      } else {
+        maxLowerBound = Math.min(maxLowerBound, cell.getDoubleValue());
+        isPartialPossible &= read.failure.code() != ErrorCode.OVERLOADED;
       }
+    }
+    if (Double.isFinite(maxLowerBound)) {
+      dropFutileScans(labelsToScan, neededCells, maxLowerBound);
     }
     if (labelsToScan.isEmpty() || context.nanoTime() >= deadlineNanos) {
       finish(neededCells);
     } else if (!repairRoutes(labelsToScan)) {
-      scanWave(labelsToScan);
+      scanWave(labelsToScan, neededCells);
+    }
+  }
+
+  /** Only a cell that is nearer than a failed one can shrink the ball enough to exclude that. */
+  private void dropFutileScans(LongList labels, Long2DoubleMap lowerBounds, double failedBound) {
+    int spareCount = isPartialPossible ? MAX_PARTIAL_SCAN_COUNT - coverage.getScanCount() : 0;
+    while (labels.size() > Math.max(0, spareCount)
+        && lowerBounds.get(labels.getLong(labels.size() - 1)) >= failedBound) {
+      labels.removeLong(labels.size() - 1);
     }
   }
 
@@ -251,22 +302,53 @@ final class QueryExecution {
     advance();
   }
 
-  private void scanWave(LongList labels) {
-    boolean hasRadius = Double.isFinite(neighbors.getSquaredRadius());
-    int count =
-        Math.min(labels.size(), hasRadius ? waveSize : waveSize / WAVE_SIZE_DIVISOR_WITHOUT_RADIUS);
-    ReplicaPreference preference =
-        count >= MIN_AFFINITY_WAVE_SIZE
-            ? ReplicaPreference.CACHE_AFFINITY
-            : ReplicaPreference.LEAST_LOADED;
-    waveSize = Math.min(2 * waveSize, MAX_WAVE_SIZE);
-    for (int index = 0; index < count; index++) {
-      long label = labels.getLong(index);
-      if (coverage.isReadAgainForDeparture(label)) {
-        context.counters().increment(Counter.DEPARTURES_FOLLOWED);
-      }
-      callReplica(label, startRead(label), preference);
+  private void scanWave(LongList labels, Long2DoubleMap lowerBounds) {
+    int count = labels.size();
+    if (!hasProbed && (count > MAX_NARROW_CELL_COUNT || neighbors.isIncomplete())) {
+      hasProbed = true;
+      count = Math.min(count, PROBE_CELL_COUNT);
     }
+    if (count <= MAX_NARROW_CELL_COUNT) {
+      ReplicaPreference preference =
+          count >= MIN_AFFINITY_WAVE_SIZE
+              ? ReplicaPreference.CACHE_AFFINITY
+              : ReplicaPreference.LEAST_LOADED;
+      labels.subList(0, count).forEach((long label) -> scanCell(label, preference));
+    } else if (isClusterLarge() && !message.isWide()) {
+      isDone = true;
+      onReply.accept(new WideQueryReply());
+    } else {
+      isWide = true;
+      var newWindow = new ScanWindow();
+      labels.forEach((long label) -> newWindow.add(label, lowerBounds.get(label)));
+      window = newWindow;
+      fillWindow();
+    }
+  }
+
+  /** Without a radius the window is small, because each scan would read its whole cell. */
+  private void fillWindow() {
+    if (window != null) {
+      int size =
+          isClusterLarge() || neighbors.isIncomplete()
+              ? LARGE_CLUSTER_WINDOW_SIZE
+              : SMALL_CLUSTER_WINDOW_SIZE;
+      window.startScans(
+          size - inFlightCount,
+          neighbors.getSquaredRadius(),
+          label -> scanCell(label, ReplicaPreference.CACHE_AFFINITY));
+    }
+  }
+
+  private boolean isClusterLarge() {
+    return context.map().getNodes().size() > MAX_SMALL_CLUSTER_NODE_COUNT;
+  }
+
+  private void scanCell(long label, ReplicaPreference preference) {
+    if (coverage.isReadAgainForDeparture(label)) {
+      context.counters().increment(Counter.DEPARTURES_FOLLOWED);
+    }
+    callReplica(label, startRead(label), preference);
   }
 
   private void finish(Long2DoubleMap missingCells) {
@@ -276,7 +358,7 @@ final class QueryExecution {
     boolean hasOutdatedReads =
         (hasDepartureGap && coverage.getScanCount() > 1)
             || startBallChangeCount != context.map().getTree().getBallChangeCount();
-    if (hasOutdatedReads && (missingCells.isEmpty() || message.allowPartial())) {
+    if (hasOutdatedReads && (missingCells.isEmpty() || isPartialPossible)) {
       restart();
       return;
     }
@@ -284,15 +366,22 @@ final class QueryExecution {
       replyWithNeighbors(missingCells);
       return;
     }
-    CellRead read = coverage.getRead(missingCells.keySet().iterator().nextLong());
-    ErrorReply failure =
-        read == null || read.failure == null ? createDeadlineError() : read.failure;
-    if (message.allowPartial() && failure.code() != ErrorCode.OVERLOADED) {
+    if (isPartialPossible) {
       context.counters().increment(Counter.QUERIES_PARTIAL);
       replyWithNeighbors(missingCells);
     } else {
-      fail(failure);
+      fail(findFailure(missingCells));
     }
+  }
+
+  private ErrorReply findFailure(Long2DoubleMap missingCells) {
+    for (long label : missingCells.keySet()) {
+      CellRead read = coverage.getRead(label);
+      if (read != null && read.failure != null) {
+        return read.failure;
+      }
+    }
+    return createDeadlineError();
   }
 
   private void restart() {
@@ -308,7 +397,7 @@ final class QueryExecution {
             MILLISECONDS.toNanos(1),
             () ->
                 new QueryExecution(
-                        context, scanService, message, deadlineNanos, newSlackNanos, onReply)
+                        context, localScanner, message, deadlineNanos, newSlackNanos, onReply)
                     .scanHomeCell());
   }
 

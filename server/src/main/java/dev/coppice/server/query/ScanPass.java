@@ -81,7 +81,10 @@ final class ScanPass {
           .recordCompletedScan(
               (double) elapsedNanos / collectors.length,
               query,
-              collector.getSquaredRadius(),
+              // No boundary helps a wide query, so it stays out of the cell's sample.
+              scan.message().isLowPriority()
+                  ? Double.POSITIVE_INFINITY
+                  : collector.getSquaredRadius(),
               collector.size() > 0);
       scan.onReply()
           .accept(

@@ -50,6 +50,15 @@ class LoadMeterTest {
     assertThat(meter.shouldShedQuery()).isTrue();
   }
 
+  @Test
+  void reportsAFallingLoadAfterTheStart() {
+    int initialLoad = meter.getLoad();
+    scheduler.advanceMillis(5000);
+    assertThat(meter.getLoad()).isStrictlyBetween(0, initialLoad);
+    scheduler.advanceMillis(15_000);
+    assertThat(meter.getLoad()).isZero();
+  }
+
   private void addScans(int count, double estimatedMillis) {
     for (int index = 0; index < count; index++) {
       meter.addWork(QueuedScans.create(estimatedMillis));

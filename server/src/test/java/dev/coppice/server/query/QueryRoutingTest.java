@@ -52,10 +52,21 @@ class QueryRoutingTest {
   void failsMostQueriesAtOnceDuringAnOverload() {
     var cluster = new ScriptedCluster(2);
     cluster.nodes.forEach(node -> node.isOverloaded = true);
+    cluster.nodes.forEach(node -> node.loadMicros = 8000);
     var results = cluster.searchRepeatedly(0, 1000);
     cluster.scheduler.advanceMillis(5);
     assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
     assertThat(cluster.countSearchRequests()).isBetween(1001, 1060);
+  }
+
+  @Test
+  void movesRefusedQueriesToAReplicaThatIsKnownToHaveRoom() {
+    var cluster = new ScriptedCluster(2);
+    cluster.searchRepeatedly(0, 1000);
+    findBusiestNode(cluster).isOverloaded = true;
+    var results = cluster.searchRepeatedly(0, 1000);
+    cluster.scheduler.advanceMillis(100);
+    assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
   }
 
   @Test
@@ -100,6 +111,20 @@ class QueryRoutingTest {
     cluster.map.publish(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
     cluster.searchRepeatedly(0, 200);
     assertThat(cluster.nodes.get(3).searchCount).isPositive();
+  }
+
+  @Test
+  void spreadsWideQueriesOverAllNodesWithoutHedging() {
+    var cluster = new ScriptedCluster(10);
+    cluster.isQueryWide = true;
+    List<ScriptedNode> otherNodes = cluster.nodes.subList(3, 30);
+    otherNodes.forEach(node -> node.latencyMillis = 150);
+    var results = cluster.searchRepeatedly(0, 600);
+    cluster.scheduler.advanceMillis(200);
+    assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+    assertThat(otherNodes).allMatch(node -> node.searchCount > 0 && node.searchCount < 40);
+    // Only first attempts are hedged, while their connections open, from the initial 20 tokens.
+    assertThat(cluster.countSearchRequests()).isBetween(1200, 1220);
   }
 
   private static ScriptedNode findBusiestNode(ScriptedCluster cluster) {

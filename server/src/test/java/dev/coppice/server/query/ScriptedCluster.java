@@ -20,6 +20,7 @@ import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -27,6 +28,8 @@ import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.message.NodeMessage.ScanReply;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.replica.ManualScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +48,11 @@ final class ScriptedCluster implements Transport {
   final ManualScheduler scheduler = new ManualScheduler();
   final ClusterMap map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
   final List<ScriptedNode> nodes = new ArrayList<>();
+  boolean isQueryWide;
+
+  /** The distance of the one neighbor that each scan finds. */
+  double scanSquaredDistance = 1e9;
+
   private final ClientCore client;
   private @Nullable Listener listener;
 
@@ -111,6 +119,8 @@ final class ScriptedCluster implements Transport {
     boolean isPaused;
     int searchCount;
     int syncCount;
+    int scanCount;
+    @Nullable ErrorCode scanError;
     private long openNanos;
 
     @Override
@@ -136,7 +146,23 @@ final class ScriptedCluster implements Transport {
         }
         case SearchRequest search -> {
           searchCount++;
+          if (isQueryWide && !search.isWide()) {
+            yield new WideQueryReply();
+          }
           yield isOverloaded ? new ErrorReply(ErrorCode.OVERLOADED, "") : createReply(search);
+        }
+        case ScanRequest scan -> {
+          scanCount++;
+          long label = scan.label();
+          yield scanError != null
+              ? new ErrorReply(scanError, "")
+              : new ScanReply(
+                  new long[] {label},
+                  new long[] {label},
+                  new double[] {scanSquaredDistance},
+                  List.of(),
+                  Long.MAX_VALUE,
+                  1);
         }
         default -> new OkReply();
       };
