@@ -10,6 +10,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Scripts that leave every group a majority, so that no client may see an error. */
 final class AvailabilityScripts {
@@ -28,12 +29,29 @@ final class AvailabilityScripts {
       simulation.operator.sendOrder(events.choose(List.of(Operator.Order.values())));
       simulation.workload.sendBurst(12);
       events.runFor(events.draw(BURST_INTERVAL) / 10);
-      simulation.faults.inject(
-          events.choose(NODE_FAULTS),
-          simulation.cluster.chooseMachine(),
-          events.draw(FAULT_DURATION));
+      SimulatedMachine victim = simulation.cluster.chooseMachine();
+      Fault fault = events.choose(NODE_FAULTS);
+      if (fault == Fault.KILL && events.getRandom().nextBoolean()) {
+        handOverLeadership(simulation, victim);
+      }
+      simulation.faults.inject(fault, victim, events.draw(FAULT_DURATION));
       simulation.faults.waitUntilEnded();
     }
+  }
+
+  /** Does what a node does between SIGTERM and its exit. */
+  private static void handOverLeadership(Simulation simulation, SimulatedMachine machine) {
+    var isDone = new AtomicBoolean();
+    simulation.events.runUntil(
+        () -> {
+          machine
+              .getProcess()
+              .execute(
+                  () -> isDone.set(!machine.isReady() || machine.getNode().handOverLeadership()));
+          return isDone.get();
+        },
+        SECONDS.toNanos(3));
+    simulation.environment.coverage().increment("graceful_stops");
   }
 
   /** Cuts some or all links between one node and the others, in one or both directions. */

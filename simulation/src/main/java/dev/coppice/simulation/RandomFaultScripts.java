@@ -3,8 +3,12 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.geometry.partition.BulkPlan;
+import dev.coppice.geometry.partition.BulkPlanner;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.Operator.Order;
 import java.util.Arrays;
@@ -105,6 +109,28 @@ final class RandomFaultScripts {
         simulation.cluster.chooseMachine(),
         events.draw(FAULT_DURATION));
     events.runFor(events.draw(PHASE_DURATION) / 3);
+  }
+
+  /**
+   * Divides the first cell as a bulk import does, and injects faults while the plan is carried out.
+   */
+  static void partitionForImport(Simulation simulation) {
+    RunParameters parameters = simulation.environment.parameters();
+    int maxCellSize = parameters.settings().maxCellSize();
+    int plannedCount = 4 * maxCellSize;
+    BulkPlan plan =
+        BulkPlanner.plan(
+            parameters.settings().dimension(),
+            simulation.workload.createVectors(plannedCount),
+            plannedCount,
+            maxCellSize / 2,
+            maxCellSize,
+            simulation.events.getRandom());
+    var request = new PartitionRequest(Ids.FIRST_LABEL, plan.nodes(), plan.leafGroups());
+    for (SimulatedMachine machine : simulation.cluster.getMachines()) {
+      simulation.operator.call(machine.getAddress(), request, _ -> {});
+    }
+    injectAnyFaults(simulation);
   }
 
   /** Adds a node and drains another under faults. The drain must complete once they end. */

@@ -82,6 +82,24 @@ final class RebalancingScripts {
     events.runFor(SECONDS.toNanos(2));
   }
 
+  /** Moves a few points without a pause, while slow queries follow them and their leaves move. */
+  static void movePointsDuringHandoffs(Simulation simulation) {
+    EventQueue events = simulation.events;
+    Workload workload = simulation.workload;
+    long roundNanos = MILLISECONDS.toNanos(30);
+    int roundCount = 40;
+    simulation.faults.addRule(
+        (_, _, type) -> type.equals("ScanRequest") ? events.draw(STALL_DURATION) : 0,
+        roundCount * roundNanos);
+    simulation.operator.start(List.of(Order.SPLIT, Order.SPLIT, Order.MERGE), SHORT_INTERVAL);
+    for (int round = 0; round < roundCount; round++) {
+      long[] ids = workload.drawIds(8, 16);
+      workload.chooseClient().write(ids, workload.createVectors(ids.length), _ -> {});
+      workload.chooseClient().search(workload.createQueryForAll());
+      events.runFor(roundNanos);
+    }
+  }
+
   /** Orders a split, a merge and membership changes of one cell at the same time. */
   static void sendOverlappingOrders(Simulation simulation) {
     EventQueue events = simulation.events;
@@ -200,6 +218,10 @@ final class RebalancingScripts {
     int faultIndex = events.getRandom().nextInt(queryCount);
     for (int index = 0; index < queryCount; index++) {
       simulation.workload.chooseClient().search(Query.create(center, 3));
+      if (index == queryCount / 2) {
+        // A full scan queue makes the node shed queries.
+        simulation.cluster.chooseMachine().getWorkers().stall(Lane.SCAN, SECONDS.toNanos(2));
+      }
       if (index == faultIndex) {
         simulation.faults.inject(
             events.choose(CRASHES),

@@ -267,7 +267,7 @@ final class Workload {
     }
   }
 
-  private Query createQueryForAll() {
+  Query createQueryForAll() {
     return Query.create(createVectors(1), ids.length + 1);
   }
 
