@@ -100,6 +100,23 @@ final class RebalancingScripts {
     }
   }
 
+  /** Moves all points to new clusters again and again, while some nodes have stale trees. */
+  static void replaceClusters(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.workload.start(SHORT_INTERVAL);
+    simulation.operator.start(
+        List.of(Order.SPLIT, Order.MERGE, Order.REPAIR_FAN_OUT), SHORT_INTERVAL);
+    for (int round = 0; round < 8; round++) {
+      simulation.workload.upsertAll();
+      if (events.getRandom().nextInt(3) == 0) {
+        simulation.faults.holdMessages(
+            events.choose(List.of("MapDelta", "ReportReply", "ScanRequest", "CellWrite")),
+            events.draw(LONG_INTERVAL));
+      }
+      events.runFor(MILLISECONDS.toNanos(600));
+    }
+  }
+
   /** Orders a split, a merge and membership changes of one cell at the same time. */
   static void sendOverlappingOrders(Simulation simulation) {
     EventQueue events = simulation.events;

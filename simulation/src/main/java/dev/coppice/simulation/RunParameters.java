@@ -58,7 +58,9 @@ record RunParameters(
         Math.max(nodeCount, scenario.getMinNodeCount()),
         random.nextInt(1, 4),
         idCount,
-        VectorDistribution.draw(random),
+        scenario.has(Requirement.DRIFT)
+            ? VectorDistribution.DRIFTING
+            : VectorDistribution.draw(random),
         Duration.ofSeconds(mayFail && random.nextBoolean() ? random.nextInt(2, 6) : 10),
         random.nextInt(4) == 0 ? MAX_CLOCK_DRIFT : 0.0005,
         scenario.has(Requirement.EXPENSIVE_SCANS) ? MILLISECONDS.toNanos(1) / 5 : 1000,

@@ -1,6 +1,7 @@
 package dev.coppice.simulation;
 
 import static dev.coppice.simulation.Scenario.Requirement.AVAILABILITY;
+import static dev.coppice.simulation.Scenario.Requirement.DRIFT;
 import static dev.coppice.simulation.Scenario.Requirement.EXPENSIVE_SCANS;
 import static dev.coppice.simulation.Scenario.Requirement.LONG_LOG;
 import static dev.coppice.simulation.Scenario.Requirement.LOW_LATENCY;
@@ -30,6 +31,7 @@ enum Scenario {
   FAULT_AT_STEP(185, 4, RebalancingScripts::injectFaultsAtStep),
   REQUESTS_AT_STEPS(40, 3, RebalancingScripts::sendRequestsAtSteps, AVAILABILITY, LOW_LATENCY),
   MOVING_POINTS(30, 3, RebalancingScripts::movePointsDuringHandoffs, AVAILABILITY),
+  DRIFTING_CLUSTERS(10, 3, RebalancingScripts::replaceClusters, DRIFT, MANY_POINTS),
   OVERLAPPING_ORDERS(30, 4, RebalancingScripts::sendOverlappingOrders, AVAILABILITY, LOW_LATENCY),
   SPLIT_BURST(2, 3, RebalancingScripts::splitWithSlowFollower, AVAILABILITY, LONG_LOG, MANY_POINTS),
   STALLED_COPY(2, 4, RebalancingScripts::stallCopy, AVAILABILITY, NO_PLANNER_CHURN),
@@ -62,6 +64,8 @@ enum Scenario {
     /** Leaders retain enough entries that a healthy follower needs no snapshot. */
     LONG_LOG,
     MANY_POINTS,
+    /** The points belong to clusters that replace each other. */
+    DRIFT,
     /** The default number of ID shards, and about one cell per two nodes. */
     PRODUCTION_SIZE,
     /** A few hundred queries per second saturate a node. */

@@ -149,7 +149,8 @@ final class Workload {
     int dimension = parameters.settings().dimension();
     float[] vectors = new float[count * dimension];
     for (int row = 0; row < count; row++) {
-      float[] vector = parameters.distribution().createVector(dimension, random);
+      float[] vector =
+          parameters.distribution().createVector(dimension, events.getNowNanos(), random);
       System.arraycopy(vector, 0, vectors, row * dimension, dimension);
     }
     return vectors;
