@@ -11,5 +11,8 @@ Encode plus decode, a hand-written loop on a busy shared machine, three rounds i
 JSON would take half of the budget even on its easiest input. Protobuf was not measured: it needs a schema and a
 conversion for each record, which deriving the codec from the declaration avoids.
 
-Components pass through method handles as boxed values. Composing one handle per record would remove the boxing at a
-cost in start-up time; it was not tried.
+Components first passed through one method handle each, as boxed values, and the codec took 7 to 9% of a loaded node. Each
+record now gets a generated class that holds its handles as constants. In a hot loop that gains nothing measurable: a request
+and a reply, encoded and decoded, took 715 to 1,028 ns before and 527 to 995 ns after, on a busy machine. In a node's profile
+the codec fell to about 3%, but the Raft traffic fell at the same time, so the gain of this change alone is unknown. It was
+kept because the JIT compiles two methods per record instead of one per component.
