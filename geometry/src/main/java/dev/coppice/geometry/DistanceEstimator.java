@@ -3,7 +3,7 @@ package dev.coppice.geometry;
 import java.util.Arrays;
 
 /**
- * Estimates squared distances in float32, about twice as fast as {@link CenterTable}. An estimate
+ * Estimates squared distances in float32, about 1.5 times as fast as {@link CenterTable}. An estimate
  * is within {@link #getRelativeError} of the result of {@link Distance} for all finite vectors,
  * because a sum that may have overflowed or underflowed is replaced by that result. Estimates are
  * the same on every machine. Not thread-safe.
@@ -11,6 +11,9 @@ import java.util.Arrays;
 public final class DistanceEstimator {
   /** Above this sum, the terms lost to underflow (each under 2^-149) are negligible. */
   private static final float MIN_TRUSTED_SUM = 0x1p-100f;
+
+  /** Beyond this many untrusted sums, as among duplicates, the whole table is computed exactly. */
+  private static final int MAX_RECOMPUTED_ROW_COUNT = 8;
 
   private final CenterTable table;
   private final float[] rows;
@@ -45,7 +48,8 @@ public final class DistanceEstimator {
     for (; axis < vector.length; axis++) {
       firstSum += square(vector[axis] - rows[offset + axis]);
     }
-    return checkSum(firstSum + secondSum + thirdSum + fourthSum, vector, rows, offset);
+    float sum = firstSum + secondSum + thirdSum + fourthSum;
+    return isTrusted(sum) ? sum : Distance.computeSquaredDistance(vector, rows, offset);
   }
 
   public int getCenterCount() {
@@ -71,8 +75,16 @@ public final class DistanceEstimator {
     if (axis < columns.length) {
       addAxis(vector[axis], columns[axis]);
     }
+    int untrustedCount = 0;
     for (int center = 0; center < sums.length; center++) {
-      result[center] = checkSum(sums[center], vector, rows, center * columns.length);
+      if (isTrusted(sums[center])) {
+        result[center] = sums[center];
+      } else if (++untrustedCount <= MAX_RECOMPUTED_ROW_COUNT) {
+        result[center] = Distance.computeSquaredDistance(vector, rows, center * columns.length);
+      } else {
+        table.computeSquaredDistances(vector, result);
+        return;
+      }
     }
   }
 
@@ -90,10 +102,8 @@ public final class DistanceEstimator {
     }
   }
 
-  private static double checkSum(float sum, float[] vector, float[] rows, int offset) {
-    return sum > MIN_TRUSTED_SUM && sum <= Float.MAX_VALUE
-        ? sum
-        : Distance.computeSquaredDistance(vector, rows, offset);
+  private static boolean isTrusted(float sum) {
+    return sum > MIN_TRUSTED_SUM && sum <= Float.MAX_VALUE;
   }
 
   private static float square(float value) {

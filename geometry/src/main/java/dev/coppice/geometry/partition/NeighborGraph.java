@@ -15,8 +15,10 @@ final class NeighborGraph {
   static final int NEIGHBOR_COUNT = 6;
   private static final int BUCKETS_PER_POINT = 3;
 
-  /** Bounds the time spent on duplicates, which all share a bucket. */
-  private static final int MAX_BUCKET_SIZE = 2048;
+  /** A bucket holds this many points per pivot at most, which bounds the time for duplicates. */
+  private static final int MAX_BUCKET_SIZE_PER_PIVOT = 4;
+
+  private static final int MIN_BUCKET_CAPACITY = 600;
 
   /** A pivot this much farther than the nearest belongs to another cluster, and is not used. */
   private static final double MAX_SQUARED_PIVOT_RATIO = 2;
@@ -39,12 +41,13 @@ final class NeighborGraph {
     int[][] bucketsByPoint = new int[points.size()][];
     streamIndexes(Math.ceilDiv(points.size(), POINTS_PER_TASK), isParallel)
         .forEach(task -> findBuckets(points, task * POINTS_PER_TASK, pivots, bucketsByPoint));
+    int bucketCapacity = Math.max(MIN_BUCKET_CAPACITY, MAX_BUCKET_SIZE_PER_PIVOT * pivotCount);
     IntList[] storedPoints = Vectors.createIndexLists(pivotCount);
     IntList[] searchingPoints = Vectors.createIndexLists(pivotCount);
     for (int point = 0; point < points.size(); point++) {
       searchingPoints[bucketsByPoint[point][0]].add(point);
       for (int bucket : bucketsByPoint[point]) {
-        if (storedPoints[bucket].size() < MAX_BUCKET_SIZE) {
+        if (storedPoints[bucket].size() < bucketCapacity) {
           storedPoints[bucket].add(point);
         }
       }

@@ -24,7 +24,7 @@ public final class SplitPlanner {
   private static final double ACCEPTABLE_COST = 0.25;
 
   /** A size split that costs less than this along existing boundaries and balls adds no centers. */
-  private static final double MAX_UNDIVIDED_COST = 1;
+  private static final double MAX_UNDIVIDED_COST = 0.5;
 
   /** The share of the weight that a cut aims for, which is safely under half. */
   private static final double CUT_SHARE = 0.45;

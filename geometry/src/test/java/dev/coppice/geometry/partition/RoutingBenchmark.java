@@ -5,6 +5,8 @@ import dev.coppice.geometry.Division;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.SyntheticData.Family;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,13 +18,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Times routing on a tree of the shape that a bulk import gives, built from the true clusters: one
- * ball per cluster for {@code blobs}, and scene centers above cluster centers for {@code drives}.
- * Each cluster is then cut in two.
+ * Measures the CPU time of routing on a tree of the shape that a bulk import gives, built from the
+ * true clusters: one ball per cluster for {@code blobs}, and scene centers above cluster centers
+ * for {@code drives}. Each cluster is then cut in two.
  *
  * <p>Arguments: {@code blobs|drives CLUSTER_COUNT}.
  */
 final class RoutingBenchmark {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int DIMENSION = SyntheticData.DIMENSION;
   private static final int QUERY_COUNT = 20_000;
 
@@ -109,10 +112,11 @@ final class RoutingBenchmark {
   }
 
   private static void measure(String name, List<QueryBall> queries, Consumer<QueryBall> route) {
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     queries.forEach(route);
     System.out.printf(
-        "  %s: %.1f us%n", name, (System.nanoTime() - startNanos) / 1e3 / queries.size());
+        "  %s: %.1f us%n",
+        name, (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e3 / queries.size());
   }
 
   private List<QueryBall> createQueries(IntSupplier chooseCluster) {
