@@ -22,7 +22,7 @@ import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.rpc.MapPager;
+import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.cell.Cell;
@@ -79,7 +79,7 @@ final class NodeServices implements GroupFactory {
   private final QueryCoordinator coordinator;
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
-  private final MapPager mapPager;
+  private final MapServer mapServer;
 
   NodeServices(
       NodeContext context,
@@ -99,7 +99,7 @@ final class NodeServices implements GroupFactory {
     coordinator = new QueryCoordinator(context, scanService, loadMeter);
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
-    mapPager = new MapPager(context.map(), context.scheduler());
+    mapServer = new MapServer(context.map(), context.scheduler());
     reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(loadMeter::getLoad);
@@ -174,8 +174,8 @@ final class NodeServices implements GroupFactory {
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
       case GetRequest get -> shardReader.getPoint(get, request);
       case ExportRequest export -> shardReader.exportPage(export, request);
-      case MapPageRequest page -> request.reply(mapPager.getPage(page));
-      case SyncRequest sync -> request.reply(context.map().createDelta(sync.sinceVersion()));
+      case MapPageRequest page -> request.reply(mapServer.getPage(page));
+      case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
       case StatsRequest _ -> request.reply(new StatsReply(reporter.getStats()));
       case StatusRequest status ->
           callDirectory(

@@ -39,8 +39,19 @@ public sealed interface ClientMessage extends Message {
   /** A page of the cluster map. {@code nextRequest} is null in the last one. */
   record MapPage(MapDelta delta, @Nullable MapPageRequest nextRequest) implements ClientMessage {}
 
-  /** Asks for the part of the cluster map that is newer than {@code sinceVersion}. */
-  record SyncRequest(long sinceVersion) implements ClientMessage {}
+  /** A point in the history of one process's map. No process has {@code sourceId} 0. */
+  record MapCursor(long sourceId, long mergeCount) {
+    public static final MapCursor NONE = new MapCursor(0, 0);
+  }
+
+  /**
+   * Asks for the part of the cluster map that is newer than {@code sinceVersion}.
+   *
+   * @param cursor from the receiver's previous reply, whose unpublished facts it need not repeat
+   */
+  record SyncRequest(long sinceVersion, MapCursor cursor) implements ClientMessage {}
+
+  record SyncReply(MapDelta delta, MapCursor cursor) implements ClientMessage {}
 
   /**
    * Every fact that the directory published after the requested version up to {@code version}, and

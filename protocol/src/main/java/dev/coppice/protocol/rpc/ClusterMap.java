@@ -43,13 +43,15 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMap {
   private static final long UNPUBLISHED = 0;
 
-  private enum Kind {
+  /** The type of a fact. */
+  public enum Kind {
     NODE,
     PLACEMENT,
     REGION
   }
 
-  private record Key(Kind kind, long id) {}
+  /** Identifies the subject of a fact. */
+  public record Key(Kind kind, long id) {}
 
   private final long clusterId;
   private final ClusterSettings settings;
@@ -57,13 +59,17 @@ public final class ClusterMap {
   private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Placement> placements = new Long2ObjectLinkedOpenHashMap<>();
   private final LongArrayList nodeIds = new LongArrayList();
+
+  /** For an unpublished fact, the negated {@link #mergeCount} at which this map learned it. */
   private final Map<Key, Long> publishedVersions = new HashMap<>();
+
   private final NavigableMap<Long, Set<Key>> keysByPublishedVersion = new TreeMap<>();
   private Consumer<List<Fact>> changeListener = _ -> {};
   private @Nullable NodeRecord localNode;
   private @Nullable MapPageRequest nextPageRequest;
   private long version;
   private long treeChangeCount;
+  private long mergeCount;
 
   public ClusterMap(long clusterId, ClusterSettings settings) {
     this.clusterId = clusterId;
@@ -198,6 +204,15 @@ public final class ClusterMap {
 
   /** Returns what a map at {@code sinceVersion} may lack. */
   public MapDelta createDelta(long sinceVersion) {
+    return createDelta(sinceVersion, 0);
+  }
+
+  long getMergeCount() {
+    return mergeCount;
+  }
+
+  /** The same for a map that also has what this one held at {@code sinceMergeCount}. */
+  MapDelta createDelta(long sinceVersion, long sinceMergeCount) {
     var facts = new ArrayList<Fact>();
     Consumer<Set<Key>> addFacts =
         keys -> keys.forEach(key -> facts.add(requireNonNull(getFact(key))));
@@ -205,7 +220,11 @@ public final class ClusterMap {
         .tailMap(Math.max(sinceVersion, UNPUBLISHED), false)
         .values()
         .forEach(addFacts);
-    addFacts.accept(keysByPublishedVersion.getOrDefault(UNPUBLISHED, Set.of()));
+    keysByPublishedVersion
+        .headMap(-Math.max(0, sinceMergeCount), false)
+        .reversed()
+        .values()
+        .forEach(addFacts);
     return createDelta(facts, version);
   }
 
@@ -213,11 +232,14 @@ public final class ClusterMap {
   MapDelta createDelta(List<Fact> facts, long deltaVersion) {
     long[] versions = new long[facts.size()];
     Arrays.setAll(
-        versions, index -> requireNonNull(publishedVersions.get(getKey(facts.get(index)))));
+        versions,
+        index ->
+            Math.max(UNPUBLISHED, requireNonNull(publishedVersions.get(getKey(facts.get(index))))));
     return new MapDelta(clusterId, settings, deltaVersion, facts, versions);
   }
 
   private void mergeFacts(List<? extends Fact> facts, IntToLongFunction getPublishedVersion) {
+    mergeCount++;
     var changedFacts = new ArrayList<Fact>();
     var treeNodes = new ArrayList<TreeNode>();
     for (Fact fact : facts) {
@@ -254,10 +276,11 @@ public final class ClusterMap {
       return;
     }
     Long previous = publishedVersions.get(key);
-    if (previous == null || (previous == UNPUBLISHED && publishedVersion != UNPUBLISHED)) {
+    if (previous == null || (previous < UNPUBLISHED && publishedVersion > UNPUBLISHED)) {
       removeKey(key);
-      publishedVersions.put(key, publishedVersion);
-      keysByPublishedVersion.computeIfAbsent(publishedVersion, _ -> new LinkedHashSet<>()).add(key);
+      long index = publishedVersion > UNPUBLISHED ? publishedVersion : -mergeCount;
+      publishedVersions.put(key, index);
+      keysByPublishedVersion.computeIfAbsent(index, _ -> new LinkedHashSet<>()).add(key);
     }
   }
 
@@ -283,7 +306,7 @@ public final class ClusterMap {
     };
   }
 
-  private static Key getKey(Fact fact) {
+  public static Key getKey(Fact fact) {
     return switch (fact) {
       case NodeRecord node -> new Key(Kind.NODE, node.nodeId());
       case Placement placement -> new Key(Kind.PLACEMENT, placement.groupId());
@@ -291,7 +314,7 @@ public final class ClusterMap {
     };
   }
 
-  private static long getFactVersion(Fact fact) {
+  public static long getFactVersion(Fact fact) {
     return switch (fact) {
       case NodeRecord node -> node.version();
       case Placement placement -> placement.version();

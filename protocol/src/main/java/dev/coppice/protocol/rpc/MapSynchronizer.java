@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.MapCursor;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.ClientMessage.MapPage;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
+import dev.coppice.protocol.message.ClientMessage.SyncReply;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -31,6 +33,8 @@ public final class MapSynchronizer {
 
   /** For each address with a request in flight, the callbacks that wait for it. */
   private final Map<String, List<Runnable>> waitersByAddress = new HashMap<>();
+
+  private final Map<String, MapCursor> cursorsByAddress = new HashMap<>();
 
   /** The node that is sending pages now. */
   private @Nullable String pageSourceAddress;
@@ -66,7 +70,10 @@ public final class MapSynchronizer {
     pageSourceAddress = nextPageRequest == null ? null : address;
     rpc.call(
         address,
-        nextPageRequest == null ? new SyncRequest(map.getVersion()) : nextPageRequest,
+        nextPageRequest == null
+            ? new SyncRequest(
+                map.getVersion(), cursorsByAddress.getOrDefault(address, MapCursor.NONE))
+            : nextPageRequest,
         SYNC_TIMEOUT_NANOS,
         reply -> handleReply(address, reply));
   }
@@ -78,7 +85,9 @@ public final class MapSynchronizer {
       sendRequest(address);
       return;
     }
-    if (reply instanceof MapDelta delta && delta.clusterId() == map.getClusterId()) {
+    if (reply instanceof SyncReply(MapDelta delta, MapCursor cursor)
+        && delta.clusterId() == map.getClusterId()) {
+      cursorsByAddress.put(address, cursor);
       syncCount++;
       syncedFactCount += delta.facts().size();
       map.merge(delta);

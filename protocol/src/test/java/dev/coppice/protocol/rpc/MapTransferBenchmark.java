@@ -30,22 +30,22 @@ public final class MapTransferBenchmark {
             loop,
             MessageCodec.of(List.of(ClientMessage.class)),
             TransportSecurity.createPlaintext());
-    var pager = new MapPager(map, loop);
+    var server = new MapServer(map, loop);
     loop.execute(
         () -> {
           var rpc = new Rpc(loop, transport, address);
           rpc.setClusterId(map.getClusterId());
-          rpc.setRequestHandler(request -> handleRequest(request, map, pager));
+          rpc.setRequestHandler(request -> handleRequest(request, server));
         });
     System.out.println("Listening on " + transport.listen(address));
     Thread.currentThread().join();
   }
 
-  private static void handleRequest(Request request, ClusterMap map, MapPager pager) {
+  private static void handleRequest(Request request, MapServer server) {
     switch (request.getMessage()) {
       case MapPageRequest pageRequest -> {
         long startNanos = System.nanoTime();
-        MapPage page = pager.getPage(pageRequest);
+        MapPage page = server.getPage(pageRequest);
         request.reply(page);
         if (pageRequest.equals(MapPageRequest.FIRST)) {
           firstRequestNanos = startNanos;
@@ -54,7 +54,7 @@ public final class MapTransferBenchmark {
           printElapsedTime("last page sent");
         }
       }
-      case SyncRequest sync -> request.reply(map.createDelta(sync.sinceVersion()));
+      case SyncRequest sync -> request.reply(server.getDelta(sync));
       default -> {
         printElapsedTime(request.getMessage().getClass().getSimpleName() + " received");
         request.replyError(ErrorCode.INVALID_ARGUMENT, "this benchmark serves only the map");

@@ -13,6 +13,7 @@ import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.server.balancer.ClusterView;
@@ -32,10 +33,14 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +59,10 @@ public final class DirectoryLeader implements LeaderRole {
   private final Planner planner;
   private final FailureDetector failureDetector;
   private final Set<Long> completelyReportedNodeIds = new HashSet<>();
-  private final List<Fact> pendingFacts = new ArrayList<>();
+
+  /** The newest fact per key, since many nodes report the same ones until they are published. */
+  private final Map<ClusterMap.Key, Fact> pendingFacts = new LinkedHashMap<>();
+
   private final List<ClusterStatus.Event> pendingEvents = new ArrayList<>();
 
   /** The newest record of each node that this leader has proposed, applied or not. */
@@ -106,7 +114,7 @@ public final class DirectoryLeader implements LeaderRole {
           updateNode(node);
         }
       } else if (directory.map.isNewer(fact)) {
-        pendingFacts.add(fact);
+        addPendingFact(fact);
       }
     }
     register(report.node());
@@ -155,13 +163,20 @@ public final class DirectoryLeader implements LeaderRole {
 
   private void updateNode(NodeRecord node) {
     NodeRecord previous = nodes.put(node.nodeId(), node);
-    pendingFacts.add(node);
+    addPendingFact(node);
     if (previous != null && previous.state() != node.state()) {
       recordEvent(
           ClusterStatus.EventKind.NODE_STATE,
           Ids.DIRECTORY,
           "Node %s is %s.".formatted(node.address(), node.state()));
     }
+  }
+
+  private void addPendingFact(Fact fact) {
+    pendingFacts.merge(
+        ClusterMap.getKey(fact),
+        fact,
+        BinaryOperator.maxBy(Comparator.comparingLong(ClusterMap::getFactVersion)));
   }
 
   private void recordEvent(ClusterStatus.EventKind kind, long groupId, String reason) {
@@ -225,7 +240,11 @@ public final class DirectoryLeader implements LeaderRole {
     }
     byte[] command =
         DirectoryUpdate.CODEC.encode(
-            new DirectoryUpdate(pendingFacts, pendingEvents, nextLabel + LABEL_BLOCK_SIZE, null));
+            new DirectoryUpdate(
+                pendingFacts.values().stream().filter(directory.map::isNewer).toList(),
+                pendingEvents,
+                nextLabel + LABEL_BLOCK_SIZE,
+                null));
     pendingFacts.clear();
     pendingEvents.clear();
     isProposing = true;

@@ -14,11 +14,13 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.MapCursor;
 import dev.coppice.protocol.message.ClientMessage.MapPage;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ClientMessage.SyncReply;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -142,7 +144,7 @@ final class ScriptedCluster implements Transport {
         case MapPageRequest _ -> new MapPage(map.createDelta(0), null);
         case SyncRequest sync -> {
           syncCount++;
-          yield map.createDelta(sync.sinceVersion());
+          yield new SyncReply(map.createDelta(sync.sinceVersion()), MapCursor.NONE);
         }
         case SearchRequest search -> {
           searchCount++;

@@ -6,9 +6,12 @@ import dev.coppice.geometry.Division;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.MapCursor;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.ClientMessage.MapPage;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
+import dev.coppice.protocol.message.ClientMessage.SyncReply;
+import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,13 +19,13 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Serves the cluster map to new clients in pages. A client can send requests after the first page,
- * and encoding a large map does not stall the node.
+ * Serves the cluster map: deltas to known clients, and pages to new ones. A client can send
+ * requests after the first page, and encoding a large map does not stall the node.
  *
  * <p>Pages come from a snapshot that recent clients share. Only the last page carries the map
  * version, so a client never claims a version whose facts it lacks.
  */
-public final class MapPager {
+public final class MapServer {
   /** The approximate encoded size at which a page ends. */
   static final int PAGE_BYTES = 256 << 10;
 
@@ -34,13 +37,24 @@ public final class MapPager {
 
   private final ClusterMap map;
   private final Scheduler scheduler;
+  private final long sourceId;
 
   /** Oldest first. Older snapshots let slow clients finish. */
   private final Deque<Snapshot> snapshots = new ArrayDeque<>();
 
-  public MapPager(ClusterMap map, Scheduler scheduler) {
+  public MapServer(ClusterMap map, Scheduler scheduler) {
     this.map = map;
     this.scheduler = scheduler;
+    sourceId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Returns what the requester may lack. */
+  public SyncReply getDelta(SyncRequest request) {
+    MapCursor cursor = request.cursor();
+    return new SyncReply(
+        map.createDelta(
+            request.sinceVersion(), cursor.sourceId() == sourceId ? cursor.mergeCount() : 0),
+        new MapCursor(sourceId, map.getMergeCount()));
   }
 
   /**

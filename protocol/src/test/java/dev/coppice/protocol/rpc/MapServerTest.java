@@ -2,16 +2,20 @@ package dev.coppice.protocol.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.MapCursor;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
+import dev.coppice.protocol.message.ClientMessage.SyncReply;
+import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.net.EventLoop;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class MapPagerTest {
+class MapServerTest {
   private final EventLoop loop = new EventLoop("test", failure -> {});
 
   @AfterEach
@@ -22,24 +26,24 @@ class MapPagerTest {
   @Test
   void sendsSmallMapInOneCurrentPage() {
     ClusterMap source = SyntheticMap.create("unused:1", 3, 4, 4);
-    var pager = new MapPager(source, loop);
-    assertThat(pager.getPage(MapPageRequest.FIRST).nextRequest()).isNull();
+    var server = new MapServer(source, loop);
+    assertThat(server.getPage(MapPageRequest.FIRST).nextRequest()).isNull();
     source.publish(List.of(Placement.createRetired(2)));
 
-    assertEqualMaps(ClusterMap.create(pager.getPage(MapPageRequest.FIRST)), source);
+    assertEqualMaps(ClusterMap.create(server.getPage(MapPageRequest.FIRST)), source);
   }
 
   @Test
   void claimsVersionOnlyWithLastPage() {
     ClusterMap source = SyntheticMap.create("unused:1", 10, 60, 60);
-    var pager = new MapPager(source, loop);
-    ClusterMap copy = ClusterMap.create(pager.getPage(MapPageRequest.FIRST));
+    var server = new MapServer(source, loop);
+    ClusterMap copy = ClusterMap.create(server.getPage(MapPageRequest.FIRST));
     assertThat(copy.getNodes()).hasSize(10);
     assertThat(copy.getPlacement(Ids.getShardGroupId(0))).isNotNull();
     int pageCount = 1;
     for (; copy.getNextPageRequest() != null; pageCount++) {
       assertThat(copy.getVersion()).isZero();
-      copy.mergePage(pager.getPage(copy.getNextPageRequest()));
+      copy.mergePage(server.getPage(copy.getNextPageRequest()));
     }
 
     assertThat(pageCount).isGreaterThan(3);
@@ -49,10 +53,10 @@ class MapPagerTest {
   @Test
   void restartsOnAnotherNodeAndCatchesUpWithDelta() {
     ClusterMap source = SyntheticMap.create("unused:1", 10, 60, 60);
-    ClusterMap copy = ClusterMap.create(new MapPager(source, loop).getPage(MapPageRequest.FIRST));
-    var otherPager = new MapPager(source, loop);
+    ClusterMap copy = ClusterMap.create(new MapServer(source, loop).getPage(MapPageRequest.FIRST));
+    var otherServer = new MapServer(source, loop);
     for (long label = 2; copy.getNextPageRequest() != null; label++) {
-      copy.mergePage(otherPager.getPage(copy.getNextPageRequest()));
+      copy.mergePage(otherServer.getPage(copy.getNextPageRequest()));
       source.publish(List.of(Placement.createRetired(label)));
     }
     copy.merge(source.createDelta(copy.getVersion()));
@@ -62,13 +66,31 @@ class MapPagerTest {
 
   @Test
   void answersInvalidPageIndexWithFirstPage() {
-    var pager = new MapPager(SyntheticMap.create("unused:1", 10, 60, 60), loop);
-    MapPageRequest second = pager.getPage(MapPageRequest.FIRST).nextRequest();
+    var server = new MapServer(SyntheticMap.create("unused:1", 10, 60, 60), loop);
+    MapPageRequest second = server.getPage(MapPageRequest.FIRST).nextRequest();
 
     for (int pageIndex : new int[] {-1, Integer.MAX_VALUE}) {
-      assertThat(pager.getPage(new MapPageRequest(second.snapshotId(), pageIndex)).nextRequest())
+      assertThat(server.getPage(new MapPageRequest(second.snapshotId(), pageIndex)).nextRequest())
           .isEqualTo(second);
     }
+  }
+
+  @Test
+  void sendsEachUnpublishedFactOncePerSource() {
+    ClusterMap source = SyntheticMap.create("unused:1", 3, 4, 4);
+    var server = new MapServer(source, loop);
+    Fact first = Placement.createRetired(2);
+    Fact second = Placement.createRetired(3);
+    source.learn(List.of(first));
+    SyncReply reply = server.getDelta(new SyncRequest(source.getVersion(), MapCursor.NONE));
+    assertThat(reply.delta().facts()).containsExactly(first);
+    assertThat(reply.delta().publishedVersions()).containsExactly(0);
+    source.learn(List.of(first, second));
+    var nextRequest = new SyncRequest(source.getVersion(), reply.cursor());
+
+    assertThat(server.getDelta(nextRequest).delta().facts()).containsExactly(second);
+    assertThat(new MapServer(source, loop).getDelta(nextRequest).delta().facts())
+        .containsExactly(first, second);
   }
 
   private static void assertEqualMaps(ClusterMap actual, ClusterMap expected) {
