@@ -72,7 +72,7 @@ public final class BulkPlanner {
     List<Probe> probes = ClusterFinder.createProbes(points, new NeighborGraph(points, true), true);
     DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
     List<List<Region>> parts = new ArrayList<>();
-    ClusterSeparator separator = new ClusterSeparator(probes);
+    ClusterSeparator separator = ClusterSeparator.createForImport(probes);
     separator.encloseWholeSpace(draft);
     for (List<Region> unit : separator.createCenterSeparator().separate(draft.listLeaves())) {
       boolean hasFewParts = Region.computeWeight(unit) <= MAX_BINARY_PART_COUNT * capacity;

@@ -31,12 +31,18 @@ final class CenterSeparator {
   private static final int MAX_SPARSE_LEAF_COUNT = 4;
 
   private final int[] sizes;
-  private final List<float[]> clusterCenters;
+  private final List<Enclosure> clusterBalls;
+  private final double minNestedSize;
 
-  /** Both lists are indexed by {@link Probe#cluster}. */
-  CenterSeparator(List<List<Probe>> clusters, List<float[]> clusterCenters) {
+  /**
+   * Both lists are indexed by {@link Probe#cluster}.
+   *
+   * @param minNestedSize a cluster with fewer probes is ignored in a leaf that is much wider
+   */
+  CenterSeparator(List<List<Probe>> clusters, List<Enclosure> clusterBalls, double minNestedSize) {
     sizes = clusters.stream().mapToInt(List::size).toArray();
-    this.clusterCenters = clusterCenters;
+    this.clusterBalls = clusterBalls;
+    this.minNestedSize = minNestedSize;
   }
 
   /** Divides the leaves that several clusters visit, and returns the new leaves by cluster. */
@@ -100,7 +106,7 @@ final class CenterSeparator {
           || memberCounts.get(cluster) >= MIN_MEMBER_SHARE * size
           || (prunedCount >= MIN_PRUNED_SHARE * visitorCounts.get(cluster)
               && prunedCount >= MIN_VISITOR_SHARE * size)) {
-        centers.add(clusterCenters.get(cluster));
+        centers.add(clusterBalls.get(cluster).center());
       }
     }
     if (centers.size() > 1) {
@@ -123,15 +129,24 @@ final class CenterSeparator {
         || otherCluster == Probe.NO_CLUSTER) {
       return false;
     }
-    return probe.isBeyondBisector(clusterCenters.get(cluster), clusterCenters.get(otherCluster));
+    return probe.isBeyondBisector(
+        clusterBalls.get(cluster).center(), clusterBalls.get(otherCluster).center());
   }
 
   /** Returns the clusters of which a significant share of the probes visit {@code leaf}. */
   IntStream streamVisitingClusters(Region leaf) {
     Int2IntSortedMap counts = Probe.countByCluster(leaf.visitors);
     return Arrays.stream(counts.keySet().toIntArray())
-        .filter(cluster -> cluster != Probe.NO_CLUSTER)
+        .filter(cluster -> cluster != Probe.NO_CLUSTER && !isSmallAndNested(cluster, leaf))
         .filter(cluster -> counts.get(cluster) >= MIN_VISITOR_SHARE * sizes[cluster]);
+  }
+
+  /** Near-duplicates within a cluster look like hundreds of clusters, which queries span anyway. */
+  private boolean isSmallAndNested(int cluster, Region leaf) {
+    return sizes[cluster] < minNestedSize
+        && Double.isFinite(leaf.enclosingRadius)
+        && clusterBalls.get(cluster).radius()
+            < ClusterSeparator.MAX_RADIUS_RATIO * leaf.enclosingRadius;
   }
 
   /** An unbounded leaf serves no cluster, so that it is never cut together with one. */

@@ -22,10 +22,16 @@ import java.util.stream.IntStream;
  */
 final class ClusterSeparator {
   /** A ball is at most this fraction of the radius of the ball that it is nested in. */
-  private static final double MAX_RADIUS_RATIO = 0.5;
+  static final double MAX_RADIUS_RATIO = 0.5;
 
   /** Limits the growth of a ball that takes in the clusters that it overlaps. */
   private static final double MAX_GROWTH = 1.25;
+
+  /** A split ignores a cluster within another that has less than this share of the cell. */
+  private static final double MIN_NESTED_SHARE = 0.02;
+
+  /** A split adds at most this many balls to a leaf: those of the largest clusters. */
+  private static final int MAX_SPLIT_BALL_COUNT = 256;
 
   /** A bulk import starts with balls only if a probe visits at most this many on average. */
   private static final double MAX_BALL_VISITS = 2;
@@ -36,13 +42,27 @@ final class ClusterSeparator {
   private final List<List<Probe>> clusters = new ArrayList<>();
   private final List<Enclosure> clusterBalls;
 
-  /** Overlapping clusters share an enclosure. */
+  /** Overlapping clusters share an enclosure. Those of larger clusters come first. */
   private final List<Enclosure> enclosures = new ArrayList<>();
 
   private final int[] enclosureIndexes;
+  private final double minNestedSize;
+  private final int maxBallCount;
+
+  /** Returns a separator for a split, whose plan every node and client must soon hold. */
+  static ClusterSeparator createForSplit(List<Probe> probes) {
+    return new ClusterSeparator(probes, MIN_NESTED_SHARE * probes.size(), MAX_SPLIT_BALL_COUNT);
+  }
+
+  /** Returns a separator that resolves every cluster. */
+  static ClusterSeparator createForImport(List<Probe> probes) {
+    return new ClusterSeparator(probes, 0, Integer.MAX_VALUE);
+  }
 
   /** The cluster indexes of {@code probes} must be consecutive from 0. */
-  ClusterSeparator(List<Probe> probes) {
+  private ClusterSeparator(List<Probe> probes, double minNestedSize, int maxBallCount) {
+    this.minNestedSize = minNestedSize;
+    this.maxBallCount = maxBallCount;
     for (Probe probe : probes) {
       while (clusters.size() <= probe.cluster()) {
         clusters.add(new ArrayList<>());
@@ -72,7 +92,7 @@ final class ClusterSeparator {
 
   /** Returns the separator that divides the balls further. */
   CenterSeparator createCenterSeparator() {
-    return new CenterSeparator(clusters, clusterBalls.stream().map(Enclosure::center).toList());
+    return new CenterSeparator(clusters, clusterBalls, minNestedSize);
   }
 
   /**
@@ -168,8 +188,10 @@ final class ClusterSeparator {
             .streamVisitingClusters(leaf)
             .map(cluster -> enclosureIndexes[cluster])
             .distinct()
+            .sorted()
             .mapToObj(enclosures::get)
             .filter(ball -> ball.radius() < MAX_RADIUS_RATIO * leaf.enclosingRadius)
+            .limit(maxBallCount)
             .toList();
     if (!balls.isEmpty()) {
       leaf.refine(Enclosure.createBalls(balls));

@@ -131,7 +131,7 @@ public final class SplitPlanner {
       double maxShare,
       double maxUndividedCost,
       RandomGenerator random) {
-    ClusterSeparator separator = new ClusterSeparator(probes);
+    ClusterSeparator separator = ClusterSeparator.createForSplit(probes);
     separator.encloseClusters(draft);
     CenterSeparator centerSeparator = separator.createCenterSeparator();
     Optional<Bipartition> undivided =

@@ -64,6 +64,19 @@ class PlannerTest {
     assertThat(plan.leafGroups()).hasSizeBetween(140, 200);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.001, 0.02, 0.05})
+  void nearDuplicatesWithinAClusterAddFewNodes(double sigma) {
+    SplittableRandom random = new SplittableRandom(1);
+    ModelCluster cluster = new ModelCluster(64, 5000, 1);
+    List<float[]> points = generate(5001, () -> createGaussian(new float[64], 0.2, random));
+    points.forEach(cluster::insert);
+    generate(25_000, () -> createGaussian(points.get(random.nextInt(1000)), sigma, random))
+        .forEach(cluster::insert);
+    assertThat(cluster.getLargestCellSize()).isLessThanOrEqualTo(5000);
+    assertThat(cluster.getTree().getNodeCount()).isLessThan(8 * cluster.getLabels().size());
+  }
+
   @Test
   void plansDependOnlyOnTheSeed() {
     List<List<TreeNode>> trees = new ArrayList<>();
