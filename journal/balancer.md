@@ -14,9 +14,9 @@ that share a node), and dropping replicas by measured load (low exactly when the
 
 All figures are from `SimulatedCluster`, a fluid model: 24 one-core nodes, 60 to 100 cells, 4 or 5
 seeds, about 500 s per run. Its routers share no code with the prediction. It has no latency, so
-utilization stands in for p99. Nothing here was measured on real nodes.
+utilization stands in for p99. "On real nodes" below has what the model missed.
 
-## What was tried, in order
+## What was tried in the model, in order
 
 | Change | Zipf load at 95%: time of the last change | Busiest node |
 |---|---|---|
@@ -34,8 +34,8 @@ showed no gain by itself. The cause was feedback in the fit of the even share (t
 that routers do not steer). Balanced nodes look unsteered, so the share crept to 1, the prediction
 became noisy, and more replicas followed. Once that was removed, the theoretical share of 1/3 proved
 too optimistic: routers need a difference in load to steer, and at 95% there is no room for one. The
-value 0.7 costs 10 to 13 replicas for a hotspot instead of 6 to 10. It depends on the model's routers
-and should be checked against real ones.
+value 0.7 costs 10 to 13 replicas for a hotspot instead of 6 to 10. Real routers confirmed it: with the 8 to 14 replicas that it gives, the busiest
+node ran at 1.1 to 1.25 times the mean. A lower value was not tried on real nodes.
 
 A test also found that a hot cell was split for query load just as its heat ended, because the new
 voters could then absorb half of the demand. That condition now has to hold for the whole 20 s.
@@ -51,6 +51,27 @@ Measured with a minimum even share of 1/3:
   maximum size, and the backlog cleared after 26 s. A split into more than two cells would help.
 - `plan()` at 70% load with a hotspot, on a shared machine: a median of 4.8 ms at 1,000 nodes and 1,500
   cells; 14% of a core at 400 nodes and 50,000 cells, in one round per second of up to 225 ms.
+
+## On real nodes
+
+24 one-core nodes on VMs unless stated; `docs/rebalancing.md` has the set-up.
+
+| Observation | Change | Afterwards |
+|---|---|---|
+| Steady load at 60% gained a dozen replicas per minute, for nodes that only the prediction called overloaded | The report must confirm the prediction; 0.3 s of excess instead of 0.1 s | One episode while the JIT compiler warms up, then none in 12 minutes |
+| One machine stalled for a moment, the time per scan tripled, and 24 replicas were added | Only a step of the scan rate switches the demand filter to its fast mode | Not seen again |
+| Doubling took 2.7 s per round and 7 s in all | Three copies per source; 8, later 24, chunks in flight (changed together) | 1 to 3 s in all |
+| Near saturation, a hotspot drew 60 replicas of unrelated small cells | Minor cells wait for 5 s after a hotspot's copy | None during the relief |
+| 1,001 nodes: one destination that missed its reports cancelled all nine copies of a cell, again and again | Only the failed destination is dropped | Covered by a model test |
+| 1,001 nodes: one saturated leader never acted on its orders, probably because it accepted no new connection | Orders also travel in the reply to its report | Not reproduced, so not confirmed |
+| 1,001 nodes: 41 splits for query load at 25% utilization, of which 5 found a predicate | They need two nodes' worth of demand, and plan at background priority | |
+
+Failed: requiring the smoothed report to exceed the target, not just the mean, before a node is relieved. It saves replicas,
+but left a node at 100% under Zipf load at 95% in the model.
+
+Not done: shortening the rounds at 50,000 cells. Their profile is flat (a third joins the reports, a third predicts the load) and
+bound by cache misses. The remedy is a worker thread with its own copy of the map. At that size the directory's nodes serve
+nothing else, so a stall delays only reports.
 
 ## Random operations
 

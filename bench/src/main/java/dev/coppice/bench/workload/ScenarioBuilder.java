@@ -108,8 +108,9 @@ final class ScenarioBuilder {
     return spec.isDrifting() ? dataset.orderedBase() : dataset.shuffledBase();
   }
 
+  /** Uses a region of its own, so that it can follow another scenario on the same cluster. */
   private void addRampPhases() {
-    Rows region = findRegion(0);
+    Rows region = findRegion(MAX_REGION_COUNT);
     addMixedPhase("uniform", spec.durationSeconds(), uniformQueries);
     for (int step = 1; step <= RAMP_STEP_COUNT; step++) {
       Hotspot hotspot = createHotspot(region, spec.hotQueryShare() * step / (RAMP_STEP_COUNT + 1));
