@@ -30,8 +30,11 @@ public final class LoadMeter {
   /** The limit during an overload. It leaves room for full batches, so the goodput stays high. */
   private static final double OVERLOAD_BACKLOG_NANOS = MILLISECONDS.toNanos(8);
 
-  /** An overload ends when no query has been shed for this long. */
-  private static final long OVERLOAD_END_NANOS = MILLISECONDS.toNanos(500);
+  /**
+   * An overload ends when no query has been shed for this long, which is less than the usual
+   * interval of pauses that exceed the limit.
+   */
+  private static final long OVERLOAD_END_NANOS = MILLISECONDS.toNanos(100);
 
   /**
    * A new process is slow until the JIT compiler has seen some queries. It adds a falling amount to
