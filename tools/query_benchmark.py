@@ -74,6 +74,10 @@ class QueryBenchmark:
         )
         return time.monotonic() - start_seconds
 
+    def stop_nodes(self) -> None:
+        command = [str(LAUNCHER), "cluster", "stop", f"--data-dir={self.cluster.data_directory}"]
+        subprocess.run(command, stdout=sys.stderr, check=False)
+
     def start_bench(self, *options: object, workload: Path | None = None) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
             [
@@ -209,7 +213,7 @@ def main() -> None:
     try:
         run_cluster_steps(benchmark, arguments.steps)
     finally:
-        benchmark.cluster.stop_nodes()
+        benchmark.stop_nodes()
     if "peers" in arguments.steps:
         print_result("peers", benchmark.measure_peers())
 
