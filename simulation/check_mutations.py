@@ -87,7 +87,7 @@ def main() -> int:
     parser.add_argument("--java-home", type=Path, required=True)
     parser.add_argument("--java-options", required=True)
     parser.add_argument("--classpath", required=True)
-    parser.add_argument("--max-seeds", type=int, default=5000, help="seeds after which a mutant has survived")
+    parser.add_argument("--max-seeds", type=int, default=10000, help="seeds after which a mutant has survived")
     parser.add_argument("names", nargs="*", help="the mutations to run; all by default")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - set(mutations):

@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 
 /** Scripts that disturb splits, merges, moves and rebuilds. */
 final class RebalancingScripts {
+  private static final DurationRange HANDOFF_INTERVAL = new DurationRange(20, 80);
   private static final DurationRange SHORT_INTERVAL = new DurationRange(50, 400);
   private static final DurationRange LONG_INTERVAL = new DurationRange(100, 1000);
   private static final DurationRange STEP_DELAY = new DurationRange(0.05, 20);
@@ -87,15 +88,20 @@ final class RebalancingScripts {
     EventQueue events = simulation.events;
     Workload workload = simulation.workload;
     long roundNanos = MILLISECONDS.toNanos(30);
-    int roundCount = 40;
+    int roundCount = 60;
+    // Following one point makes a query read a cell again, which would hide the loss of another.
+    int movingCount = events.getRandom().nextInt(1, 4);
+    // Every scan is slow, because a hedge would avoid a single slow one.
+    long delayNanos = MILLISECONDS.toNanos(events.getRandom().nextInt(10, 80));
     simulation.faults.addRule(
-        (_, _, type) -> type.equals("ScanRequest") ? events.draw(STALL_DURATION) : 0,
-        roundCount * roundNanos);
-    simulation.operator.start(List.of(Order.SPLIT, Order.SPLIT, Order.MERGE), SHORT_INTERVAL);
+        (_, _, type) -> type.startsWith("Scan") ? delayNanos : 0, roundCount * roundNanos);
+    simulation.operator.start(List.of(Order.SPLIT, Order.MERGE), HANDOFF_INTERVAL);
     for (int round = 0; round < roundCount; round++) {
-      long[] ids = workload.drawIds(8, 16);
+      long[] ids = workload.drawIds(movingCount, movingCount);
       workload.chooseClient().write(ids, workload.createVectors(ids.length), _ -> {});
-      workload.chooseClient().search(workload.createQueryForAll());
+      for (int count = 0; count < 3; count++) {
+        workload.chooseClient().search(workload.createQueryForAll());
+      }
       events.runFor(roundNanos);
     }
   }
