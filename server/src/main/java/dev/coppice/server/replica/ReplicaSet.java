@@ -97,7 +97,11 @@ public final class ReplicaSet {
   /** Returns the local replica if it can serve reads. */
   public @Nullable Replica getServing(long groupId) {
     Replica replica = replicas.get(groupId);
-    return replica != null && replica.isServing() && !isStopping ? replica : null;
+    if (replica == null || !replica.isServing() || isStopping) {
+      return null;
+    }
+    // A follower that cannot write its log falls behind, and each read would wait for its timeout.
+    return store.getWal().isStalled() && replica.getLeaderRole() == null ? null : replica;
   }
 
   public RedirectReply createRedirect(long groupId) {
