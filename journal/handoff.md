@@ -22,7 +22,7 @@ An attempt includes the leader's term, so a newer leader's `Stage` replaces the 
 
 | Version | Result |
 |---|---|
-| One chunk in flight; read replicas for any overloaded cell | 10 cells after 80 s, the largest at 36 times the maximum; writes timed out. Two cells had 18 to 24 replicas, each of which repeated every write. |
+| One chunk in flight; read replicas for any overloaded cell | 10 cells after 80 s; the largest peaked at 36 times the maximum; writes timed out. Two cells had 18 to 24 replicas, each of which repeated every write. |
 | Four chunks in flight; no read replicas above twice the maximum (changed together) | The largest cell peaked at 10 times the maximum, and all were within it after 40 s. |
 
 ## Splitting a hot cell
@@ -33,7 +33,7 @@ in other changes too, so they show only which symptom went away.
 | Version | At the split |
 |---|---|
 | Deferred until twice the maximum size, new cell without read replicas (7,000 queries/s, 10% hot) | 25 s of shedding |
-| New cell with read replicas, staged points without codes | Shedding: a scan without codes costs 10 times as much |
+| New cell with read replicas, staged points without codes | 2 s of shedding (5,000 queries/s, 10% hot) |
 | Staged points indexed before the seal (14,000 queries/s) | 3 s of shedding |
 | Replicas take turns at large merges, and none merges during a handoff (11,000 queries/s) | 3 s of shedding at one of three splits |
 | Read replicas for 1.7 times the demand added ahead of the seal (11,000 queries/s) | No shedding; one-second p99 of up to 660 ms |
