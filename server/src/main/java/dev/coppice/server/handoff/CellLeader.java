@@ -169,7 +169,14 @@ public final class CellLeader implements LeaderRole {
         RebuildPlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
     if (!nodes.isEmpty()) {
       context.counters().increment(Counter.SUBTREES_REBUILT);
-      replica.propose(new Reshape(regions.epoch(), nodes, List.of()).encode(), _ -> {});
+      byte[] command = new Reshape(regions.epoch(), nodes, List.of()).encode();
+      // The regions may include a later activation that some lease holder has not applied yet.
+      replica.whenReportable(
+          () -> {
+            if (!isClosed) {
+              replica.propose(command, _ -> {});
+            }
+          });
     }
   }
 
