@@ -3,10 +3,10 @@ package dev.coppice.geometry;
 import java.util.Arrays;
 
 /**
- * Estimates squared distances in float32, about 1.5 times as fast as {@link CenterTable}. An estimate
- * is within {@link #getRelativeError} of the result of {@link Distance} for all finite vectors,
- * because a sum that may have overflowed or underflowed is replaced by that result. Estimates are
- * the same on every machine. Not thread-safe.
+ * Estimates squared distances in float32, about 1.5 times as fast as {@link CenterTable}. An
+ * estimate is within {@link #getRelativeError} of the result of {@link Distance} for all finite
+ * vectors, because a sum that may have overflowed or underflowed is replaced by that result.
+ * Estimates are the same on every machine. Not thread-safe.
  */
 public final class DistanceEstimator {
   /** Above this sum, the terms lost to underflow (each under 2^-149) are negligible. */

@@ -27,8 +27,11 @@ final class CodePlanner {
   private static final int PROBE_COUNT = FloatKernels.COLUMN_ALIGNMENT;
   private static final int PROBED_ROW_COUNT = 4096;
 
-  /** How many results a query is expected to find in its part. */
-  private static final int NEIGHBOR_COUNT = 12;
+  /**
+   * A query is expected to find one result in its part per this many rows that a part can hold: 12,
+   * or fewer with long vectors, whose clusters are spread over more parts.
+   */
+  private static final int CAPACITY_PER_NEIGHBOR = 2800;
 
   private static final int BIN_COUNT = 1024;
 
@@ -117,8 +120,10 @@ final class CodePlanner {
       }
     }
     double binsPerUnit = BIN_COUNT / totalVariance;
+    int neighborCount =
+        Math.ceilDiv(Partitioner.getMaxPartRowCount(dimension), CAPACITY_PER_NEIGHBOR);
     // The radius also covers the rows that a probe was made from.
-    int rank = Math.min(count, 1 + Math.ceilDiv(NEIGHBOR_COUNT * count, rowCount));
+    int rank = Math.min(count, 1 + Math.ceilDiv(neighborCount * count, rowCount));
     double weight = 1.0 / distances.length;
     for (int probe = 0; probe < PROBE_COUNT; probe++) {
       float radius = findNearDistance(distances, probe, rank);
