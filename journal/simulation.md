@@ -2,60 +2,130 @@
 
 ## Problem
 
-Tests of one module cannot show that Raft, handoffs, cross-cell writes and recovery are right
-together. Fault tests on real processes reach few interleavings and cannot be replayed.
+Tests of one module cannot show that Raft, handoffs, cross-cell writes and recovery are right together. Fault tests on
+real processes reach few interleavings and cannot be replayed. [docs/simulation.md](../docs/simulation.md) describes the
+simulator; this entry records how it got there and what it found.
 
-## Design
+## Few long runs or many short ones
 
-The production `Node` and `ClientCore` run on one thread with virtual time. Only `Scheduler`,
-`Transport`, `Workers` and `Disk` are replaced, and every message passes through the real codec. The
-seed selects the cluster (5 or 6 nodes, dimension 2 to 4, cells of 30 to 59 points, leases on or
-off, random rebalancing operations) and a subset of the faults: kill, power loss of one node or all,
-a crash before a disk operation, pause, partition (also one-way), connection reset, message loss and
-delay, and at most one wiped or rolled-back disk.
+The first simulator ran 25 s of random faults under steady traffic, on 5 or 6 nodes. It passed 1,560 seeds and found no
+bug. Its profile was flat (codec 20%, event queue 14%, oracle 9%), so no local change could make it ten times faster.
 
-Three clients send upserts, deletes, gets and searches on 200 ids through 25 s of faults. The
-benchmark's oracle checks every answer, and the prefix of each partial answer that claims to be
-exact. 15 s after the last fault has ended, every request must succeed.
+| | First | Now |
+|---|---|---|
+| Events per seed | 627,000 | @EVENTS@ |
+| Requests per seed | about 3,900 | about @REQUESTS@ |
+| Seeds per second and core | 0.4 | @RATE@ |
+| Bugs found in the system | 0 | 14 |
 
-```sh
-mvn -q -pl simulation -am compile dependency:build-classpath -Dmdep.outputFile=target/classpath
-java --add-modules jdk.incubator.vector --sun-misc-unsafe-memory-access=allow \
-  -cp "simulation/target/classes:$(cat simulation/target/classpath)" \
-  dev.coppice.simulation.SimulationRunner 0 400
-```
+Nearly all of the gain is shorter runs, not cheaper events: a seed now does much less. What replaces the volume is aim.
+Requests come in bursts just before a fault, faults follow the steps of operations, and each seed draws its own cluster. An
+idle thread now handles a message in the event that delivers it, and durations come from a table; these two changes were
+not measured alone. Passing messages by reference would save another 20%, but would hide codec and aliasing bugs.
 
-The arguments are the first seed and the seed count. A count of 1 also prints the faults. A seed
-replays only on the same commit.
+Most bugs below were found by new *checks*, not by new faults: that no request fails while every group has a majority, and
+that the cluster converges. The first simulator accepted any error during a fault.
 
-## Does it detect bugs?
+## Bugs found
 
-The first 400 seeds passed, which could also mean a weak checker. Three bugs were then inserted,
-one at a time, and seeds 0 to 7 run on each:
+| Scenario | Symptom | Cause | Fix |
+|---|---|---|---|
+| `REQUESTS_AT_STEPS` | A wrong answer, in about 1 of 30,000 seeds | A move within a cell left no departure record, and a split then separated the two leaves. The fix for the next row had introduced this. | [Record all moves between leaves](departure-horizon.md) |
+| `SPLIT_BURST` | A query over all cells never finished | Each handoff restarted it | Departure records move with their leaves |
+| `RANDOM_FAULTS` | One lost disk stopped a cell for good | With one of three nodes down, a split founded the cell on two voters | The split waits |
+| `LOST_DISK` | The same | The planner took a replica for broken as soon as its node reported again, and the leader removed a healthy voter | The delay counts from the node's return; the leader probes before it goes below three voters |
+| `SINGLE_FAILURES` | Writes refused and queries stalled after a split | A node that knew part of a path sent requests to the unknown owner of a sibling leaf for 5 s | Such a call ends at once and repairs the map |
+| `CELL_OUTAGE` | An ID shard took no writes for 60 s | Its leader repeated a transfer to a dead node, and each attempt stopped proposals. Real processes showed this at the same time. | Proposals stop only after the target has answered |
+| `FULL_DISK` | The same for a cell | The target answered but could not sync | It must also have synced the log |
+| `FULL_DISK` | Queries missed their deadline | A coordinator with a full disk waited for each of its lagging replicas | Such followers redirect reads |
+| `POWER_CUTS` | A cell stayed in the map without any replica, in 3% of all seeds | The donor's leader crashed between `Begin` and `CreateGroup` | A request to a founding member creates it |
+| `RANDOM_FAULTS` | A new cell never elected a leader | Members that missed `CreateGroup` started empty, and those never campaign | They start from the first configuration |
+| `DIRECTORY_OUTAGE` | A partial result named healthy cells | The lookback lacked the clock factor of its check, so a query older than 1 s always restarted and waited for the lost cell again | Same factor in both |
+| `CUT_LINKS` | Writes to healthy cells refused | A shard leader that received nothing blamed the cells | It verifies its own majority while writes wait |
+| `CUT_LINKS` | The same | A probe that had started before successful writes failed after them | Its result is ignored |
+| `CUT_LINKS` | A query missed its deadline | A coordinator that was cut off could not learn the successor of a retired cell | It gives up after 3 s, and the client asks another node |
 
-| Inserted bug                               | Failed seeds | Symptom                    |
-| ------------------------------------------ | ------------ | -------------------------- |
-| A query ignores departures                 | 8 of 8       | A moving point is missing  |
-| The WAL omits fsync                        | 7 of 8       | The WAL is damaged on boot |
-| A replica reads without checking its lease | 4 of 8       | Stale and missing points   |
+Left as it is: a learner whose addition is lost with its leader stays as a replica that never serves, until the group's next
+membership change.
+
+The first simulator reported 7 followed departures per query under faults. That was the counter: it grew on every pass over
+a pending departure, not once per scan. Counted per scan it is @DEPARTURES@ per query. Each of those scans also waited for a
+needless map sync, which is gone.
+
+## Inserted bugs
+
+`simulation/run --mutations` at @MUTCOMMIT@. The count is the first failing seed plus one; every seed draws its own scenario.
+
+@MUTATIONS@
+
+Three of these showed gaps. `watermarks-stay-with-donor` survived 1,500 seeds, and the two bugs about retries needed over
+1,100: random traffic overwrote the damage before a read saw it, and a shard remembers eight completed requests. `LATE_RETRY`
+and `DEPOSED_SHARD_LEADER` send no other writes. `no-departure-record-within-cell` survived 3,000 seeds. Moving *more*
+points made it no easier to find, because following any other point reads the cell again; with one to three points it fails
+1% of the `MOVING_POINTS` seeds.
 
 ## What failed
 
-- The first version crashed nodes only between tasks. A WAL write and its fsync are one task, so no
-  WAL write was ever torn. A crash before a random disk operation closes that gap.
-- The oracle compares every answer with every upsert, and took about 30% of the profile's samples.
-  It now gets batches of 32 answers with only the writes that they may observe.
+- Crashing nodes only between tasks never tore a WAL write, because a write and its fsync are one task. A crash before a
+  random disk operation closes that gap.
+- An old disk together with a power loss of all nodes lost a committed entry. Witnesses save positions within 0.6 s, so
+  none had seen the rollback. That is the double fault that the guarantees exclude, and closing it would cost an fsync
+  before each acknowledgment. Old disks now return only while the other nodes are up; `LOST_DISK` and `RollbackWitnessTest`
+  cover the cases with silent witnesses.
+- A latency bound on all requests failed for writes that queued behind 50 others to the same ids. It now applies to queries.
+- `SPLIT_BURST` first delayed every message to the slow node. It now delays only Raft messages, as in the report that it
+  models. It still failed then, until the system was fixed.
 
-## Not covered
+## Known failures of other systems
 
-Sockets, TLS, HTTP, races between real threads, full or corrupt disks, drains, added nodes, exports
-and load-based rebalancing under real load. Clocks drift by at most 0.05%. Each read is checked
-against the writes, not against other reads, and a write with an unknown outcome stays a possible
-state for the rest of the run.
+Each report became a test of its kind. Names in capitals are scenarios.
 
-## Results
+| Report | Kind | Test |
+|---|---|---|
+| Qdrant 8103 | Gap between copy and log | `REQUESTS_AT_STEPS`, `FAULT_AT_STEP` |
+| Milvus 52166 | Delete at handover | `REQUESTS_AT_STEPS` |
+| Milvus 34781, TiKV 17602 | Racing controllers, overlapping changes | `OVERLAPPING_ORDERS`; the simulator's orders race with the planner's in most scenarios |
+| Qdrant 6800 | Late completion of an aborted move | `LATE_MESSAGES` |
+| Milvus 34247 | One id in two cells | `MOVING_POINTS` |
+| Weaviate 4945 | Revival by a stale replica | `STALE_REPLICA` |
+| TiKV 8034 | Old owner still reading | `CUT_OFF_REPLICA` |
+| TiDB 43583 | Stale replica reads | `LAGGING_REPLICAS` |
+| yente 1265, Vespa 22632 | Unnoticed or untruthful partial result | `CELL_OUTAGE`, and the read after recovery |
+| mlpack 357 | Drift of tree invariants | `PlannerTest`, `RoutingTreeTest`; every run validates every node's tree |
+| mlpack 4020 | Cell that cannot be split | `STEADY_STATE` with nearly identical vectors; `CellSizeTest.doesNotLoopOnIdenticalPoints` |
+| Qdrant 9201 | NaN, infinite and huge values | `INVALID_VALUES`; the data with any finite magnitude; `HttpApiTest` |
+| Milvus 20415, Qdrant 6841 | 64-bit ids | Every run uses 0, 2^53, 2^53+1 and the ends of both ranges; `HttpApiTest`; the Python tests |
+| CockroachDB 108420, PD 5489 | Thrashing | `STEADY_STATE`; `QueryLoadTest` |
+| CockroachDB 64060 | Snapshot storm | `SPLIT_BURST` |
+| CockroachDB 76295 | Copy that never ends | `STALLED_COPY`; the planner's `abandonsCopiesThatNeverEnd` |
+| Qdrant 7813 | Full disk | `FULL_DISK` |
+| etcd 10254 | Empty disk | `LOST_DISK` |
+| Qdrant 1735 | Torn write, damaged log | `POWER_CUTS`, `CORRUPTION`; `WriteAheadLogTest` |
 
-With all faults, seeds 2000 to 2999 passed in about 6 minutes on 8 shared cores: 1.15 million exact
-searches, 1.43 million gets, 4.15 million acknowledged point writes, 26,000 faults, 29,100 begun
-handoffs and 92,553 installed snapshots. With rebalancing but no faults, no request failed in 16
-seeds. The simulation has found no bug in the system so far.
+The bugs that we found in Raft libraries are tests of the `raft` module:
+
+| Bug | Test |
+|---|---|
+| Two of four voters commit | `twoOfFourVotersDoNotCommit` |
+| A removed voter counts its own vote | `demotedVoterWithLongestLogRestoresProgressWithoutItsOwnVote` |
+| Learners count towards the leader's quorum | `learnersDoNotPreventStepDown` |
+| A new leader reads before its first commit | `newLeaderServesNothingBeforeItsFirstCommit` |
+| A wiped follower is never refilled | `followerThatLostItsLogIsRefilled` |
+| A leader with a full log stalls | `leaderIsElectedWithLogBeyondAllByteLimits` |
+| A transfer fails during a membership change | `transferToMemberBeingRemovedIsIgnored` |
+| A confirmation is reused for a later read | `earlierConfirmationDoesNotServeLaterRead` |
+
+## Races of the design
+
+| Race | Scenario | Inserted bug |
+|---|---|---|
+| A router with a stale tree | Pinned clients in every run; `DIRECTORY_OUTAGE` | `query-trusts-stale-tree` |
+| A rebuild under a running query | `DRIFTING_CLUSTERS`, `FAULT_AT_STEP` | `no-restart-after-dropped-ball` |
+| A write is acknowledged while a lease holder lags | `LAGGING_REPLICAS`, `CUT_OFF_REPLICA` | `acknowledge-before-lease-holders-apply` |
+| A query sees neither copy of a moving point | `MOVING_POINTS` | The four about departures |
+| A delayed retry overwrites a later write | `LATE_RETRY` | `no-retry-deduplication`, `accept-abandoned-sequence` |
+| A deposed leader's insertion revives a point, also after a handoff | `DEPOSED_SHARD_LEADER` | `no-fence-for-late-insertions`, `watermarks-stay-with-donor` |
+| A shard leader fails between insertion and removal | `RANDOM_FAULTS` | `open-intents-not-resumed` |
+| A write to a lost cell is admitted | `CELL_OUTAGE` | `write-to-lost-cell-not-refused` |
+| Writes during a copy; a crash between `Seal` and `Activate`; an abort that races with the seal | `REQUESTS_AT_STEPS`, `FAULT_AT_STEP`, `LATE_MESSAGES` | `handoff-omits-concurrent-writes`, `drop-points-before-activate`, `recipient-discards-without-asking` |
+| A node votes from an empty or old disk | `LOST_DISK`, `RollbackWitnessTest` | `vote-from-wiped-disk`, `vote-from-old-disk` |
