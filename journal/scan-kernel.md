@@ -102,9 +102,11 @@ The host had 25 to 40 busy cores during the following. Ratios are medians of pai
 | Parts of 32,768 rows instead of 16,384 | 0.95; 65,536 gave no more |
 | Extracting selected scores four at a time, without a branch per bit | 1.00; 0.97 on `BLOBS` and cached `SHEETS` |
 
-A query now scores about 15,000 blocks in the first stage, 8,000 in the second and 3,500 in the others, and re-ranks 500
-rows. At 5.5 ns for a cached block and 1.5 to compact the list, that is 185 us before any cache miss or per-part work. The
-first query of a batch pays 35 to 75 ns per block, as one core read only 7 to 12 GB/s.
+A query now scores about 15,000 blocks in the first stage, 7,200 in the second and 2,800 in the others, and re-ranks 600
+rows. At 5.5 ns for a cached block and 1.5 to compact the list, that is 175 us before any cache miss or per-part work. The
+first query of a batch pays 35 to 75 ns per block, as one core read only 7 to 12 GB/s. All changes together gave 0.76,
+0.75, 0.70 and 0.67 at 1, 8, 16 and 32 queries per batch. One store instead of 13 cells scored as many blocks, so a better
+radius from the home cell would not help.
 
 What failed:
 - Compacting the surviving blocks inside the scoring loop: 6.5 against 5.6 ns cached, and 76 against 56 from memory.
@@ -128,7 +130,8 @@ Verifying the codes too would take a checksum word per row and stage, which is a
 Rows written as small perturbations of a few thousand points have near duplicates. Probes taken from them saw a tiny radius,
 so the planner chose 31 to 35 axes for isotropic data, and queries re-ranked much of the cell. Mixing half of the probes with
 another row took a scan of 130,000 such rows from 1,861 to 587 us. The first version took a mixture's two parents for its
-neighbors, which made parts of 2,500 rows 1.2 times slower; the radius now holds a dozen rows.
+neighbors, which made parts of 2,500 rows 1.2 times slower; the radius now holds a dozen rows. At 768
+dimensions a cluster spans seven parts, and a dozen per part made scans 20% slower, so the number falls with the part size.
 
 ## Merging under writes
 A searched store merged as eagerly at ten writes per scan as at one. Scaling the merge ratio by scans per write took the
