@@ -13,8 +13,8 @@ A leader sends only while a member lacks something, and a follower runs its time
 |---|---|
 | Idle group, 10 minutes | 0 messages, no timer |
 | Consecutive writes, 3 voters, no lease holder | 4 messages each; the commit index travels with the next entry |
-| 1,000 writes in 100 ms with 50 learners | under 8 messages per write (3 ms coalescing; 104 without, by counting) |
-| 1,000 concurrent follower reads | 6 messages |
+| 1,000 writes in 100 ms with 50 learners | under 8 messages per write ([coalesced](replication-to-learners.md); 104 without, by counting) |
+| 1,000 concurrent follower reads | 2 messages with 3 voters, 10 with 5 |
 | Silent member | one probe per 2 s |
 | Leader crash with a closed connection, no recent lease | next write reported in under 50 ms |
 | Silent leader crash, no recent lease | next write reported in under 450 ms |

@@ -55,6 +55,12 @@ These were not measured one by one; the counts are asserted by tests or follow f
 | Both vectors in one leaf: one cell entry | Half the cell cost of a small update |
 | A lease read flushes the Raft node only if a renewal is due | One Raft pass per query |
 
+## A mistake in the self-confirmed lease
+A follower that confirms its own lease must tell later leaders of it. At first it extended its lease horizon with each
+request. Its unanswered requests to a paused leader then made the next leader wait a full lease after the election, and
+writes resumed after 1.8 to 1.9 s. It now extends the horizon when the grant arrives, and ignores a grant from an earlier
+term: 1.1 to 1.3 s.
+
 ## Tried and removed: followers that commit by themselves
 With three voters, an entry that is durable on the leader and one follower is committed. Sending the leader's durable
 index lets a lease holder apply it one round trip earlier, which is one of five in an insert. The Raft simulation then
