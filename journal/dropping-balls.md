@@ -30,4 +30,6 @@ also formed one wide ball, which overlapped all earlier ones and never emptied.
 ## On real processes
 
 The `churn` workload (30,000 points, clusters of 1,000, cells of 4,000, 2,500 writes/s) still grew the tree by 2 nodes
-per second. Its queries visited 18.6 of 19 cells, and a ball that a sampled query intersects counts as used.
+per second. Its queries visited 18.6 of 19 cells, and a ball that a sampled query intersects counts as used. Testing only
+the query's center, and returning balls before any other repair, gave 216 nodes after 170 s, with slower growth in the last
+minute. One cell kept about 100 leaves; the reason is not known, and the change is not adopted.
