@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
@@ -39,6 +40,7 @@ final class SearchSender {
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final GroupCaller caller;
+  private final OverloadThrottle throttle;
   private double retryTokens = MAX_RETRY_TOKENS;
   private long nextBackgroundSyncNanos;
 
@@ -48,6 +50,7 @@ final class SearchSender {
     this.map = map;
     this.synchronizer = synchronizer;
     this.caller = caller;
+    throttle = new OverloadThrottle(scheduler.getRandom());
   }
 
   CompletableFuture<SearchResult> search(Query query, long deadlineNanos) {
@@ -63,6 +66,14 @@ final class SearchSender {
       long backoffNanos,
       CompletableFuture<SearchResult> future) {
     long homeLabel = map.getTree().findLikelyLeaf(query.vector()).owner();
+    if (!isWide && !throttle.tryAdmit(homeLabel, scheduler.nanoTime())) {
+      var error =
+          new ErrorReply(
+              ErrorCode.OVERLOADED,
+              Ids.formatGroup(homeLabel) + " has more queries than it can serve; retry later");
+      retryOrFail(error, query, isWide, deadlineNanos, backoffNanos, future);
+      return;
+    }
     caller.callReplica(
         homeLabel,
         isWide ? ReplicaPreference.RANDOM_NODE : ReplicaPreference.ANY_NODE,
@@ -72,11 +83,13 @@ final class SearchSender {
                 query.k(),
                 query.allowPartial(),
                 Replies.getRemainingMillis(scheduler, deadlineNanos),
-                isWide),
+                isWide,
+                throttle.takeWithheldCount(homeLabel, scheduler.nanoTime())),
         deadlineNanos,
         outcome -> {
           if (outcome.reply() instanceof SearchReply reply) {
             retryTokens = Math.min(MAX_RETRY_TOKENS, retryTokens + RETRY_TOKENS_PER_ANSWER);
+            throttle.recordAnswer(homeLabel, scheduler.nanoTime());
             updateMap(homeLabel, reply, outcome.address());
             future.complete(createResult(reply));
             return;
@@ -89,17 +102,32 @@ final class SearchSender {
           if (error.code() == ErrorCode.OVERLOADED) {
             // The cell may have new read replicas.
             synchronizer.refresh(outcome.address());
-            if (retryTokens >= 1 && scheduler.nanoTime() + 2 * backoffNanos < deadlineNanos) {
-              retryTokens--;
-              long nextBackoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
-              scheduler.schedule(
-                  scheduler.getRandom().nextLong(backoffNanos / 2, backoffNanos),
-                  () -> send(query, isWide, deadlineNanos, nextBackoffNanos, future));
-              return;
+            if (!isWide) {
+              throttle.recordRefusal(homeLabel, scheduler.nanoTime());
             }
           }
-          future.completeExceptionally(error.toException());
+          retryOrFail(error, query, isWide, deadlineNanos, backoffNanos, future);
         });
+  }
+
+  private void retryOrFail(
+      ErrorReply error,
+      Query query,
+      boolean isWide,
+      long deadlineNanos,
+      long backoffNanos,
+      CompletableFuture<SearchResult> future) {
+    if (error.code() != ErrorCode.OVERLOADED
+        || retryTokens < 1
+        || scheduler.nanoTime() + 2 * backoffNanos >= deadlineNanos) {
+      future.completeExceptionally(error.toException());
+      return;
+    }
+    retryTokens--;
+    long nextBackoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+    scheduler.schedule(
+        scheduler.getRandom().nextLong(backoffNanos / 2, backoffNanos),
+        () -> send(query, isWide, deadlineNanos, nextBackoffNanos, future));
   }
 
   /** Fetches a newer map at once if it routes this query differently, and otherwise rarely. */

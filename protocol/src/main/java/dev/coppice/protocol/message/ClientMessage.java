@@ -71,12 +71,19 @@ public sealed interface ClientMessage extends Message {
    * Asks the node to coordinate one query.
    *
    * @param isWide the query has had a {@link WideQueryReply}
+   * @param withheldCount the queries for the same cell that the client has refused by itself, which
+   *     the planner counts as offered load
    */
   record SearchRequest(
-      float[] vector, int k, boolean allowPartial, int timeoutMillis, boolean isWide)
+      float[] vector,
+      int k,
+      boolean allowPartial,
+      int timeoutMillis,
+      boolean isWide,
+      int withheldCount)
       implements ClientMessage {
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
-      this(vector, k, allowPartial, timeoutMillis, false);
+      this(vector, k, allowPartial, timeoutMillis, false, 0);
     }
   }
 

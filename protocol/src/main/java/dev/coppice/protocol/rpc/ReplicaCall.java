@@ -199,7 +199,7 @@ final class ReplicaCall {
     PeerState peer = caller.selector.choosePeer(groupId, preference, triedPeers, nowNanos);
     return peer != null || preference != ReplicaPreference.ANY_NODE || outstandingCount > 0
         ? peer
-        : caller.selector.chooseAnyNode(groupId, triedPeers, nowNanos);
+        : caller.selector.chooseAnyNode(triedPeers, nowNanos);
   }
 
   private void setTimer(long delayNanos, Runnable task) {

@@ -33,6 +33,9 @@ final class ReplicaSelector {
 
   private static final double LOCAL_ALLOWANCE_MICROS = 150;
 
+  /** With this many read replicas, the leader needs its CPU to send them the log and leases. */
+  private static final int VOTERS_IDLE_LEARNER_COUNT = 16;
+
   /**
    * How much more load cache affinity is worth. The value 0 turns it off, which is only for
    * measurements (journal/query-batching.md).
@@ -61,11 +64,16 @@ final class ReplicaSelector {
       return null;
     }
     var candidates = new Candidates(groupId);
-    for (long nodeId : placement.voterNodeIds()) {
-      candidates.offer(nodeId, triedPeers, nowNanos);
-    }
     for (long nodeId : placement.learnerNodeIds()) {
       candidates.offer(nodeId, triedPeers, nowNanos);
+    }
+    if (placement.learnerNodeIds().length < VOTERS_IDLE_LEARNER_COUNT
+        || (candidates.local == null
+            && candidates.first == null
+            && candidates.unconnected == null)) {
+      for (long nodeId : placement.voterNodeIds()) {
+        candidates.offer(nodeId, triedPeers, nowNanos);
+      }
     }
     if (candidates.local != null && preference == ReplicaPreference.LOCAL) {
       return candidates.local;
@@ -93,7 +101,10 @@ final class ReplicaSelector {
     if (unconnected == null || waitMicros <= LIGHT_LOAD_MICROS) {
       return best;
     }
-    if (best == null && preference == ReplicaPreference.ANY_NODE) {
+    // The queries of a cell with read replicas would overload a proxy that the clients share.
+    if (best == null
+        && preference == ReplicaPreference.ANY_NODE
+        && placement.learnerNodeIds().length == 0) {
       best = chooseProxy(groupId, triedPeers, nowNanos);
     }
     if (best == null) {
@@ -112,8 +123,9 @@ final class ReplicaSelector {
   }
 
   /** Returns any node that is not among {@code triedPeers}, for a group without usable replicas. */
-  @Nullable PeerState chooseAnyNode(long groupId, List<PeerState> triedPeers, long nowNanos) {
-    PeerState proxy = chooseProxy(groupId, triedPeers, nowNanos);
+  @Nullable PeerState chooseAnyNode(List<PeerState> triedPeers, long nowNanos) {
+    // A group that is too busy to answer must not send the queries of all clients to one proxy.
+    PeerState proxy = chooseProxy(random.nextLong(), triedPeers, nowNanos);
     return proxy == null ? chooseRandomNode(triedPeers) : proxy;
   }
 

@@ -26,6 +26,15 @@ final class ReadReplicaPolicy {
   private static final int MAX_REPLICA_COUNT = 128;
 
   /**
+   * Bounds the written points per second that one leader sends to all replicas together. Beyond it
+   * they fall behind and lose their leases (journal/scale.md).
+   */
+  private static final double MAX_REPLICATED_WRITE_RATE = 160_000;
+
+  /** The limit that no write rate lowers. */
+  private static final int MIN_REPLICA_COUNT_LIMIT = 32;
+
+  /**
    * The integral of a node's utilization above the trigger at which the planner acts. An excess of
    * 0.1 reaches it in 3 s, which outlasts a compilation or a segment merge.
    */
@@ -152,6 +161,13 @@ final class ReadReplicaPolicy {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
+  private static double getMaxReplicaCount(GroupModel cell) {
+    return Math.clamp(
+        MAX_REPLICATED_WRITE_RATE / Math.max(1, cell.writeRate),
+        MIN_REPLICA_COUNT_LIMIT,
+        MAX_REPLICA_COUNT);
+  }
+
   /** The prediction counts the copies in flight, and the report shows how well routers cope. */
   private static double getConfirmedUtilization(NodeModel node) {
     return Math.min(node.utilization, node.reportedUtilization);
@@ -232,7 +248,7 @@ final class ReadReplicaPolicy {
   }
 
   private boolean isExpandable(GroupModel cell, Membership target) {
-    return target.getSize() < Math.min(MAX_REPLICA_COUNT, model.eligibleNodes.size())
+    return target.getSize() < Math.min(getMaxReplicaCount(cell), model.eligibleNodes.size())
         && cell.members.hasLiveMajority()
         && !model.isFarOversized(cell)
         && loadModel.getDemandCores(cell)

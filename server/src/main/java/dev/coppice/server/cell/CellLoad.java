@@ -26,8 +26,8 @@ public final class CellLoad {
   private long writeCount;
 
   /** Counts a scan that was asked for, whether or not it is then shed. */
-  public void recordOfferedScan() {
-    offeredScanCount++;
+  public void recordOfferedScans(int scanCount) {
+    offeredScanCount += scanCount;
   }
 
   public void recordCompletedScan(

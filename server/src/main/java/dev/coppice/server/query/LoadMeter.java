@@ -44,12 +44,21 @@ public final class LoadMeter {
 
   private static final double SLOW_START_WAIT_NANOS = MILLISECONDS.toNanos(10);
 
+  /** The load that keeps queries away from a replica that cannot answer yet, and its duration. */
+  private static final long UNREADY_WAIT_NANOS = MILLISECONDS.toNanos(100);
+
   private final Scheduler scheduler;
   private final int parallelism;
   private final long startNanos;
   private double queuedNanos;
   private int queuedQueryCount;
   private long overloadEndNanos;
+  private long unreadyEndNanos;
+
+  /** The scans that wait for a read barrier, and the last time at which that queue advanced. */
+  private int blockedScanCount;
+
+  private long barrierProgressNanos;
   private long windowStartNanos;
   private double windowBusyNanos;
   private double utilization;
@@ -84,7 +93,7 @@ public final class LoadMeter {
     }
     double coldShare = Math.max(0, 1 - (scheduler.nanoTime() - startNanos) / SLOW_START_NANOS);
     return (int)
-        ((getWaitNanos() + SLOW_START_WAIT_NANOS * coldShare * coldShare) / 1e3
+        ((getWaitNanos() + getBlockedNanos() + SLOW_START_WAIT_NANOS * coldShare * coldShare) / 1e3
             + TYPICAL_SERVICE_MICROS * utilization / (1 - utilization));
   }
 
@@ -106,6 +115,32 @@ public final class LoadMeter {
   /** A scan belongs to a query that was admitted, so it is refused only to bound the queue. */
   boolean shouldShedScan() {
     return getBacklogNanos() > 2 * MAX_BACKLOG_NANOS;
+  }
+
+  /**
+   * A replica that is being copied or lags behind has no queue. Without this term it would look
+   * idle, and attract the queries of an overloaded cell.
+   */
+  private long getBlockedNanos() {
+    long nowNanos = scheduler.nanoTime();
+    long stalledNanos = blockedScanCount == 0 ? 0 : nowNanos - barrierProgressNanos;
+    return nowNanos < unreadyEndNanos || stalledNanos > UNREADY_WAIT_NANOS ? UNREADY_WAIT_NANOS : 0;
+  }
+
+  /** Notes a scan for a replica that is still being copied. */
+  void recordUnreadyReplica() {
+    unreadyEndNanos = scheduler.nanoTime() + UNREADY_WAIT_NANOS;
+  }
+
+  void recordBarrierStart() {
+    if (blockedScanCount++ == 0) {
+      barrierProgressNanos = scheduler.nanoTime();
+    }
+  }
+
+  void recordBarrierEnd() {
+    blockedScanCount--;
+    barrierProgressNanos = scheduler.nanoTime();
   }
 
   private double getWaitNanos() {

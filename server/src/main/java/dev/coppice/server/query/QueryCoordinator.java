@@ -19,6 +19,9 @@ public final class QueryCoordinator {
   /** Their cost is in messages, which the scan backlog does not show. */
   private static final int MAX_WIDE_QUERY_COUNT = 4;
 
+  /** Bounds the load that one request can claim. */
+  private static final int MAX_WITHHELD_COUNT = 1000;
+
   /** Bounds the heap of queries that wait for other nodes, which no local queue shows. */
   private static final long MAX_ACTIVE_BYTES_PER_CORE = 64 << 20;
 
@@ -51,11 +54,18 @@ public final class QueryCoordinator {
             + (long) message.k() * NEIGHBOR_BYTES
             + (long) message.vector().length * Float.BYTES;
     int wideCount = message.isWide() ? 1 : 0;
-    if (loadMeter.shouldShedQuery()
-        || activeBytes + byteCount > maxActiveBytes
-        || wideQueryCount + wideCount > MAX_WIDE_QUERY_COUNT) {
+    boolean isShed =
+        loadMeter.shouldShedQuery()
+            || activeBytes + byteCount > maxActiveBytes
+            || wideQueryCount + wideCount > MAX_WIDE_QUERY_COUNT;
+    int refusedCount =
+        Math.clamp(message.withheldCount(), 0, MAX_WITHHELD_COUNT) + (isShed ? 1 : 0);
+    if (refusedCount > 0) {
+      scanService.recordRefusedQueries(
+          context.map().getTree().findLikelyLeaf(message.vector()).owner(), refusedCount);
+    }
+    if (isShed) {
       context.counters().increment(Counter.QUERIES_SHED);
-      scanService.recordShedQuery(context.map().getTree().findLikelyLeaf(message.vector()).owner());
       request.reply(OVERLOADED_REPLY);
       return;
     }

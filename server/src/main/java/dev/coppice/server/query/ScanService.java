@@ -70,10 +70,13 @@ public final class ScanService {
   public void scan(ScanRequest message, Request request) {
     Replica replica = replicas.getServing(message.label());
     if (replica == null) {
+      if (replicas.contains(message.label())) {
+        loadMeter.recordUnreadyReplica();
+      }
       request.reply(replicas.createRedirect(message.label()));
       return;
     }
-    getCell(replica).getLoad().recordOfferedScan();
+    getCell(replica).getLoad().recordOfferedScans(1);
     // A query that another node forwards has done no work yet, and has not passed admission here.
     boolean isNewQuery = message.isFirstScan() && !request.isLocal();
     if (isNewQuery ? loadMeter.shouldShedQuery() : loadMeter.shouldShedScan()) {
@@ -84,7 +87,16 @@ public final class ScanService {
       return;
     }
     long arrivalNanos = context.nanoTime();
-    replica.read(request, () -> enqueue(replica, message, request::reply, arrivalNanos));
+    loadMeter.recordBarrierStart();
+    replica.read(
+        isReady -> {
+          loadMeter.recordBarrierEnd();
+          if (isReady) {
+            enqueue(replica, message, request::reply, arrivalNanos);
+          } else {
+            request.reply(replica.createReadFailure());
+          }
+        });
   }
 
   /**
@@ -96,16 +108,18 @@ public final class ScanService {
     if (replica == null || !replica.tryReadUnderLease()) {
       return false;
     }
-    getCell(replica).getLoad().recordOfferedScan();
+    getCell(replica).getLoad().recordOfferedScans(1);
     enqueue(replica, message, onReply, arrivalNanos);
     return true;
   }
 
-  /** Charges a shed query to its home cell, so that the planner sees the load that was offered. */
-  void recordShedQuery(long homeLabel) {
+  /**
+   * Charges refused queries to their home cell, so that the planner sees the load that was offered.
+   */
+  void recordRefusedQueries(long homeLabel, int queryCount) {
     Replica replica = replicas.getServing(homeLabel);
     if (replica != null) {
-      getCell(replica).getLoad().recordOfferedScan();
+      getCell(replica).getLoad().recordOfferedScans(queryCount);
     }
   }
 

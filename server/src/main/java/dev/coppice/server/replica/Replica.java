@@ -148,12 +148,15 @@ public final class Replica {
         isReady -> {
           if (isReady) {
             onReady.run();
-          } else if (isClosed) {
-            request.reply(owner.createRedirect(groupId));
           } else {
-            request.reply(GroupCaller.createUnavailableError(groupId));
+            request.reply(createReadFailure());
           }
         });
+  }
+
+  /** Returns the reply to a request whose {@link #read} has failed. */
+  public Message createReadFailure() {
+    return isClosed ? owner.createRedirect(groupId) : GroupCaller.createUnavailableError(groupId);
   }
 
   /** Passes a request to the leader role, or redirects it and makes sure that a leader exists. */

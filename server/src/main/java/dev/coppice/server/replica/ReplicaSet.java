@@ -94,6 +94,10 @@ public final class ReplicaSet {
     return List.copyOf(replicas.values());
   }
 
+  public boolean contains(long groupId) {
+    return replicas.containsKey(groupId);
+  }
+
   /** Returns the local replica if it can serve reads. */
   public @Nullable Replica getServing(long groupId) {
     Replica replica = replicas.get(groupId);

@@ -41,6 +41,20 @@ class LoadMeterTest {
   }
 
   @Test
+  void reportsAHighLoadWhileAReplicaCannotAnswer() {
+    scheduler.advanceMillis(60_000);
+    meter.recordUnreadyReplica();
+    assertThat(meter.getLoad()).isGreaterThan(50_000);
+    scheduler.advanceMillis(200);
+    meter.recordBarrierStart();
+    assertThat(meter.getLoad()).isZero();
+    scheduler.advanceMillis(200);
+    assertThat(meter.getLoad()).isGreaterThan(50_000);
+    meter.recordBarrierEnd();
+    assertThat(meter.getLoad()).isZero();
+  }
+
+  @Test
   void detectsAnOverloadThatTheEstimatesMiss() {
     addScans(300, 0.1);
     for (int count = 0; count < 100; count++) {

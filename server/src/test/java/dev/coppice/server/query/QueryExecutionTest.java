@@ -110,7 +110,7 @@ class QueryExecutionTest {
 
   private CompletableFuture<Message> startQuery(boolean allowPartial, boolean isWide) {
     var reply = new CompletableFuture<Message>();
-    var request = new SearchRequest(new float[1], 1, allowPartial, 10_000, isWide);
+    var request = new SearchRequest(new float[1], 1, allowPartial, 10_000, isWide, 0);
     QueryExecution.start(context, (_, _, _) -> false, request, reply::complete);
     return reply;
   }

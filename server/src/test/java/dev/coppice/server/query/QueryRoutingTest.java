@@ -49,14 +49,14 @@ class QueryRoutingTest {
   }
 
   @Test
-  void failsMostQueriesAtOnceDuringAnOverload() {
+  void failsMostQueriesWithoutSendingThemDuringAnOverload() {
     var cluster = new ScriptedCluster(2);
     cluster.nodes.forEach(node -> node.isOverloaded = true);
     cluster.nodes.forEach(node -> node.loadMicros = 8000);
     var results = cluster.searchRepeatedly(0, 1000);
     cluster.scheduler.advanceMillis(5);
     assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
-    assertThat(cluster.countSearchRequests()).isBetween(1001, 1060);
+    assertThat(cluster.countSearchRequests()).isBetween(2, 100);
   }
 
   @Test
