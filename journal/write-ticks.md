@@ -10,7 +10,7 @@ CPU times.
 
 ## Roofline
 The work that a write cannot avoid is 7 or 8 copies of 300 bytes, a few hash lookups and one routing: under 20 us. A bulk
-import, which amortizes everything else, costs about 60 us per vector. One `fdatasync` costs 165 us of CPU in a C loop,
+import, which amortizes everything else, costs 60 to 90 us per vector. One `fdatasync` costs 165 us of CPU in a C loop,
 and one message about 35 us at both ends together. An unbatched write has 7 to 11 syncs and over 30 messages. Both are
 per node, not per group, so the only large gain is to let the writes to all groups share them.
 
