@@ -29,10 +29,10 @@ final class ReadReplicaPolicy {
    * Bounds the written points per second that one leader sends to all replicas together. Beyond it
    * they fall behind and lose their leases (journal/scale.md).
    */
-  private static final double MAX_REPLICATED_WRITE_RATE = 160_000;
+  private static final double MAX_REPLICATED_WRITE_RATE = 200_000;
 
   /** The limit that no write rate lowers. */
-  private static final int MIN_REPLICA_COUNT_LIMIT = 32;
+  private static final int MIN_REPLICA_COUNT_LIMIT = 40;
 
   /**
    * The integral of a node's utilization above the trigger at which the planner acts. An excess of
