@@ -54,7 +54,9 @@ public interface Disk {
   /** Makes durable what an earlier process appended to a file. */
   void sync(String name);
 
-  /** Hints that a synced file will not be read soon. */
+  /**
+   * Drops a synced, unmapped file from the page cache, so that the next read is from the device.
+   */
   void evictFromCache(String name);
 
   /** Renames a file atomically, replacing one named {@code newName}. */

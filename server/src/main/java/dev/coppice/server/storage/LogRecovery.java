@@ -46,6 +46,9 @@ final class LogRecovery {
           "the file %s is missing".formatted(LogFormat.getFileName(range.newestFile())));
     }
 
+    if (!fileSizes.isEmpty()) {
+      syncAndEvict(disk, LogFormat.getFileName(fileSizes.lastKey()));
+    }
     long nextSequence = range.oldestFile();
     for (long firstSequence : fileSizes.tailMap(range.oldestFile()).keySet()) {
       if (firstSequence != nextSequence) {
@@ -56,10 +59,6 @@ final class LogRecovery {
       nextSequence = replayFile(disk, firstSequence, replay);
     }
 
-    // After a process crash the page cache holds data that is not durable yet.
-    if (!fileSizes.isEmpty()) {
-      disk.sync(LogFormat.getFileName(fileSizes.lastKey()));
-    }
     disk.syncDirectory();
     var obsoleteFiles = fileSizes.headMap(range.oldestFile());
     obsoleteFiles
@@ -67,6 +66,16 @@ final class LogRecovery {
         .forEach(firstSequence -> disk.delete(LogFormat.getFileName(firstSequence)));
     obsoleteFiles.clear();
     return new Result(range, fileSizes, nextSequence - 1);
+  }
+
+  /**
+   * Makes the replay read only what is durable. After a process crash, the page cache holds dirty
+   * pages. After a failed sync, Linux marks them clean without writing them, so that no later sync
+   * persists them (journal/library-assumptions.md).
+   */
+  private static void syncAndEvict(Disk disk, String name) {
+    disk.sync(name);
+    disk.evictFromCache(name);
   }
 
   /** Returns the sequence after the last valid record of the file. */

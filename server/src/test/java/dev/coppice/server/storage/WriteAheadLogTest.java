@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.runtime.Workers;
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -209,5 +211,31 @@ class WriteAheadLogTest {
     runtime.runTasks(100);
     assertThat(acknowledgedSequence).isEqualTo(1);
     assertThat(recover(disk).getTotalBytes()).isEqualTo(log.getTotalBytes());
+  }
+
+  @Test
+  void ignoresRecordsThatAFailedSyncLeftInThePageCache() {
+    var pageCache = new InMemoryDisk();
+    WriteAheadLog log = recover(pageCache);
+    payloads.addAll(List.of(new byte[] {1}, new byte[] {2}));
+    log.append(payloads.get(0));
+    runtime.runTasks(100);
+    InMemoryDisk device = pageCache.copy();
+    log.append(payloads.get(1));
+    runtime.runTasks(100);
+
+    var readSource = new AtomicReference<>(pageCache);
+    var disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("evictFromCache")) {
+                    readSource.set(device);
+                  }
+                  return method.invoke(readSource.get(), arguments);
+                });
+    assertThat(recover(disk).getDurableSequence()).isEqualTo(1);
   }
 }
