@@ -47,7 +47,7 @@ def create_large_status(status: dict[str, Any], node_count: int, cell_count: int
     nodes = [
         status["nodes"][0]
         | {
-            "address": f"node{index}:7400",
+            "address": f"db{index}:7400",
             "state": "DOWN" if index == 700 else "UP",
             "load": load | {"cpu_utilization": generator.betavariate(2, 6)},
         }
@@ -93,7 +93,7 @@ def test_fits_one_screen_with_1000_nodes(browser: WebDriver, cluster: LocalClust
     status = coppice.Client(cluster.get_url()).get_cluster()
     open_with_status(browser, cluster, create_large_status(status, 1000, 20_000))
     wait_for_text(browser, "figures", "999 / 1,000")
-    assert browser.find_element(By.ID, "node-rows").text.startswith("node700:7400")
+    assert browser.find_element(By.ID, "node-rows").text.startswith("db700:7400")
     assert len(browser.find_elements(By.CSS_SELECTOR, "#node-grid span")) == 1000
     assert browser.execute_script(
         "const page = document.documentElement;"

@@ -59,7 +59,7 @@ class CredentialsTest {
 
   @Test
   void admitsOnlyTheClustersCredentials() throws Exception {
-    Credentials.create(directory, List.of("node1.example"));
+    Credentials.create(directory, List.of("db1.example"));
     Credentials.create(directory.resolve("other"), List.of());
     var node = TransportSecurity.forNode(directory);
     Path authority = directory.resolve("ca.pem");
