@@ -14,11 +14,12 @@ accepted any error while a fault lasted.
 | Clock skew | Each history is checked on its own clock, and only the others' writes are widened. | Widening everything hides stale reads between the clients of one recorder. |
 | Format | JSON Lines, about 670 bytes per event | The record codec is smaller, but other programs could not write it. |
 
-Checking 670,000 events of three recorders took 37 s on 4 cores.
+Checking 670,000 events of three recorders took 37 s on 4 cores. With the wait for lease holders removed from the
+server, 25 s of `isolate` faults on three nodes gave 16 violations of promise 2.
 
 ## What it found
 
-No run has shown a lost write or a wrong answer. All findings concern promise 5, with one node impaired.
+No run has shown a lost write or a wrong answer, even on commits in which the simulator later found rare ones. All findings concern promise 5, with one node impaired.
 
 | Fault | Cause | Change |
 |---|---|---|

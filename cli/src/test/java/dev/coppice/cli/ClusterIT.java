@@ -32,7 +32,7 @@ import tools.jackson.databind.JsonNode;
 /** Operates one cluster of real processes. Each test leaves all nodes running. */
 @Timeout(300)
 class ClusterIT {
-  private static final int NODE_COUNT = 4;
+  private static final int CLUSTER_SIZE = 4;
   private static final int DIMENSION = 8;
   private static final int POINT_COUNT = 12_000;
   private static final int QUERY_COUNT = 50;
@@ -50,7 +50,8 @@ class ClusterIT {
   @BeforeAll
   static void startAndImport() throws Exception {
     cluster = new TestCluster(directory.resolve("cluster"));
-    cluster.create(NODE_COUNT, "--dimension", DIMENSION, "--max-cell-size", 2000, "--id-shards", 8);
+    cluster.create(
+        CLUSTER_SIZE, "--dimension", DIMENSION, "--max-cell-size", 2000, "--id-shards", 8);
     // Half of the ids are above 2^63.
     long[] ids = RANDOM.longs(POINT_COUNT).toArray();
     List<float[]> vectors = generateVectors(POINT_COUNT);
@@ -137,7 +138,7 @@ class ClusterIT {
   void rollingRestartFailsNoRequest() throws Exception {
     runUnderLoad(
         () -> {
-          for (int index = 0; index < NODE_COUNT; index++) {
+          for (int index = 0; index < CLUSTER_SIZE; index++) {
             cluster.stopNode(index);
             cluster.start();
           }
@@ -146,7 +147,7 @@ class ClusterIT {
 
   @Test
   void drainMovesAllReplicasToOtherNodes() throws Exception {
-    assertThat(cluster.start("--nodes", NODE_COUNT + 1)).contains("(1 started now)");
+    assertThat(cluster.start("--nodes", CLUSTER_SIZE + 1)).contains("(1 started now)");
     String address = cluster.readNodes().get(0).get("address").asString();
     runUnderLoad(() -> cluster.run("drain", address).checkSuccess());
     JsonNode status = Json.MAPPER.readTree(cluster.run("status", "--json").checkSuccess());

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(300)
 class LostMajorityIT {
-  private static final int NODE_COUNT = 7;
+  private static final int CLUSTER_SIZE = 7;
   private static final int DIMENSION = 2;
   private static final int SHARD_COUNT = 7;
   private static final int POINT_COUNT = 300;
@@ -57,7 +57,7 @@ class LostMajorityIT {
     fixture =
         new FaultTestCluster(
             directory,
-            NODE_COUNT,
+            CLUSTER_SIZE,
             new ClusterSettings(DIMENSION, SHARD_COUNT, MAX_CELL_SIZE, false, true));
     var random = new SplittableRandom(1);
     for (int index = 0; index < VECTORS.length; index++) {
@@ -140,11 +140,11 @@ class LostMajorityIT {
   /** Returns, of the node sets that meet {@code condition}, one that stops the least. */
   private static List<Integer> chooseNodes(
       ClusterStatus status, int count, Predicate<List<Integer>> condition) {
-    return IntStream.range(0, 1 << NODE_COUNT)
+    return IntStream.range(0, 1 << CLUSTER_SIZE)
         .filter(mask -> Integer.bitCount(mask) == count)
         .mapToObj(
             mask ->
-                IntStream.range(0, NODE_COUNT)
+                IntStream.range(0, CLUSTER_SIZE)
                     .filter(node -> ((mask >> node) & 1) != 0)
                     .boxed()
                     .toList())
