@@ -160,6 +160,11 @@ final class LeaderCall {
         hasUnansweredAttempt = true;
         retryAfterBackoff();
       }
+      case ErrorReply error when error.code() == ErrorCode.UNAVAILABLE -> {
+        // The node that cannot reach a majority may be the only one that is cut off.
+        forgetHint(nodeId);
+        retryAfterBackoff();
+      }
       case ErrorReply error when error.code() == ErrorCode.OVERLOADED -> {
         lastOverload = error;
         overloadBackoffNanos =
