@@ -29,6 +29,9 @@ WIDE_QUERY_INTERVAL = 1000
 PAUSE_SECONDS = 4
 FAULT_DELAY_SECONDS = 3
 GENERATOR_START_SECONDS = 12
+IDLE_SECONDS = 6
+IDLE_UTILIZATION = 0.15
+MAX_IDLE_WAIT_SECONDS = 150
 REPORTED_FIELDS = (
     "offered_qps",
     "achieved_qps",
@@ -105,7 +108,26 @@ class QueryBenchmark:
         return result
 
     def find_max_rate(self) -> Result:
-        return self.finish_bench(self.start_bench("--find-max-rate", "--warm-up=30", "--check-count=500"))
+        options = ("--skip-load", "--find-max-rate", "--warm-up=35", "--check-count=500")
+        return self.finish_bench(self.start_bench(*options))
+
+    def load_base(self) -> Result:
+        """Imports the base, and waits until the nodes have built the codes of its segments."""
+        start_seconds = time.monotonic()
+        process = self.start_bench("--load-only")
+        if process.wait() != 0:
+            raise subprocess.CalledProcessError(process.returncode, process.args)
+        loaded_seconds = time.monotonic()
+        pids = [node["pid"] for node in self.cluster.get_nodes()]
+        while time.monotonic() - loaded_seconds < MAX_IDLE_WAIT_SECONDS:
+            earlier_cpu_seconds = sum(map(read_cpu_seconds, pids))
+            time.sleep(IDLE_SECONDS)
+            if sum(map(read_cpu_seconds, pids)) - earlier_cpu_seconds < IDLE_UTILIZATION * IDLE_SECONDS * len(pids):
+                break
+        return {
+            "seconds": round(loaded_seconds - start_seconds),
+            "idle_after_seconds": round(time.monotonic() - loaded_seconds),
+        }
 
     def run_at_rate(self, rate: float, workload: Path | None = None) -> Result:
         earlier_pause_counts = [len(pauses) for pauses in self.read_gc_pauses()]
@@ -157,6 +179,12 @@ class QueryBenchmark:
         return {f"{result['peer']}@{result.get('recall_target', 1)}": result.get("qps") for result in results}
 
 
+def read_cpu_seconds(pid: int) -> float:
+    fields_after_name = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    user_ticks, system_ticks = fields_after_name[11:13]
+    return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+
+
 def pause_process(pid: int) -> None:
     os.kill(pid, signal.SIGSTOP)
     try:
@@ -171,6 +199,7 @@ def print_result(step: str, result: Result) -> None:
 
 def run_cluster_steps(benchmark: QueryBenchmark, steps: list[str]) -> None:
     print_result("start", {"seconds": round(benchmark.start_nodes(), 1)})
+    print_result("load", benchmark.load_base())
     result = benchmark.find_max_rate()
     print_result("max-rate", result)
     max_rate = result["max_rate_qps"]
