@@ -66,7 +66,6 @@ public record ClusterStatus(
     DROP_READ_REPLICA,
     TRANSFER_LEADER,
     REPAIR,
-    REBUILD,
     FAN_OUT_REPAIR,
     NODE_STATE
   }

@@ -2,7 +2,12 @@ package dev.coppice.server.message;
 
 import dev.coppice.geometry.Distance;
 
-/** A point left a cell because an upsert gave it a vector in another cell's leaf. */
+/**
+ * A point left a leaf because an upsert gave it a vector in another leaf.
+ *
+ * @param newLeafId not read, because the leaf may have been divided since; stored log entries
+ *     contain it
+ */
 public record Departure(
     long id, long newVersion, float[] oldVector, float[] newVector, long newLeafId) {
   /** Returns whether both vectors lie in the closed ball. */
