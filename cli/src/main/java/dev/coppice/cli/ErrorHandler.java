@@ -2,7 +2,7 @@ package dev.coppice.cli;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.server.storage.CorruptFileException;
+import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.UnsupportedFormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,7 +51,7 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
           case CoppiceException _,
               IOException _,
               IllegalArgumentException _,
-              CorruptFileException _,
+              CorruptLogException _,
               UnsupportedFormatException _ ->
               String.valueOf(failure.getMessage());
           default -> throw failure;

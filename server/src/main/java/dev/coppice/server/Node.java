@@ -38,7 +38,6 @@ import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.Disk;
-import dev.coppice.server.storage.SmallFile;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -94,7 +93,8 @@ public final class Node {
   /** Sets the disk's contents aside, so that the node rejoins with a new identity. */
   public static void resetDisk(Disk disk) {
     disk.quarantine();
-    SmallFile.write(disk, REJOIN_MARKER, new byte[0]);
+    disk.create(REJOIN_MARKER).close();
+    disk.syncDirectory();
   }
 
   public boolean isReady() {

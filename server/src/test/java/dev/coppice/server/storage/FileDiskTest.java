@@ -57,7 +57,7 @@ class FileDiskTest {
     new Random(1).nextBytes(contents);
     try (var disk = new FileDisk(directory)) {
       assertThatThrownBy(() -> new FileDisk(directory)).hasMessageContaining("in use");
-      SmallFile.write(disk, "identity", new byte[] {7});
+      disk.create("marker").close();
       var incoming = new DiskSegmentStorage(disk).createIncoming();
       for (int offset = 0; offset < contents.length; offset += 500_000) {
         incoming.append(Arrays.copyOfRange(contents, offset, offset + 500_000));
@@ -68,7 +68,7 @@ class FileDiskTest {
       var storage = new DiskSegmentStorage(disk);
       assertThat(storage.map(storage.listFileIds()[0]).toArray(ValueLayout.JAVA_BYTE))
           .isEqualTo(contents);
-      assertThat(SmallFile.read(disk, "identity").orElseThrow()).containsExactly(7);
+      assertThat(disk.list()).contains("marker");
       disk.quarantine();
       disk.quarantine();
       assertThat(disk.list()).isEmpty();
