@@ -1,5 +1,7 @@
 package dev.coppice.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.protocol.message.Limits;
@@ -45,7 +47,8 @@ public final class BulkImporter {
                 client.upsertAsync(
                     batch.ids(), batch.vectors(), new WriteIdentity(clientId, sequence)),
             onAcknowledged,
-            System::nanoTime);
+            System::nanoTime,
+            BulkImporter::sleepNanos);
     batcher =
         new ShardBatcher(
             client.getSettings(),
@@ -117,6 +120,10 @@ public final class BulkImporter {
   /** A shard divides each batch among the cells, so more cells need larger batches. */
   private int computeBatchRowCount() {
     return Math.max(MIN_BATCH_ROW_COUNT, ROWS_PER_TREE_NODE * client.getStats().treeNodeCount());
+  }
+
+  private static void sleepNanos(long nanos) {
+    new CompletableFuture<Boolean>().completeOnTimeout(true, nanos, NANOSECONDS).join();
   }
 
   private int getTargetCellSize() {

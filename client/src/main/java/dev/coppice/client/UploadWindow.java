@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.ErrorCode;
@@ -23,7 +24,13 @@ final class UploadWindow {
 
   private static final int INITIAL_SIZE = 4;
   private static final int MAX_SIZE = 64;
-  private static final int MAX_ATTEMPT_COUNT = 6;
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  /**
+   * A shard repeats a refusal for some seconds. The delays double, and add up to about a minute.
+   */
+  private static final long FIRST_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
   private static final long TARGET_LATENCY_NANOS = SECONDS.toNanos(1);
 
   private record Upload(
@@ -32,14 +39,20 @@ final class UploadWindow {
   private final Uploader uploader;
   private final LongConsumer onAcknowledged;
   private final LongSupplier nanoClock;
+  private final LongConsumer sleepNanos;
   private final Deque<Upload> uploads = new ArrayDeque<>();
   private double size = INITIAL_SIZE;
   private long lastSequence;
 
-  UploadWindow(Uploader uploader, LongConsumer onAcknowledged, LongSupplier nanoClock) {
+  UploadWindow(
+      Uploader uploader,
+      LongConsumer onAcknowledged,
+      LongSupplier nanoClock,
+      LongConsumer sleepNanos) {
     this.uploader = uploader;
     this.onAcknowledged = onAcknowledged;
     this.nanoClock = nanoClock;
+    this.sleepNanos = sleepNanos;
   }
 
   /** Sends a batch, after waiting for room in the window and for the shard's previous batch. */
@@ -79,6 +92,7 @@ final class UploadWindow {
           throw e;
         }
         size = Math.max(1, size / 2);
+        sleepNanos.accept(FIRST_RETRY_DELAY_NANOS << (attempt - 1));
         latencyNanos = startAttempt(upload.batch(), upload.sequence());
       }
     }

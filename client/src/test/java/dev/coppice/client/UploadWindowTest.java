@@ -15,9 +15,10 @@ final class UploadWindowTest {
 
   private final List<Long> sequences = new ArrayList<>();
   private final List<Long> acknowledgedCounts = new ArrayList<>();
+  private final List<Long> delays = new ArrayList<>();
   private int failureCount;
   private final UploadWindow window =
-      new UploadWindow(this::upload, acknowledgedCounts::add, () -> 0);
+      new UploadWindow(this::upload, acknowledgedCounts::add, () -> 0, delays::add);
 
   @Test
   void repeatsTheSequenceOfAFailedBatchBeforeTheNextBatchOfItsShard() {
@@ -30,11 +31,14 @@ final class UploadWindowTest {
   }
 
   @Test
-  void failsAfterSixAttempts() {
+  void failsAfterRetryingForAboutAMinute() {
     failureCount = Integer.MAX_VALUE;
     window.send(BATCH, 0);
     assertThatThrownBy(window::awaitAll).isInstanceOf(WriteException.class);
-    assertThat(sequences).hasSize(6);
+    assertThat(sequences).hasSize(8);
+    assertThat(delays).isSorted();
+    assertThat(delays.stream().mapToLong(Long::longValue).sum())
+        .isBetween(60_000_000_000L, 70_000_000_000L);
     assertThat(acknowledgedCounts).isEmpty();
   }
 
