@@ -12,7 +12,7 @@ import java.util.function.DoubleFunction;
  * bisect the rate. They overestimate it, so the result is a rate that also passed a whole phase.
  */
 final class RateSearch {
-  private static final int MAX_TRIAL_COUNT = 14;
+  private static final int MAX_TRIAL_COUNT = 24;
   private static final double RESOLUTION = 1.04;
   private static final double MIN_RATE = 1;
 
@@ -48,16 +48,16 @@ final class RateSearch {
     double passedRate = 0;
     double failedRate = Double.POSITIVE_INFINITY;
     double rate = initialRate;
-    while (trials.size() < MAX_TRIAL_COUNT
-        && failedRate > passedRate * RESOLUTION
-        && rate <= Ranges.MAX_RATE) {
+    while (trials.size() < MAX_TRIAL_COUNT && rate <= Ranges.MAX_RATE) {
+      // A failure bounds the search, but may be due only to compilation, to segments that are still
+      // being built or to replicas that are still being added. So the final bound is tried again.
+      boolean isConverged = failedRate <= passedRate * RESOLUTION;
+      rate = isConverged ? failedRate : rate;
       boolean hasPassed = recordTrial(runTrial.apply(rate));
-      // The first failure bounds the whole search, and may be due only to compilation or to
-      // replicas
-      // that the balancer is still adding.
-      if (!hasPassed && Double.isInfinite(failedRate)) {
-        hasPassed = recordTrial(runTrial.apply(rate));
+      if (isConverged && !hasPassed) {
+        break;
       }
+      failedRate = isConverged ? Double.POSITIVE_INFINITY : failedRate;
       if (hasPassed) {
         passedRate = rate;
       } else {

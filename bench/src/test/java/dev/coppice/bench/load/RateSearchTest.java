@@ -3,7 +3,9 @@ package dev.coppice.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.bench.report.RunRecord.Trial;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,5 +23,14 @@ class RateSearchTest {
     DoubleFunction<Trial> runPhase = rate -> new Trial(rate, 5, rate <= phaseCapacity ? 0 : 1);
     assertThat(RateSearch.findMaxRate(initialRate, 25, runTrial, runPhase).maxRateQps())
         .isBetween(minExpectedRate, phaseCapacity);
+  }
+
+  @Test
+  void recoversFromEarlyFailures() {
+    var trialCount = new AtomicInteger();
+    DoubleFunction<Trial> run =
+        rate -> new Trial(rate, trialCount.incrementAndGet() > 3 && rate <= 40_000 ? 5 : 100, 0);
+    assertThat(RateSearch.findMaxRate(16_000, 25, run, run).maxRateQps())
+        .isBetween(38_000.0, 40_000.0);
   }
 }
