@@ -196,7 +196,10 @@ def measure_peers(benchmark: Benchmark, names: list[str], hnswlib_cache: Path | 
 
 
 def find_best_rate(results: list[Result], recall_target: float) -> float | None:
-    return max((result["qps"] for result in results if result["recall"] >= recall_target), default=None)
+    return max(
+        (result["qps"] for result in results if result["qps"] is not None and result["recall"] >= recall_target),
+        default=None,
+    )
 
 
 def main() -> None:
