@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** One read from any replica of a group, with its hedges and retries. */
 final class ReplicaCall {
   private static final long MAX_HEDGE_DELAY_NANOS = SECONDS.toNanos(1);
+
+  /** Longer than any queue, so that a hedge after this time needs no token. */
+  private static final long OVERDUE_NANOS = SECONDS.toNanos(3);
+
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
   private static final int STOPPED_PEER_CALL_COUNT = 12;
@@ -117,7 +121,13 @@ final class ReplicaCall {
                     >= caller.hedgePolicy.getDelayNanos() * 3 / 2);
     hedgeDelayNanos = Math.min(MAX_HEDGE_DELAY_NANOS, nowNanos - startNanos);
     boolean isLong = preference == ReplicaPreference.RANDOM_NODE;
-    if (isStopped || (!isLong && caller.hedgePolicy.tryAcquireToken())) {
+    // A coordinator that is cut off from the cells answers pings, but may use the whole deadline.
+    boolean isOverdue =
+        outstandingCount == 1
+            && triedPeers.size() == 1
+            && preference == ReplicaPreference.ANY_NODE
+            && nowNanos - startNanos >= OVERDUE_NANOS;
+    if (isStopped || isOverdue || (!isLong && caller.hedgePolicy.tryAcquireToken())) {
       if (sendAttempt()) {
         return;
       }
