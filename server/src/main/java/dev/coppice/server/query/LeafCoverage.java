@@ -37,6 +37,7 @@ final class LeafCoverage {
   private final List<Candidate> candidates = new ArrayList<>();
 
   private long candidatesTreeChangeCount = -1;
+  private double candidatesSquaredRadius;
   private int scanCount;
 
   LeafCoverage(ClusterMap map, float[] query) {
@@ -88,7 +89,10 @@ final class LeafCoverage {
   Long2DoubleMap findNeededCells(NeighborMerger neighbors) {
     double squaredRadius = neighbors.getSquaredRadius();
     RoutingTree tree = map.getTree();
-    if (candidatesTreeChangeCount != map.getTreeChangeCount()) {
+    // A stored bound is looser than the tree's own test, which must decide whether a query fails.
+    if (candidatesTreeChangeCount != map.getTreeChangeCount()
+        || (squaredRadius < candidatesSquaredRadius && hasFailedRead())) {
+      candidatesSquaredRadius = squaredRadius;
       candidatesTreeChangeCount = map.getTreeChangeCount();
       candidates.clear();
       tree.findLeaves(
@@ -127,6 +131,15 @@ final class LeafCoverage {
       }
     }
     return neededCells;
+  }
+
+  private boolean hasFailedRead() {
+    for (CellRead read : reads.values()) {
+      if (read.failure != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isCovered(TreeNode leaf, int afterScanNumber) {
