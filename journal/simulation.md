@@ -13,10 +13,10 @@ bug. Its profile was flat (codec 20%, event queue 14%, oracle 9%), so no local c
 
 | | First | Now |
 |---|---|---|
-| Events per seed | 627,000 | @EVENTS@ |
-| Requests per seed | about 3,900 | about @REQUESTS@ |
-| Seeds per second and core | 0.4 | @RATE@ |
-| Bugs found in the system | 0 | 14 |
+| Events per seed | 627,000 | 18,800 |
+| Answered searches per seed | 1,160 | 94 |
+| Seeds per second and core | 0.4 | 11 |
+| Bugs found in the system | 0 | 16 |
 
 Nearly all of the gain is shorter runs, not cheaper events: a seed now does much less. What replaces the volume is aim.
 Requests come in bursts just before a fault, faults follow the steps of operations, and each seed draws its own cluster. An
@@ -44,21 +44,52 @@ that the cluster converges. The first simulator accepted any error during a faul
 | `CUT_LINKS` | Writes to healthy cells refused | A shard leader that received nothing blamed the cells | It verifies its own majority while writes wait |
 | `CUT_LINKS` | The same | A probe that had started before successful writes failed after them | Its result is ignored |
 | `CUT_LINKS` | A query missed its deadline | A coordinator that was cut off could not learn the successor of a retired cell | It gives up after 3 s, and the client asks another node |
+| `CUT_LINKS` | The same | A client without hedge tokens stayed on a coordinator that was cut off | One hedge after 3 s needs no token |
+| `CELL_OUTAGE` | A needless partial result, in 1 of the first 100,000 seeds | A bound from an earlier, larger ball put a lost cell within rounding of the k-th distance | After a failed read, the final ball decides |
 
 Left as it is: a learner whose addition is lost with its leader stays as a replica that never serves, until the group's next
 membership change.
 
 The first simulator reported 7 followed departures per query under faults. That was the counter: it grew on every pass over
-a pending departure, not once per scan. Counted per scan it is @DEPARTURES@ per query. Each of those scans also waited for a
+a pending departure, not once per scan. Counted per scan it is 0.11 per query. Each of those scans also waited for a
 needless map sync, which is gone.
 
 ## Inserted bugs
 
-`simulation/run --mutations` at @MUTCOMMIT@. The count is the first failing seed plus one; every seed draws its own scenario.
+`simulation/run --mutations` at 4b1c074. The count is the first failing seed plus one; every seed draws its own scenario.
 
-@MUTATIONS@
+| Inserted bug | Seeds | Scenario | Symptom |
+|---|---|---|---|
+| `acknowledge-before-fsync` | 2 | `POWER_CUTS` | Wrong answer |
+| `wal-without-fsync` | 2 | `POWER_CUTS` | Synced data missing at boot |
+| `segment-without-fsync` | 12 | `RANDOM_FAULTS` | No recovery |
+| `no-departure-record` | 21 | `MOVING_POINTS` | Wrong answer |
+| `no-departure-record-within-cell` | 6,871 | `MOVING_POINTS` | Wrong answer |
+| `departure-records-stay-with-donor` | 608 | `MOVING_POINTS` | Wrong answer |
+| `no-restart-after-departure-gap` | 626 | `LATE_MESSAGES` | Wrong answer |
+| `read-after-lease-expiry` | 2 | `POWER_CUTS` | Wrong answer |
+| `read-without-read-index` | 1 | `CORRUPTION` | Wrong answer |
+| `acknowledge-before-lease-holders-apply` | 18 | `CUT_OFF_REPLICA` | Wrong answer |
+| `no-retry-deduplication` | 485 | `LATE_MESSAGES` | Wrong answer |
+| `accept-abandoned-sequence` | 67 | `LATE_MESSAGES` | Wrong answer |
+| `no-fence-for-late-insertions` | 36 | `RANDOM_FAULTS` | Wrong answer |
+| `watermarks-stay-with-donor` | 402 | `DEPOSED_SHARD_LEADER` | Wrong answer |
+| `open-intents-not-resumed` | 4 | `POWER_CUTS` | Wrong answer |
+| `drop-points-before-activate` | 84 | `LOST_DISK` | Wrong answer |
+| `handoff-omits-concurrent-writes` | 1 | `CORRUPTION` | Wrong answer |
+| `recipient-discards-without-asking` | 387 | `LATE_MESSAGES` | No recovery |
+| `query-trusts-stale-tree` | 1 | `CORRUPTION` | Wrong answer |
+| `partial-result-not-flagged` | 9 | `CELL_OUTAGE` | Wrong partial flag |
+| `write-to-lost-cell-not-refused` | 9 | `CELL_OUTAGE` | Wrong answer |
+| `vote-from-old-disk` | 14 | `LOST_DISK` | Two owners of a leaf |
+| `vote-from-wiped-disk` | 14 | `LOST_DISK` | Wrong answer |
+| `segment-checksum-ignored` | 469 | `BULK_IMPORT` | A row fails its own checksum |
+| `no-restart-after-dropped-ball` | 57 | `MOVING_POINTS` | Wrong answer |
 
-Three of these showed gaps. `watermarks-stay-with-donor` survived 1,500 seeds, and the two bugs about retries needed over
+For `no-departure-record-within-cell` the script stopped at seed 1,865, on an unrelated bug that the changed timing had exposed
+(the last `CUT_LINKS` row above). The count is that of the next failure. Read the symptom before trusting a detection.
+
+Four of these showed gaps. `watermarks-stay-with-donor` survived 1,500 seeds, and the two bugs about retries needed over
 1,100: random traffic overwrote the damage before a read saw it, and a shard remembers eight completed requests. `LATE_RETRY`
 and `DEPOSED_SHARD_LEADER` send no other writes. `no-departure-record-within-cell` survived 3,000 seeds. Moving *more*
 points made it no easier to find, because following any other point reads the cell again; with one to three points it fails
@@ -71,7 +102,7 @@ points made it no easier to find, because following any other point reads the ce
 - An old disk together with a power loss of all nodes lost a committed entry. Witnesses save positions within 0.6 s, so
   none had seen the rollback. That is the double fault that the guarantees exclude, and closing it would cost an fsync
   before each acknowledgment. Old disks now return only while the other nodes are up; `LOST_DISK` and `RollbackWitnessTest`
-  cover the cases with silent witnesses.
+  cover a witness that returns before the old disk has formed a majority. The simulator does not run the double fault.
 - A latency bound on all requests failed for writes that queued behind 50 others to the same ids. It now applies to queries.
 - `SPLIT_BURST` first delayed every message to the slow node. It now delays only Raft messages, as in the report that it
   models. It still failed then, until the system was fixed.

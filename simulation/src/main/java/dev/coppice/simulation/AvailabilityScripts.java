@@ -29,12 +29,12 @@ final class AvailabilityScripts {
       simulation.operator.sendOrder(events.choose(List.of(Operator.Order.values())));
       simulation.workload.sendBurst(12);
       events.runFor(events.draw(BURST_INTERVAL) / 10);
-      SimulatedMachine victim = simulation.cluster.chooseMachine();
+      SimulatedMachine target = simulation.cluster.chooseMachine();
       Fault fault = events.choose(NODE_FAULTS);
       if (fault == Fault.KILL && events.getRandom().nextBoolean()) {
-        handOverLeadership(simulation, victim);
+        handOverLeadership(simulation, target);
       }
-      simulation.faults.inject(fault, victim, events.draw(FAULT_DURATION));
+      simulation.faults.inject(fault, target, events.draw(FAULT_DURATION));
       simulation.faults.waitUntilEnded();
     }
   }
@@ -60,24 +60,24 @@ final class AvailabilityScripts {
     simulation.convergence.waitUntilConverged();
     RandomFaultScripts.startActivity(simulation);
     events.runFor(events.draw(BURST_INTERVAL));
-    String victim = simulation.cluster.chooseMachine().getAddress();
+    String target = simulation.cluster.chooseMachine().getAddress();
     List<String> peers =
         simulation.cluster.getMachines().stream()
             .map(SimulatedMachine::getAddress)
-            .filter(address -> !address.equals(victim) && events.getRandom().nextInt(3) > 0)
+            .filter(address -> !address.equals(target) && events.getRandom().nextInt(3) > 0)
             .toList();
     boolean isSendingCut = events.getRandom().nextInt(4) > 0;
     boolean isReceivingCut = !isSendingCut || events.getRandom().nextInt(3) > 0;
     simulation.environment.trace(
-        "cut victim=%s peers=%s isSendingCut=%b isReceivingCut=%b"
-            .formatted(victim, peers, isSendingCut, isReceivingCut));
+        "cut target=%s peers=%s isSendingCut=%b isReceivingCut=%b"
+            .formatted(target, peers, isSendingCut, isReceivingCut));
     long durationNanos = 2 * events.draw(FAULT_DURATION);
     long endNanos = events.getNowNanos() + durationNanos;
     // As in TCP, the messages arrive when the link returns.
     simulation.faults.addRule(
         (source, destination, _) ->
-            (isSendingCut && source.equals(victim) && peers.contains(destination))
-                    || (isReceivingCut && destination.equals(victim) && peers.contains(source))
+            (isSendingCut && source.equals(target) && peers.contains(destination))
+                    || (isReceivingCut && destination.equals(target) && peers.contains(source))
                 ? endNanos - events.getNowNanos()
                 : 0,
         durationNanos);

@@ -1,6 +1,6 @@
 package dev.coppice.simulation;
 
-/** The fault model. Each fault has a victim and a duration, and ends by itself. */
+/** The fault model. Each fault has a target and a duration, and ends by itself. */
 enum Fault {
   /** The process ends; the kernel closes its connections and keeps its unsynced writes. */
   KILL,
@@ -9,28 +9,28 @@ enum Fault {
   CLUSTER_POWER_LOSS,
   CRASH_IN_DISK_OPERATION,
   PAUSE,
-  /** The victim reaches no other node, but clients still reach it. */
+  /** The target reaches no other node, but clients still reach it. */
   ISOLATION,
   PARTITION,
   ONE_WAY_PARTITION,
-  /** Messages to or from the victim are delayed by up to the fault's duration. */
+  /** Messages to or from the target are delayed by up to the fault's duration. */
   SLOW_LINK,
   /** Messages between any processes are lost or reordered. */
   MESSAGE_LOSS,
   /** Messages of one type arrive only after the fault, when their senders have moved on. */
   HELD_MESSAGES,
   CONNECTION_RESET,
-  /** The victim's wall clock and a client's monotonic clock jump. */
+  /** The target's wall clock and a client's monotonic clock jump. */
   CLOCK_JUMP,
-  /** The victim's fsyncs, scans, copies or segment builds stop. */
+  /** The target's fsyncs, scans, copies or segment builds stop. */
   STALLED_WORKER,
   FULL_DISK,
   EMPTY_DISK,
-  /** The victim restarts from an old copy of its disk. */
+  /** The target restarts from an old copy of its disk. */
   OLD_DISK,
-  /** A byte of the WAL changes while the victim is down. */
+  /** A byte of the WAL changes while the target is down. */
   CORRUPT_LOG,
-  /** A byte of a segment changes while the victim is down. */
+  /** A byte of a segment changes while the target is down. */
   CORRUPT_SEGMENT,
   /** The header of an open segment changes. Scans do not read it, but verification does. */
   CORRUPT_OPEN_SEGMENT;

@@ -67,23 +67,23 @@ final class FaultInjector {
   }
 
   /** Injects {@code fault}, unless it is impossible now. Returns whether it did. */
-  boolean inject(Fault fault, SimulatedMachine victim, long durationNanos) {
-    if (!victim.isRunning()
+  boolean inject(Fault fault, SimulatedMachine target, long durationNanos) {
+    if (!target.isRunning()
         || (fault.isDestructive() && !mayDestroyData)
-        || !tryInject(fault, victim, durationNanos)) {
+        || !tryInject(fault, target, durationNanos)) {
       return false;
     }
     mayDestroyData &= !fault.isDestructive();
     extendEnd(durationNanos);
     environment.coverage().increment("fault", fault);
     environment.trace(
-        fault + " address=" + victim.getAddress() + " durationNanos=" + durationNanos);
+        fault + " address=" + target.getAddress() + " durationNanos=" + durationNanos);
     return true;
   }
 
-  private boolean tryInject(Fault fault, SimulatedMachine victim, long durationNanos) {
+  private boolean tryInject(Fault fault, SimulatedMachine target, long durationNanos) {
     switch (fault) {
-      case KILL, POWER_LOSS -> victim.crash(durationNanos, fault == Fault.POWER_LOSS);
+      case KILL, POWER_LOSS -> target.crash(durationNanos, fault == Fault.POWER_LOSS);
       case CLUSTER_POWER_LOSS ->
           cluster
               .getMachines()
@@ -91,31 +91,31 @@ final class FaultInjector {
                   machine ->
                       machine.crash(random.nextLong(durationNanos), /* isPowerLoss= */ true));
       case CRASH_IN_DISK_OPERATION ->
-          victim.crashDuringDiskOperation(durationNanos / 2, durationNanos / 2);
-      case PAUSE -> victim.getProcess().pause(durationNanos);
-      case ISOLATION -> isolate(victim, durationNanos);
+          target.crashDuringDiskOperation(durationNanos / 2, durationNanos / 2);
+      case PAUSE -> target.getProcess().pause(durationNanos);
+      case ISOLATION -> isolate(target, durationNanos);
       case PARTITION, ONE_WAY_PARTITION -> partition(durationNanos, fault == Fault.PARTITION);
-      case SLOW_LINK -> slowLinks(victim.getAddress(), durationNanos);
+      case SLOW_LINK -> slowLinks(target.getAddress(), durationNanos);
       case MESSAGE_LOSS -> loseMessages(durationNanos);
       case HELD_MESSAGES -> holdMessages(events.choose(network.getMessageTypes()), durationNanos);
-      case CONNECTION_RESET -> network.closeConnections(victim.getAddress());
+      case CONNECTION_RESET -> network.closeConnections(target.getAddress());
       case CLOCK_JUMP -> {
-        victim.getProcess().shiftWallClock(random.nextLong(-DAYS.toNanos(9), DAYS.toNanos(9)));
+        target.getProcess().shiftWallClock(random.nextLong(-DAYS.toNanos(9), DAYS.toNanos(9)));
         workload.chooseClient().getProcess().advanceMonotonicClock(4 * durationNanos);
       }
       case STALLED_WORKER ->
-          victim.getWorkers().stall(events.choose(List.of(Lane.values())), durationNanos);
-      case FULL_DISK -> fillDisk(victim, durationNanos);
-      case EMPTY_DISK -> restartWithDisk(victim, new InMemoryDisk(), durationNanos);
+          target.getWorkers().stall(events.choose(List.of(Lane.values())), durationNanos);
+      case FULL_DISK -> fillDisk(target, durationNanos);
+      case EMPTY_DISK -> restartWithDisk(target, new InMemoryDisk(), durationNanos);
       case OLD_DISK -> {
-        InMemoryDisk oldDisk = oldDisksByAddress.remove(victim.getAddress());
+        InMemoryDisk oldDisk = oldDisksByAddress.remove(target.getAddress());
         if (oldDisk == null) {
           return false;
         }
-        restartWithDisk(victim, oldDisk, durationNanos);
+        restartWithDisk(target, oldDisk, durationNanos);
       }
       case CORRUPT_LOG, CORRUPT_SEGMENT, CORRUPT_OPEN_SEGMENT -> {
-        return corruptFile(fault, victim, durationNanos);
+        return corruptFile(fault, target, durationNanos);
       }
     }
     return true;
@@ -139,10 +139,10 @@ final class FaultInjector {
     endNanos = Math.max(endNanos, events.getNowNanos() + durationNanos);
   }
 
-  private void isolate(SimulatedMachine victim, long durationNanos) {
+  private void isolate(SimulatedMachine target, long durationNanos) {
     List<String> nodes = cluster.getMachines().stream().map(SimulatedMachine::getAddress).toList();
-    dropMessages(List.of(victim.getAddress()), nodes, durationNanos);
-    dropMessages(nodes, List.of(victim.getAddress()), durationNanos);
+    dropMessages(List.of(target.getAddress()), nodes, durationNanos);
+    dropMessages(nodes, List.of(target.getAddress()), durationNanos);
   }
 
   /** Separates two random sets of processes. Those in neither set reach both. */
@@ -199,22 +199,22 @@ final class FaultInjector {
     extendEnd(durationNanos + MAX_LATE_DELIVERY_NANOS);
   }
 
-  private void fillDisk(SimulatedMachine victim, long durationNanos) {
-    InMemoryDisk disk = victim.getDisk();
+  private void fillDisk(SimulatedMachine target, long durationNanos) {
+    InMemoryDisk disk = target.getDisk();
     long usedBytes = disk.list().stream().mapToLong(disk::getSize).sum();
     // With capacityBytes=0, another program takes whatever space the node frees.
     disk.setCapacityBytes(random.nextInt(4) == 0 ? 0 : usedBytes + random.nextInt(2000));
-    events.schedule(durationNanos, () -> victim.getDisk().setCapacityBytes(Long.MAX_VALUE));
+    events.schedule(durationNanos, () -> target.getDisk().setCapacityBytes(Long.MAX_VALUE));
   }
 
   private static void restartWithDisk(
-      SimulatedMachine victim, InMemoryDisk disk, long downtimeNanos) {
-    victim.crash(downtimeNanos, /* isPowerLoss= */ false);
-    victim.replaceDisk(disk);
+      SimulatedMachine target, InMemoryDisk disk, long downtimeNanos) {
+    target.crash(downtimeNanos, /* isPowerLoss= */ false);
+    target.replaceDisk(disk);
   }
 
-  private boolean corruptFile(Fault fault, SimulatedMachine victim, long downtimeNanos) {
-    InMemoryDisk disk = victim.getDisk();
+  private boolean corruptFile(Fault fault, SimulatedMachine target, long downtimeNanos) {
+    InMemoryDisk disk = target.getDisk();
     String suffix = fault == Fault.CORRUPT_LOG ? ".log" : ".seg";
     List<String> names =
         disk.list().stream()
@@ -225,15 +225,15 @@ final class FaultInjector {
     }
     String name = events.choose(names);
     if (fault == Fault.CORRUPT_OPEN_SEGMENT) {
-      victim.corruptOpenSegment(name);
+      target.corruptOpenSegment(name);
       return true;
     }
     int offset = random.nextInt((int) disk.getSize(name));
     environment.trace("file=" + name + " offset=" + offset);
     if (fault == Fault.CORRUPT_LOG) {
-      restartWithDisk(victim, disk, downtimeNanos);
+      restartWithDisk(target, disk, downtimeNanos);
     } else {
-      victim.crash(downtimeNanos, /* isPowerLoss= */ false);
+      target.crash(downtimeNanos, /* isPowerLoss= */ false);
     }
     disk.corruptByte(name, offset);
     return true;

@@ -96,14 +96,14 @@ final class MajorityOutage {
     SimulatedCluster cluster = simulation.cluster;
     Map<Long, Placement> placements = cluster.getPlacements();
     var voters = new ArrayList<>(cluster.getVoters(requireNonNull(placements.get(groupId))));
-    List<SimulatedMachine> victims = voters.subList(0, voters.size() / 2 + 1);
-    // Half of the runs look for victims that stop no other group.
+    List<SimulatedMachine> targets = voters.subList(0, voters.size() / 2 + 1);
+    // Half of the runs look for targets that stop no other group.
     int attemptCount = simulation.events.getRandom().nextBoolean() ? 1 : 20;
     for (int attempt = 0; attempt < attemptCount && lostGroupIds.size() != 1; attempt++) {
       Collections.shuffle(voters, simulation.events.getRandom());
       lostGroupIds.clear();
       for (Placement placement : placements.values()) {
-        long lostCount = cluster.getVoters(placement).stream().filter(victims::contains).count();
+        long lostCount = cluster.getVoters(placement).stream().filter(targets::contains).count();
         if (2 * lostCount >= placement.voterNodeIds().length) {
           lostGroupIds.add(placement.groupId());
         }
@@ -111,8 +111,8 @@ final class MajorityOutage {
     }
     simulation.environment.trace("lostGroupIds=" + lostGroupIds);
     List<Fault> faults = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE);
-    victims.forEach(
-        victim -> simulation.faults.inject(simulation.events.choose(faults), victim, OUTAGE_NANOS));
+    targets.forEach(
+        target -> simulation.faults.inject(simulation.events.choose(faults), target, OUTAGE_NANOS));
   }
 
   private void checkSearch(Query query, @Nullable SearchResult result) {

@@ -174,17 +174,17 @@ final class RandomFaultScripts {
    * Restores an old disk while the other nodes are up. A rollback that no reachable node has
    * witnessed is the double fault that the guarantees exclude.
    */
-  private static void restoreOldDisk(Simulation simulation, SimulatedMachine victim) {
+  private static void restoreOldDisk(Simulation simulation, SimulatedMachine target) {
     EventQueue events = simulation.events;
-    simulation.faults.saveDisk(victim);
+    simulation.faults.saveDisk(target);
     events.runFor(events.draw(FAULT_INTERVAL));
     if (simulation.faults.getEndNanos() + WITNESS_NANOS > events.getNowNanos()) {
       simulation.faults.waitUntilEnded();
       events.runFor(WITNESS_NANOS);
     }
-    simulation.faults.inject(Fault.OLD_DISK, victim, events.draw(FAULT_DURATION));
+    simulation.faults.inject(Fault.OLD_DISK, target, events.draw(FAULT_DURATION));
     simulation.faults.waitUntilEnded();
-    events.runUntil(victim::isReady, 2 * WITNESS_NANOS);
+    events.runUntil(target::isReady, 2 * WITNESS_NANOS);
   }
 
   private static void injectFaults(Simulation simulation, List<Fault> faults) {
@@ -194,16 +194,16 @@ final class RandomFaultScripts {
     long endNanos = events.getNowNanos() + events.draw(PHASE_DURATION);
     while (events.getNowNanos() < endNanos) {
       Fault fault = events.choose(faults);
-      SimulatedMachine victim = simulation.cluster.chooseMachine();
+      SimulatedMachine target = simulation.cluster.chooseMachine();
       if (fault == Fault.OLD_DISK) {
-        restoreOldDisk(simulation, victim);
+        restoreOldDisk(simulation, target);
         continue;
       }
       events.runFor(events.draw(FAULT_INTERVAL));
       // The fault interrupts requests in flight.
       simulation.workload.sendBurst(8);
       events.runFor(events.getRandom().nextLong(MILLISECONDS.toNanos(20)));
-      simulation.faults.inject(fault, victim, events.draw(FAULT_DURATION));
+      simulation.faults.inject(fault, target, events.draw(FAULT_DURATION));
     }
   }
 }

@@ -259,7 +259,7 @@ final class RebalancingScripts {
     EventQueue events = simulation.events;
     SimulatedMachine leader = simulation.cluster.findLeader(groupId);
     List<SimulatedMachine> machines = simulation.cluster.getMachines();
-    List<SimulatedMachine> victims =
+    List<SimulatedMachine> targets =
         switch (events.getRandom().nextInt(6)) {
           case 0 -> machines;
           case 1 -> machines.stream().filter(each -> each.findReplica(groupId) != null).toList();
@@ -267,7 +267,7 @@ final class RebalancingScripts {
           default -> List.of(observer);
         };
     Fault fault = events.choose(CRASHES);
-    victims.forEach(victim -> simulation.faults.inject(fault, victim, events.draw(FAULT_DURATION)));
+    targets.forEach(target -> simulation.faults.inject(fault, target, events.draw(FAULT_DURATION)));
   }
 
   private static long getWalBytes(InMemoryDisk disk) {

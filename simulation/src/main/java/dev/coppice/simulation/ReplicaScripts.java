@@ -31,19 +31,19 @@ final class ReplicaScripts {
     events.runFor(events.draw(ORDER_INTERVAL));
     Placement cell = events.choose(simulation.cluster.getCellPlacements());
     SimulatedMachine leader = simulation.cluster.findLeader(cell.groupId());
-    SimulatedMachine victim =
+    SimulatedMachine target =
         leader != null && events.getRandom().nextBoolean()
             ? leader
             : events.choose(simulation.cluster.getVoters(cell));
-    simulation.workload.readAllFrom(victim);
+    simulation.workload.readAllFrom(target);
     events.runFor(MILLISECONDS.toNanos(30));
     long durationNanos = events.draw(ABSENCE_DURATION);
-    simulation.faults.inject(Fault.ISOLATION, victim, durationNanos);
+    simulation.faults.inject(Fault.ISOLATION, target, durationNanos);
     if (events.getRandom().nextBoolean()) {
-      simulation.faults.inject(Fault.PAUSE, victim, events.getRandom().nextLong(durationNanos));
+      simulation.faults.inject(Fault.PAUSE, target, events.getRandom().nextLong(durationNanos));
     }
     simulation.operator.start(HANDOFF_ORDERS, ORDER_INTERVAL);
-    readUntilFaultsEnd(simulation, victim);
+    readUntilFaultsEnd(simulation, target);
   }
 
   /** Delays what each node receives from the others, in turn, and reads from it after writes. */
@@ -51,31 +51,31 @@ final class ReplicaScripts {
     EventQueue events = simulation.events;
     simulation.workload.start(BURST_INTERVAL);
     simulation.operator.start(List.of(Order.values()), ORDER_INTERVAL);
-    for (SimulatedMachine victim : simulation.cluster.getMachines()) {
+    for (SimulatedMachine target : simulation.cluster.getMachines()) {
       long delayNanos = events.draw(LINK_DELAY);
       simulation.faults.addRule(
           (_, destination, type) ->
-              destination.equals(victim.getAddress()) && type.equals("RaftBatch") ? delayNanos : 0,
+              destination.equals(target.getAddress()) && type.equals("RaftBatch") ? delayNanos : 0,
           2 * delayNanos);
       simulation.workload.sendBurst(12);
-      readUntilFaultsEnd(simulation, victim);
+      readUntilFaultsEnd(simulation, target);
     }
   }
 
   /** Deletes, compacts and splits while a node is down. It must not revive a point. */
   static void restartStaleReplica(Simulation simulation) {
     EventQueue events = simulation.events;
-    SimulatedMachine victim = simulation.cluster.chooseMachine();
+    SimulatedMachine target = simulation.cluster.chooseMachine();
     events.runFor(events.draw(ORDER_INTERVAL));
-    simulation.faults.inject(Fault.KILL, victim, events.draw(ABSENCE_DURATION));
+    simulation.faults.inject(Fault.KILL, target, events.draw(ABSENCE_DURATION));
     simulation.workload.deleteHalf();
     simulation.operator.start(HANDOFF_ORDERS, ORDER_INTERVAL);
     simulation.faults.waitUntilEnded();
-    events.runUntil(victim::isReady, SECONDS.toNanos(5));
-    simulation.workload.readAllFrom(victim);
+    events.runUntil(target::isReady, SECONDS.toNanos(5));
+    simulation.workload.readAllFrom(target);
     simulation.operator.sendOrder(Order.TRANSFER_LEADER);
     events.runFor(events.draw(READ_INTERVAL));
-    simulation.workload.readAllFrom(victim);
+    simulation.workload.readAllFrom(target);
   }
 
   /**
@@ -89,16 +89,16 @@ final class ReplicaScripts {
     Placement cell = events.choose(simulation.cluster.getCellPlacements());
     var voters = new ArrayList<>(simulation.cluster.getVoters(cell));
     Collections.shuffle(voters, events.getRandom());
-    SimulatedMachine victim = voters.get(0);
+    SimulatedMachine target = voters.get(0);
     SimulatedMachine lagging = voters.get(1);
     String witnessAddress = voters.get(2).getAddress();
 
-    simulation.faults.saveDisk(victim);
+    simulation.faults.saveDisk(target);
     simulation.faults.inject(Fault.ISOLATION, lagging, MILLISECONDS.toNanos(2500));
     simulation.workload.upsertAll();
     events.runFor(MILLISECONDS.toNanos(2450));
     simulation.faults.inject(
-        events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK)), victim, MILLISECONDS.toNanos(50));
+        events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK)), target, MILLISECONDS.toNanos(50));
     simulation.faults.addRule(
         (source, destination, type) ->
             type.equals("RaftBatch")

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 
 /**
  * What happens between the start of a cluster and its recovery. Each script describes a kind of
- * failure, and leaves its victims, timing and traffic to the seed.
+ * failure, and leaves its targets, timing and traffic to the seed.
  */
 @SuppressWarnings("ImmutableEnumChecker") // The scripts are static methods and the sets are fixed.
 enum Scenario {

@@ -14,7 +14,7 @@ final class RollbackWitnessTest {
   private static final long DOWNTIME_NANOS = MILLISECONDS.toNanos(100);
 
   private Simulation simulation;
-  private SimulatedMachine victim;
+  private SimulatedMachine target;
   private SimulatedMachine witness;
   private SimulatedMachine other;
 
@@ -22,27 +22,27 @@ final class RollbackWitnessTest {
   @ValueSource(ints = {0, 1, 2})
   void oldDiskNeverBecomesReady(int seed) {
     startCluster(seed);
-    long oldNodeId = victim.getNodeId();
-    simulation.faults.saveDisk(victim);
+    long oldNodeId = target.getNodeId();
+    simulation.faults.saveDisk(target);
     writePoints();
-    simulation.faults.inject(Fault.OLD_DISK, victim, DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.OLD_DISK, target, DOWNTIME_NANOS);
 
-    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(5))).isTrue();
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(5))).isTrue();
     assertThat(getDetectionCount()).isOne();
-    assertThat(victim.getNodeId()).isNotEqualTo(oldNodeId);
+    assertThat(target.getNodeId()).isNotEqualTo(oldNodeId);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void intactDiskKeepsItsIdentityAfterPowerLoss(int seed) {
     startCluster(seed);
-    long nodeId = victim.getNodeId();
+    long nodeId = target.getNodeId();
     for (int round = 0; round < 10; round++) {
       simulation.workload.upsertAll();
       simulation.events.runFor(MILLISECONDS.toNanos(5L * round));
-      simulation.faults.inject(Fault.POWER_LOSS, victim, DOWNTIME_NANOS);
-      assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(5))).isTrue();
-      assertThat(victim.getNodeId()).isEqualTo(nodeId);
+      simulation.faults.inject(Fault.POWER_LOSS, target, DOWNTIME_NANOS);
+      assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(5))).isTrue();
+      assertThat(target.getNodeId()).isEqualTo(nodeId);
     }
   }
 
@@ -50,14 +50,14 @@ final class RollbackWitnessTest {
   @ValueSource(ints = {0, 1, 2})
   void witnessesRememberAcrossTheirOwnPowerLoss(int seed) {
     startCluster(seed);
-    simulation.faults.saveDisk(victim);
+    simulation.faults.saveDisk(target);
     writePoints();
     simulation.events.runFor(SECONDS.toNanos(1));
-    simulation.faults.inject(Fault.OLD_DISK, victim, 5 * DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.OLD_DISK, target, 5 * DOWNTIME_NANOS);
     simulation.faults.inject(Fault.POWER_LOSS, witness, DOWNTIME_NANOS);
     simulation.faults.inject(Fault.POWER_LOSS, other, DOWNTIME_NANOS);
 
-    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(5))).isTrue();
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(5))).isTrue();
     assertThat(getDetectionCount()).isOne();
   }
 
@@ -65,19 +65,19 @@ final class RollbackWitnessTest {
   @ValueSource(ints = {0, 1, 2})
   void restartedNodeWaitsWhileNoPeerAnswers(int seed) {
     startCluster(seed);
-    simulation.faults.inject(Fault.ISOLATION, victim, SECONDS.toNanos(10));
-    simulation.faults.inject(Fault.KILL, victim, DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.ISOLATION, target, SECONDS.toNanos(10));
+    simulation.faults.inject(Fault.KILL, target, DOWNTIME_NANOS);
 
-    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(9))).isFalse();
-    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(3))).isTrue();
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(9))).isFalse();
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(3))).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void silentWitnessRejectsOldDiskWhenItReturns(int seed) {
     startCluster(seed);
-    long oldNodeId = victim.getNodeId();
-    // The other node sees nothing newer than the copy, and later forms no majority with the victim.
+    long oldNodeId = target.getNodeId();
+    // The other node sees nothing newer than the copy, and later forms no majority with the target.
     simulation.faults.inject(Fault.ISOLATION, other, SECONDS.toNanos(3));
     simulation.faults.addRule(
         (source, destination, type) ->
@@ -86,17 +86,17 @@ final class RollbackWitnessTest {
                 : 0,
         SECONDS.toNanos(20));
     simulation.events.runFor(DOWNTIME_NANOS);
-    simulation.faults.saveDisk(victim);
+    simulation.faults.saveDisk(target);
     simulation.workload.upsertAll();
     simulation.events.runFor(MILLISECONDS.toNanos(2900));
     simulation.faults.addRule(
         (_, _, type) -> type.equals("NodeReport") ? Rule.DROP : 0, SECONDS.toNanos(15));
-    simulation.faults.inject(Fault.OLD_DISK, victim, DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.OLD_DISK, target, DOWNTIME_NANOS);
     simulation.faults.inject(Fault.ISOLATION, witness, SECONDS.toNanos(5));
 
-    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(1))).isFalse();
-    assertThat(simulation.events.runUntil(victim::isReady, SECONDS.toNanos(2))).isTrue();
-    assertThat(victim.getNodeId()).isEqualTo(oldNodeId);
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(1))).isFalse();
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(2))).isTrue();
+    assertThat(target.getNodeId()).isEqualTo(oldNodeId);
     // The question to the witness has expired by the time it returns, so it must object unasked.
     assertThat(simulation.events.runUntil(() -> getDetectionCount() == 1, SECONDS.toNanos(10)))
         .isTrue();
@@ -110,7 +110,7 @@ final class RollbackWitnessTest {
     } while (simulation.cluster.getMachines().size() != 3);
     writePoints();
     simulation.convergence.waitUntilConverged();
-    victim = simulation.cluster.getMachines().get(seed);
+    target = simulation.cluster.getMachines().get(seed);
     witness = simulation.cluster.getMachines().get((seed + 1) % 3);
     other = simulation.cluster.getMachines().get((seed + 2) % 3);
   }
