@@ -32,7 +32,7 @@ On overloaded `photos`, 4 nodes answered 2,820 queries/s without affinity, 3,320
 | Limit | Cells | Cells visited | `drives` queries/s per core | Import, points/s |
 |---|---|---|---|---|
 | 30,000 | 47 | 2.29 | 3,875 | 38,000 |
-| 130,000 | 12 | 1.05 | 4,625 to 11,040 | 36,000 to 66,000 |
+| 130,000 | 12 | 1.05 | 4,625 to 11,250 | 36,000 to 66,000 |
 | 500,000 | 3 | 1.02 | 10,250 | 30,000 |
 
 Cells smaller than a cluster multiply the scans. Larger ones gain nothing measurable and take longer to copy, so the default
