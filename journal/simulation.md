@@ -26,6 +26,11 @@ not measured alone. Passing messages by reference would save another 20%, but wo
 Most bugs below were found by new *checks*, not by new faults: that no request fails while every group has a majority, and
 that the cluster converges. The first simulator accepted any error during a fault.
 
+Seeds 100,000 to 199,999 had one failure at 4c9241c (the last row below), and none at 4096585 with the last two fixes. With
+JaCoCo, 3,000 earlier seeds covered 92% to 100% of the lines of Raft, RPC and each protocol package of the server, except the
+directory's status report. The gaps led to `BULK_IMPORT`, graceful stops and shed queries. Exports, and splits for query load,
+were not reached.
+
 ## Bugs found
 
 | Scenario | Symptom | Cause | Fix |
