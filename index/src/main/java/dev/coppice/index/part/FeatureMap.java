@@ -18,6 +18,11 @@ public record FeatureMap(
   /** Creates a map from row-major orthonormal {@code axes}, which may be empty. */
   public static FeatureMap create(
       float[] centroid, double scale, float[] axes, float meanResidual) {
+    if (centroid.length == 0 || axes.length % centroid.length != 0) {
+      throw new IllegalArgumentException(
+          "axes.length=%d is not a multiple of centroid.length=%d"
+              .formatted(axes.length, centroid.length));
+    }
     int axisCount = axes.length / centroid.length;
     float[] columns = Matrices.transpose(axes, axisCount, centroid.length);
     return new FeatureMap(centroid, scale, axisCount, columns, meanResidual);
