@@ -31,6 +31,11 @@ JaCoCo, 3,000 earlier seeds covered 92% to 100% of the lines of Raft, RPC and ea
 directory's status report. The gaps led to `BULK_IMPORT`, graceful stops and shed queries. Exports, and splits for query load,
 were not reached.
 
+Seeds 200,000 to 259,999 at 72f06ac had three failures. In 235,072 the final comparison of replicas was wrong: it routed with
+the node's map, which can be ahead of the replica. It now uses the cell's own paths, and the seed passes. Seeds 213,704
+(`FULL_DISK`) and 250,031 (`CUT_LINKS`) are **open**: on three nodes with one impaired, an intent stayed open for 3 s and the
+next write to its id was refused.
+
 ## Bugs found
 
 | Scenario | Symptom | Cause | Fix |

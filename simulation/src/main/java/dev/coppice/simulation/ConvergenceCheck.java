@@ -84,7 +84,11 @@ final class ConvergenceCheck {
   }
 
   private void checkPoints(SimulatedMachine machine, Replica replica) {
-    RoutingTree tree = machine.getNode().getContext().map().getTree();
+    // The node's map may already hold a refinement that this replica has not applied.
+    var tree = new RoutingTree(environment.parameters().settings().dimension());
+    if (replica.getMachine() instanceof Cell cell) {
+      tree.merge(cell.getRegions().pathNodes());
+    }
     PointStore store = replica.getMachine().getStores().getFirst();
     long expectedRowCount = 0;
     for (Map.Entry<Long, float[]> point : workload.getVectorsById().entrySet()) {
