@@ -77,10 +77,6 @@ public final class LocalCluster implements Closeable {
     return ClusterFiles.readOptions(directory);
   }
 
-  public LocalClusterOptions getOptions() {
-    return options;
-  }
-
   public LocalNode getNode(int index) {
     return nodes.get(index);
   }
