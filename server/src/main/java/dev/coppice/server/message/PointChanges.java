@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * all insertions before all removals is always right.
  */
 public record PointChanges(List<Insertion> insertions, List<Removal> removals) {
-  /** A new row. A leaf id denotes one region for ever, so the cell need not route the vector. */
+  /** A new row. A leaf id's region never shrinks, so the cell need not route the vector. */
   public record Insertion(long id, long version, long leafId, float[] vector) {}
 
   /** The removal of a row; {@code departure} is null for a delete or a move within the leaf. */
