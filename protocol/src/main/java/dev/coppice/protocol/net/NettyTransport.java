@@ -54,7 +54,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final SequencedSet<InboundSession> unauthenticatedSessions = new LinkedHashSet<>();
   private final List<Channel> serverChannels = new ArrayList<>();
   private volatile @Nullable Listener listener;
-  private long droppedEnvelopeCount;
   private boolean isClosed;
 
   public NettyTransport(EventLoop loop, MessageCodec codec, TransportSecurity security) {
@@ -154,14 +153,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   /**
-   * Returns how many envelopes were not sent: the queue was full, the peer unreachable or the frame
-   * too large.
-   */
-  public long getDroppedEnvelopeCount() {
-    return droppedEnvelopeCount;
-  }
-
-  /**
    * Writes what is queued, as far as the sockets take it, and closes them. The listener hears
    * nothing more.
    */
@@ -209,10 +200,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   void endHandshake(InboundSession session) {
     unauthenticatedSessions.remove(session);
-  }
-
-  void countDroppedEnvelope() {
-    droppedEnvelopeCount++;
   }
 
   /** Clients and nodes have separate budgets, so that clients cannot stop replication. */

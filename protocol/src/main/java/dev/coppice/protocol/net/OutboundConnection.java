@@ -40,7 +40,6 @@ final class OutboundConnection implements Connection {
     if (session != null) {
       session.send(envelope);
     } else if (isReportPending || transport.isClosed() || loop.nanoTime() < nextAttemptNanos) {
-      transport.countDroppedEnvelope();
       scheduleReport();
     } else {
       var newSession = new OutboundSession(transport, this);

@@ -111,7 +111,6 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   final void enqueue(Envelope envelope) {
     loop.checkOwnerThread();
     if (isEnded() || getQueuedBytes() >= transport.getLimits().maxQueuedBytes()) {
-      transport.countDroppedEnvelope();
       return;
     }
     if (output == null) {
@@ -148,7 +147,6 @@ abstract class Session extends ChannelInboundHandlerAdapter {
                 length,
                 transport.getLimits().maxFrameBytes());
     LOGGER.error("Cannot send to {}: {}", getConnection(), message);
-    transport.countDroppedEnvelope();
     var reply =
         new Envelope(
             envelope.requestId(), true, 0, 0, new ErrorReply(ErrorCode.TOO_LARGE, message));

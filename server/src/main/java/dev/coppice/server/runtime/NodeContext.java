@@ -46,15 +46,4 @@ public record NodeContext(
       synchronizer.refresh(null);
     }
   }
-
-  /** Runs {@code work}, which has no result, in the background, then {@code onDone}. */
-  public void runInBackground(Runnable work, Runnable onDone) {
-    workers.submit(
-        Workers.Lane.BACKGROUND,
-        () -> {
-          work.run();
-          return true;
-        },
-        _ -> onDone.run());
-  }
 }

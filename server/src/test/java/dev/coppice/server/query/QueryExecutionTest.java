@@ -16,11 +16,8 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.NodeTuning;
-import dev.coppice.server.runtime.Workers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -127,7 +124,7 @@ class QueryExecutionTest {
     return new NodeContext(
         0,
         cluster.scheduler,
-        new InlineWorkers(),
+        cluster.scheduler,
         rpc,
         cluster.map,
         synchronizer,
@@ -135,32 +132,5 @@ class QueryExecutionTest {
         new SegmentCatalog(new InMemorySegmentStorage()),
         NodeTuning.createDefault(),
         new Counters());
-  }
-
-  private static final class InlineWorkers implements Workers {
-    @Override
-    public <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone) {
-      onDone.accept(work.get());
-    }
-
-    @Override
-    public int getParallelism(Lane lane) {
-      return 1;
-    }
-
-    @Override
-    public int getCoreCount() {
-      return 1;
-    }
-
-    @Override
-    public long getProcessCpuNanos() {
-      return 0;
-    }
-
-    @Override
-    public long readWorkClockNanos(long vectorCount) {
-      return 0;
-    }
   }
 }
