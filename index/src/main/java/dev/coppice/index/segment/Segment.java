@@ -75,6 +75,11 @@ public final class Segment implements RowSource {
     for (int index = 0; index < file.get(INT, SegmentLayout.PART_COUNT_OFFSET); index++) {
       ByteBuffer buffer = file.asSlice(offset).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
       PartModel model = PartModelCodec.readModel(layout.formatVersion(), buffer);
+      if (model.featureMap().centroid().length != dimension) {
+        throw new IllegalArgumentException(
+            "part %d has dimension=%d, expected %d"
+                .formatted(index, model.featureMap().centroid().length, dimension));
+      }
       offset = SegmentLayout.alignOffset(offset + buffer.position());
       MemorySegment boxes = file.asSlice(offset, model.getBoxBytes());
       MemorySegment codes = file.asSlice(offset + boxes.byteSize(), model.getCodeBytes());
