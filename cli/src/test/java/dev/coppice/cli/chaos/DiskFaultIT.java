@@ -102,6 +102,7 @@ class DiskFaultIT {
     assertThat(nodeId).isNotEqualTo(emptiedNodeId);
     assertServesWithoutAnotherNode();
 
+    awaitCheckpointedSegment();
     damagedNode.kill();
     long corruptionMillis = System.currentTimeMillis();
     for (Path segment : DiskDamage.listStoreFiles(damagedNode.getDataDirectory(), ".seg")) {
@@ -155,6 +156,17 @@ class DiskFaultIT {
     assertThat(fixture.recorder.search(Query.create(new float[DIMENSION], 2 * POINT_COUNT)))
         .isInstanceOf(Search.class);
     assertThat(fixture.recorder.exportPoints()).isInstanceOf(Export.class);
+  }
+
+  /**
+   * A replica that caught up from the log has no segment at first, and a restart reads one only if
+   * a checkpoint names it, which happens 2 s after the flush.
+   */
+  private static void awaitCheckpointedSegment() throws Exception {
+    while (DiskDamage.listStoreFiles(damagedNode.getDataDirectory(), ".seg").isEmpty()) {
+      Thread.sleep(100);
+    }
+    Thread.sleep(5000);
   }
 
   private static NodeStats getStats() {
