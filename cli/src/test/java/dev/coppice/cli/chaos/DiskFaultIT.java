@@ -93,7 +93,7 @@ class DiskFaultIT {
     assertServesWithoutAnotherNode();
   }
 
-  /** One test, because only a replica that was copied is certain to depend on its segment files. */
+  /** One test, so that the corruption hits a replica that has just been rebuilt. */
   @Test
   void emptyDiskAndThenCorruptSegmentsAreRepairedFromPeers() throws Exception {
     long emptiedNodeId = getStats().nodeId();
