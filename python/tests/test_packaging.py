@@ -1,11 +1,14 @@
 """Installs the package as users do, with the build tools and dependencies already present."""
 
+import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 
-from local_cluster import REPOSITORY
+import urllib3
+
+from local_cluster import LAUNCHER, REPOSITORY, LocalCluster
 
 PIP = (sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check")
 OFFLINE_OPTIONS = ("--no-deps", "--no-index", "--no-build-isolation")
@@ -35,3 +38,15 @@ def test_installs_from_git_url(tmp_path: Path) -> None:
     for arguments in (["init", "-q"], ["add", "."], ["commit", "-qm", "Add the package"]):
         subprocess.run(git + arguments, check=True)
     assert_installs(f"git+{repository.as_uri()}#subdirectory=python", tmp_path / "packages")
+
+
+def test_every_part_has_the_version_of_the_pom(cluster: LocalCluster) -> None:
+    def find_first(pattern: str, file_name: str) -> str:
+        return str(re.findall(pattern, (REPOSITORY / file_name).read_text(), re.MULTILINE)[0])
+
+    version = find_first("<revision>(.*)</revision>", "pom.xml")
+    assert find_first('^version = "(.*)"', "python/pyproject.toml") == version
+    assert find_first("^## (.*)", "CHANGELOG.md") == version
+    assert find_first("<version>(.*)</version>", "docs/java-client.md") == version
+    assert subprocess.check_output([LAUNCHER, "--version"], text=True) == f"coppice {version}\n"
+    assert urllib3.request("GET", cluster.get_url() + "/openapi.json").json()["info"]["version"] == version
