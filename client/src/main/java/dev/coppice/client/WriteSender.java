@@ -3,6 +3,7 @@ package dev.coppice.client;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
@@ -35,6 +36,7 @@ final class WriteSender {
     this.scheduler = scheduler;
     this.settings = settings;
     this.caller = caller;
+    caller.setRelayWrapper(WriteRequest.class, RelayedWrite::new);
     clientId =
         new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong()).toString();
   }

@@ -13,6 +13,7 @@ import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.GetRequest;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.StatsReply;
 import dev.coppice.protocol.message.ClientMessage.StatsRequest;
@@ -103,9 +104,7 @@ final class NodeServices implements GroupFactory {
     reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(loadMeter::getLoad);
-    context
-        .caller()
-        .setRelayWrapper((nodeId, request) -> new RelayRequest(nodeId, (LeaderRequest) request));
+    context.caller().setRelayWrapper(LeaderRequest.class, RelayRequest::new);
     context.rpc().setDisconnectListener(replicas::onPeerDisconnected);
     context
         .map()
@@ -171,6 +170,8 @@ final class NodeServices implements GroupFactory {
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case RelayRequest relay ->
           context.caller().relayRequest(relay.nodeId(), relay.request(), request);
+      case RelayedWrite relayed ->
+          context.caller().relayRequest(relayed.nodeId(), relayed.write(), request);
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
       case GetRequest get -> shardReader.getPoint(get, request);
       case ExportRequest export -> shardReader.exportPage(export, request);

@@ -8,6 +8,7 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.CoppiceException;
@@ -27,7 +28,7 @@ final class RequestValidator {
   static void checkPermission(Message message, Role role) {
     Role required =
         switch (message) {
-          case WriteRequest _, PartitionRequest _ -> Role.READ_WRITE;
+          case WriteRequest _, RelayedWrite _, PartitionRequest _ -> Role.READ_WRITE;
           case DrainRequest _ -> Role.ADMIN;
           case ClientMessage _ -> Role.READ_ONLY;
           default -> Role.NODE;
@@ -47,6 +48,7 @@ final class RequestValidator {
         Limits.checkTimeout(search.timeoutMillis());
       }
       case WriteRequest write -> checkWrite(write, settings);
+      case RelayedWrite relayed -> checkWrite(relayed.write(), settings);
       case ExportRequest export
           when export.shardIndex() < 0 || export.shardIndex() >= settings.shardCount() ->
           throw Limits.createInvalidArgument(

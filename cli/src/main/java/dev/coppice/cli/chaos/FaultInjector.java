@@ -61,7 +61,7 @@ final class FaultInjector {
       }
       case ISOLATE -> {
         if (random.nextBoolean()) {
-          others.add(cluster.getNodes().size());
+          others.add(network.getClientEndpoint());
         }
         yield blockLinks(nodes, others, true);
       }
@@ -73,6 +73,7 @@ final class FaultInjector {
         Collections.shuffle(others, random);
         yield blockLinks(nodes, others.subList(0, random.nextInt(1, others.size())), true);
       }
+      case CLIENT_PARTITION -> blockLinks(nodes, List.of(network.getClientEndpoint()), true);
       case PARTITION -> blockLinks(nodes, others, true);
       case FULL_DISK -> {
         node.setDiskFull(true);

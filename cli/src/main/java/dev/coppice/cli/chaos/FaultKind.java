@@ -14,6 +14,8 @@ public enum FaultKind {
   ONE_WAY(Scope.NODE),
   /** No traffic between the node and some of the other nodes. */
   PARTIAL_PARTITION(Scope.NODE),
+  /** No traffic between the node and the clients. */
+  CLIENT_PARTITION(Scope.NODE),
   /** Every write to a file fails. */
   FULL_DISK(Scope.NODE),
   /** A restart without files. */

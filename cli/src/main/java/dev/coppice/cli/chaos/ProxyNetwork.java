@@ -54,6 +54,10 @@ final class ProxyNetwork implements Closeable {
     }
   }
 
+  int getClientEndpoint() {
+    return nodeCount;
+  }
+
   /** Returns the address to which {@code endpoint} must resolve {@code localhost}. */
   String getProxyHost(int endpoint) {
     return "127.0.0." + (endpoint == nodeCount ? 1 : endpoint + 2);

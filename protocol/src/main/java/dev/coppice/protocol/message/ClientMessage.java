@@ -126,6 +126,9 @@ public sealed interface ClientMessage extends Message {
       int timeoutMillis)
       implements ClientMessage {}
 
+  /** Asks the receiver to pass {@code write} to a node that the client cannot reach. */
+  record RelayedWrite(long nodeId, WriteRequest write) implements ClientMessage {}
+
   /** The outcome of a write. Ids in neither array are acknowledged. */
   record WriteReply(long[] refusedIds, long[] unknownIds, String reason) implements ClientMessage {}
 

@@ -1,9 +1,12 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls Raft groups by id. It finds their nodes in the map, and repairs the map on a redirect. */
 public final class GroupCaller {
+  private static final long RELAY_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
   /**
    * The end of a call.
@@ -36,7 +40,7 @@ public final class GroupCaller {
   final Long2LongMap leaderHints = new Long2LongOpenHashMap();
   final HedgePolicy hedgePolicy = new HedgePolicy();
   final ReplicaSelector selector;
-  @Nullable BiFunction<Long, Message, Message> relayWrapper;
+  private BiFunction<Long, Message, @Nullable Message> relayWrapper = (_, _) -> null;
 
   public GroupCaller(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
@@ -69,14 +73,21 @@ public final class GroupCaller {
     new ReplicaCall(this, groupId, preference, createRequest, deadlineNanos, onDone).start();
   }
 
-  /** Sets the function that asks for a request to be relayed to a node id. Clients have none. */
-  public void setRelayWrapper(BiFunction<Long, Message, Message> relayWrapper) {
-    this.relayWrapper = relayWrapper;
+  /**
+   * Lets {@link #callLeader} relay the requests of {@code type}. {@code wrapper} creates the
+   * message that asks a node to pass a request to a node id.
+   */
+  public <T extends Message> void setRelayWrapper(
+      Class<T> type, BiFunction<Long, T, Message> wrapper) {
+    relayWrapper =
+        (nodeId, request) ->
+            type.isInstance(request) ? wrapper.apply(nodeId, type.cast(request)) : null;
   }
 
   /**
-   * Sends {@code message} once to a node, and answers {@code request} with its reply, or with an
-   * empty redirect unless that node is connected and responsive.
+   * Sends {@code message} once to a node, and answers {@code request} with its reply. If the node
+   * does not answer a ping first, the reply is an empty redirect: most unreachable nodes are down,
+   * and a message to one would delay the caller and leave its outcome unknown.
    */
   public void relayRequest(long nodeId, Message message, Request request) {
     String address = map.getAddress(nodeId);
@@ -84,6 +95,20 @@ public final class GroupCaller {
       request.reply(new RedirectReply(0, null));
       return;
     }
+    rpc.call(
+        address,
+        new PingRequest(),
+        RELAY_PING_TIMEOUT_NANOS,
+        reply -> {
+          if (reply instanceof NoReply) {
+            request.reply(new RedirectReply(0, null));
+          } else {
+            forwardMessage(address, message, request);
+          }
+        });
+  }
+
+  private void forwardMessage(String address, Message message, Request request) {
     rpc.call(
         address,
         message,
@@ -94,6 +119,11 @@ public final class GroupCaller {
                     ? new ErrorReply(
                         ErrorCode.OUTCOME_UNKNOWN, address + " did not answer the relay")
                     : reply));
+  }
+
+  /** Returns the message that has {@code request} relayed to a node, or null if it has none. */
+  @Nullable Message wrapForRelay(long nodeId, Message request) {
+    return relayWrapper.apply(nodeId, request);
   }
 
   /** Returns the error for a group that seems to lack a majority. */

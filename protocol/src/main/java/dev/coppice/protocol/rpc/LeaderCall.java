@@ -1,6 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A request goes only to a node that is known to be connected and responsive; others get a ping
  * first. A call to a dead group therefore ends as certainly not applied, not as unknown.
  *
- * <p>A group can be healthy while this node's links to some of its voters are cut. Every second
+ * <p>A group can be healthy while this process's links to some of its voters are cut. Every second
  * attempt for an unresponsive leader or voter therefore passes through a third node.
  */
 final class LeaderCall {
@@ -75,17 +74,9 @@ final class LeaderCall {
     }
     long hint = caller.leaderHints.get(groupId);
     boolean isHintReady = caller.isReady(hint);
-    long relayTarget =
-        isHintReady || wasLastAttemptRelayed || caller.relayWrapper == null
-            ? 0
-            : chooseRelayTarget(hint);
-    wasLastAttemptRelayed = relayTarget != 0;
-    if (relayTarget != 0) {
-      String relayAddress =
-          requireNonNullElseGet(hintSourceAddress, caller.synchronizer::chooseAnyAddress);
-      hintSourceAddress = null;
-      Message request = requireNonNull(caller.relayWrapper).apply(relayTarget, createRequest.get());
-      send(relayTarget, relayAddress, request, remainingNanos);
+    wasLastAttemptRelayed =
+        !isHintReady && !wasLastAttemptRelayed && tryRelay(hint, remainingNanos);
+    if (wasLastAttemptRelayed) {
       return;
     }
     long nodeId = isHintReady ? hint : chooseReadyVoter();
@@ -95,6 +86,19 @@ final class LeaderCall {
     } else {
       send(nodeId, address, createRequest.get(), remainingNanos);
     }
+  }
+
+  private boolean tryRelay(long hint, long remainingNanos) {
+    long nodeId = chooseRelayTarget(hint);
+    Message request = nodeId == 0 ? null : caller.wrapForRelay(nodeId, createRequest.get());
+    if (request == null) {
+      return false;
+    }
+    String relayAddress =
+        requireNonNullElseGet(hintSourceAddress, caller.synchronizer::chooseAnyAddress);
+    hintSourceAddress = null;
+    send(nodeId, relayAddress, request, remainingNanos);
+    return true;
   }
 
   private void send(long nodeId, String address, Message request, long remainingNanos) {

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.server.idshard.CellMonitor.ProbeResult;
 import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.CellWriteReply;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
@@ -22,96 +23,40 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out the intents of all shards that this node leads, in batches per cell. It retries a
- * step for as long as the shard's leader lasts, and tracks which cells can take writes.
+ * step for as long as the shard's leader lasts.
  */
 public final class CellWriter {
-  /** Whether a cell can take a write. */
-  enum Health {
-    AVAILABLE,
-    PROBING,
-    UNAVAILABLE
-  }
-
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long REROUTE_DELAY_NANOS = MILLISECONDS.toNanos(3);
   private static final int MAX_CALLS_PER_CELL = 2;
 
-  /** How long an answer, or contact with most of its nodes, shows that a cell has a majority. */
-  private static final long AVAILABLE_NANOS = MILLISECONDS.toNanos(400);
-
-  /** A probe outlasts an election, so that a failover refuses no write. */
-  private static final long PROBE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2500);
-
-  /** How long a failed probe justifies refusals while the next one runs. */
-  private static final long UNAVAILABLE_NANOS = PROBE_TIMEOUT_NANOS + SECONDS.toNanos(1);
-
-  /** A failed probe may be outdated, so a refusal also needs a new one to be this overdue. */
-  private static final long RECHECK_NANOS = MILLISECONDS.toNanos(300);
-
+  /** The steps for one cell. It exists while it has queued steps or calls. */
   private static final class Destination {
     final Deque<IntentTask> tasks = new ArrayDeque<>();
-    final Set<ShardLeader> probeWaiters = new LinkedHashSet<>();
     int callCount;
     boolean isSendScheduled;
-    boolean isProbing;
-    long probeStartNanos;
-    long availableUntilNanos;
-    long unavailableUntilNanos;
-
-    /** The time of the first write since the cell's last answer, or 0. */
-    long awaitingSinceNanos;
-
-    void wakeProbeWaiters() {
-      probeWaiters.forEach(ShardLeader::scheduleAdmission);
-      probeWaiters.clear();
-    }
-
-    /** Returns whether the last probe failed, or a write is overdue. */
-    boolean isSuspected(long nowNanos) {
-      return unavailableUntilNanos != 0
-          || (awaitingSinceNanos != 0 && nowNanos - awaitingSinceNanos > AVAILABLE_NANOS);
-    }
   }
 
   private final NodeContext context;
-  private final PeerContacts contacts;
+  private final CellMonitor monitor;
   private final int maxChangeCount;
   private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>();
 
   public CellWriter(NodeContext context, PeerContacts contacts) {
-    this.contacts = contacts;
     this.context = context;
+    monitor = new CellMonitor(context.scheduler(), new LeaderProber(contacts));
     maxChangeCount =
         PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
   }
 
-  /**
-   * Returns the cell's health. While it is {@code PROBING}, {@code leader} is woken when that ends.
-   */
-  Health checkHealth(long label, ShardLeader leader) {
-    Destination destination = getDestination(label);
-    long nowNanos = context.nanoTime();
-    if (nowNanos < destination.availableUntilNanos
-        || (!destination.isSuspected(nowNanos)
-            && contacts.hasActiveMajority(label, AVAILABLE_NANOS))) {
-      return Health.AVAILABLE;
-    }
-    if (!destination.isProbing) {
-      probe(label, destination);
-    }
-    if (nowNanos < destination.unavailableUntilNanos
-        && nowNanos - destination.probeStartNanos >= RECHECK_NANOS) {
-      return Health.UNAVAILABLE;
-    }
-    destination.probeWaiters.add(leader);
-    return Health.PROBING;
+  CellMonitor getMonitor() {
+    return monitor;
   }
 
   /** Queues the task's current step. */
@@ -119,57 +64,18 @@ public final class CellWriter {
     if (task.leader.isClosed()) {
       return;
     }
-    long label = task.route(context.map().getTree()).owner();
-    Destination destination = getDestination(label);
+    long label = task.route(context.map().getTree());
+    Destination destination = destinations.computeIfAbsent(label, (long _) -> new Destination());
     destination.tasks.add(task);
     scheduleSend(label, destination);
   }
 
-  private Destination getDestination(long label) {
-    return destinations.computeIfAbsent(label, (long _) -> new Destination());
-  }
-
-  private void probe(long label, Destination destination) {
-    destination.isProbing = true;
-    destination.probeStartNanos = context.nanoTime();
-    if (destination.probeStartNanos < destination.unavailableUntilNanos) {
-      context.scheduler().schedule(RECHECK_NANOS, destination::wakeProbeWaiters);
-    }
-    Runnable onDone =
-        () -> {
-          destination.isProbing = false;
-          destination.wakeProbeWaiters();
-        };
-    context
-        .caller()
-        .callLeader(
-            label,
-            () -> new QuorumProbe(label),
-            context.nanoTime() + PROBE_TIMEOUT_NANOS,
-            outcome -> {
-              if (outcome.reply() instanceof RedirectReply) {
-                repairMap(outcome.address(), onDone);
-                return;
-              }
-              if (outcome.reply() instanceof OkReply) {
-                markAvailable(destination);
-              } else if (destination.availableUntilNanos <= destination.probeStartNanos) {
-                // No write has succeeded since the probe started.
-                destination.unavailableUntilNanos = context.nanoTime() + UNAVAILABLE_NANOS;
-              }
-              onDone.run();
-            });
-  }
-
-  private void markAvailable(Destination destination) {
-    destination.availableUntilNanos = context.nanoTime() + AVAILABLE_NANOS;
-    destination.unavailableUntilNanos = 0;
-  }
-
   private void scheduleSend(long label, Destination destination) {
-    if (!destination.isSendScheduled
-        && destination.callCount < MAX_CALLS_PER_CELL
-        && !destination.tasks.isEmpty()) {
+    if (destination.tasks.isEmpty()) {
+      if (destination.callCount == 0) {
+        destinations.remove(label);
+      }
+    } else if (!destination.isSendScheduled && destination.callCount < MAX_CALLS_PER_CELL) {
       destination.isSendScheduled = true;
       context.scheduler().defer(() -> send(label, destination));
     }
@@ -191,15 +97,14 @@ public final class CellWriter {
       }
     }
     if (tasks.isEmpty()) {
+      scheduleSend(label, destination);
       return;
     }
     var watermarks = new ArrayList<Watermark>();
     maxRemovedVersions.forEach((shard, version) -> watermarks.add(shard.createWatermark(version)));
     var request = new CellWrite(label, watermarks, changes);
     destination.callCount++;
-    if (destination.awaitingSinceNanos == 0) {
-      destination.awaitingSinceNanos = context.nanoTime();
-    }
+    monitor.recordWriteSent(label);
     context
         .caller()
         .callLeader(
@@ -208,18 +113,16 @@ public final class CellWriter {
             context.nanoTime() + CALL_TIMEOUT_NANOS,
             outcome -> {
               destination.callCount--;
-              handleOutcome(destination, tasks, outcome);
+              handleOutcome(label, tasks, outcome);
               scheduleSend(label, destination);
             });
     scheduleSend(label, destination);
   }
 
-  private void handleOutcome(
-      Destination destination, List<IntentTask> tasks, GroupCaller.Outcome outcome) {
+  private void handleOutcome(long label, List<IntentTask> tasks, GroupCaller.Outcome outcome) {
     List<IntentTask> failedTasks = tasks;
     if (outcome.reply() instanceof CellWriteReply reply) {
-      markAvailable(destination);
-      destination.awaitingSinceNanos = 0;
+      monitor.recordWriteAnswered(label);
       var unownedLeafIds = new LongOpenHashSet(reply.unownedLeafIds());
       failedTasks = new ArrayList<>();
       for (IntentTask task : tasks) {
@@ -247,5 +150,41 @@ public final class CellWriter {
         .sync(
             address == null ? context.synchronizer().chooseAnyAddress() : address,
             () -> context.scheduler().schedule(REROUTE_DELAY_NANOS, onDone));
+  }
+
+  private final class LeaderProber implements CellMonitor.Prober {
+    private final PeerContacts contacts;
+
+    LeaderProber(PeerContacts contacts) {
+      this.contacts = contacts;
+    }
+
+    @Override
+    public void probe(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
+      context
+          .caller()
+          .callLeader(
+              label,
+              () -> new QuorumProbe(label),
+              context.nanoTime() + timeoutNanos,
+              outcome -> {
+                switch (outcome.reply()) {
+                  case OkReply _ -> onDone.accept(ProbeResult.CONFIRMED);
+                  case RedirectReply _ ->
+                      repairMap(outcome.address(), () -> onDone.accept(ProbeResult.RETIRED));
+                  default -> onDone.accept(ProbeResult.TIMED_OUT);
+                }
+              });
+    }
+
+    @Override
+    public boolean hasActiveMajority(long label, long intervalNanos) {
+      return contacts.hasActiveMajority(label, intervalNanos);
+    }
+
+    @Override
+    public boolean lacksResponsiveMajority(long label) {
+      return contacts.lacksResponsiveMajority(label);
+    }
   }
 }

@@ -25,6 +25,9 @@ final class IntentTask {
   /** The leaf of the vector that the current step concerns; null if it must be routed again. */
   @Nullable TreeNode leaf;
 
+  /** The cell to which the current step was last routed. */
+  long label;
+
   /** The leaf that took the new vector, once the insertion is done. */
   long newLeafId;
 
@@ -40,14 +43,15 @@ final class IntentTask {
     isInsertionDue = intent.newVector() != null;
   }
 
-  /** Routes the current step unless its leaf is known, and returns the leaf. */
-  TreeNode route(RoutingTree tree) {
+  /** Routes the current step unless its leaf is known, and returns the label of its cell. */
+  long route(RoutingTree tree) {
     if (leaf == null) {
       leaf = tree.findLeaf(getCurrentVector());
     }
     float[] oldVector = intent.oldVector();
     isCombined = isInsertionDue && oldVector != null && tree.findLeaf(oldVector).id() == leaf.id();
-    return leaf;
+    label = leaf.owner();
+    return label;
   }
 
   boolean isRemovalDue() {

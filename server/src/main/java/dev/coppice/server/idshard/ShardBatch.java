@@ -16,7 +16,7 @@ record ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> 
   /**
    * The part of a request that is admitted. {@code vectors} is empty for a delete.
    *
-   * @param refusedIds the rest, which a retry of the request may still apply
+   * @param refusedIds the rest, which a later batch or a retry of the request may still admit
    */
   record Admission(
       String clientId,

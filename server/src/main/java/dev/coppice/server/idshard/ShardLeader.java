@@ -5,10 +5,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.idshard.CellMonitor.Health;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -16,6 +19,7 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -33,6 +37,9 @@ public final class ShardLeader implements LeaderRole {
   /** This many completions do not wait, because every replica holds their vectors on the heap. */
   private static final int PROMPT_COMPLETION_COUNT = 512;
 
+  /** After its own outage, a node needs this long to reach the cells that were up all along. */
+  private static final long RECONNECT_NANOS = MILLISECONDS.toNanos(300);
+
   private static final int MAX_WAITING_COUNT = 4096;
 
   /** The limit on waiting and open rows, in vector components. */
@@ -49,6 +56,10 @@ public final class ShardLeader implements LeaderRole {
 
   private final Long2ObjectMap<IntentTask> openTasks = new Long2ObjectOpenHashMap<>();
   private final LongArrayList completedVersions = new LongArrayList();
+
+  /** One instance, so that a probe has this leader as a listener only once. */
+  private final Runnable admissionTrigger = this::scheduleAdmission;
+
   private @Nullable AdmissionRound roundInFlight;
   private Scheduler.@Nullable Timer completionTimer;
   private long waitingRowCount;
@@ -87,9 +98,7 @@ public final class ShardLeader implements LeaderRole {
           "ID shard %d has too many writes in progress".formatted(shard.getShardIndex()));
       return;
     }
-    var write = new PendingWrite(context.scheduler(), message, request);
-    write.isProposed = isPossiblyAdmitted(message);
-    waitingWrites.add(write);
+    waitingWrites.add(new PendingWrite(context.scheduler(), message, request, this::expire));
     waitingRowCount += message.ids().length;
     scheduleAdmission();
   }
@@ -98,7 +107,7 @@ public final class ShardLeader implements LeaderRole {
   public void tick() {
     admittedWrites.removeIf(PendingWrite::isAnswered);
     if (!waitingWrites.isEmpty()) {
-      // A leader that is cut off must step down before it blames the cells and refuses the writes.
+      // A leader that is cut off steps down only if it has something to confirm.
       replica.read(_ -> {});
       scheduleAdmission();
     }
@@ -110,7 +119,10 @@ public final class ShardLeader implements LeaderRole {
     shard.setIntentListener(_ -> {});
     var unknown = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the ID shard's leader changed");
     admittedWrites.forEach(write -> write.reply(unknown));
-    waitingWrites.forEach(write -> write.reply(new RedirectReply(0, null)));
+    for (PendingWrite write : waitingWrites) {
+      boolean mayHaveEffect = write.hasAdmittedRows() || getProposedIds(write).length > 0;
+      write.reply(mayHaveEffect ? unknown : new RedirectReply(0, null));
+    }
   }
 
   boolean isClosed() {
@@ -126,22 +138,64 @@ public final class ShardLeader implements LeaderRole {
     return openTasks.get(id);
   }
 
-  void scheduleAdmission() {
+  private void scheduleAdmission() {
     if (!isAdmissionScheduled) {
       isAdmissionScheduled = true;
       context.scheduler().defer(this::admitWrites);
     }
   }
 
-  /** Answers a committed request once none of its ids has an open intent. */
-  void awaitOpenIntents(PendingWrite write) {
-    for (long id : write.message.ids()) {
-      IntentTask task = openTasks.get(id);
-      if (task != null && !write.refusedIds.contains(id)) {
-        write.waitFor(task);
+  /**
+   * Returns the cell's health for {@code write}. From a node that is cut off, every cell looks
+   * unavailable, so that verdict also needs this shard's quorum, confirmed after the write arrived.
+   */
+  Health checkCell(PendingWrite write, long label) {
+    Health health = cellWriter.getMonitor().checkHealth(label, admissionTrigger);
+    if (health != Health.UNAVAILABLE) {
+      return health;
+    }
+    if (!write.isOutageConfirmed) {
+      confirmOutage(write);
+      return Health.UNDECIDED;
+    }
+    if (write.refusalReason.isEmpty()) {
+      write.refusalReason = GroupCaller.createUnavailableError(label).message();
+    }
+    return health;
+  }
+
+  /**
+   * Takes over the rows that any attempt of the request has committed. Returns true if no other row
+   * may be admitted, in which case {@code write} is answered or waits only for the cells.
+   */
+  boolean resolveEarlierAttempts(PendingWrite write) {
+    WriteRequest message = write.message;
+    long[] remainingIds = shard.getSessions().getRefusedIds(message.clientId(), message.sequence());
+    boolean isAbandoned = shard.getSessions().isAbandoned(message.clientId(), message.sequence());
+    if (remainingIds == null) {
+      if (isAbandoned) {
+        context.counters().increment(Counter.WRITES_ABANDONED);
+        String reason =
+            "sequence=%d is older than a later write of its client".formatted(message.sequence());
+        write.reply(new WriteReply(new long[0], message.ids(), reason));
+      }
+      return isAbandoned;
+    }
+    var remaining = new LongOpenHashSet(remainingIds);
+    for (int row = 0; row < message.ids().length; row++) {
+      if (!write.isAdmitted(row) && !remaining.contains(message.ids()[row])) {
+        markAdmitted(write, row);
       }
     }
-    write.onAdmitted();
+    if (!remaining.isEmpty() && !isAbandoned) {
+      return false;
+    }
+    context.counters().increment(Counter.WRITES_DEDUPLICATED);
+    if (!remaining.isEmpty()) {
+      write.refusalReason = "the client sent a later write before these ids were admitted";
+    }
+    write.finishAdmission();
+    return true;
   }
 
   void onTaskDone(IntentTask task) {
@@ -169,14 +223,36 @@ public final class ShardLeader implements LeaderRole {
     }
   }
 
-  private boolean isPossiblyAdmitted(WriteRequest message) {
-    return shard.getSessions().getRefusedIds(message.clientId(), message.sequence()) != null
-        || (roundInFlight != null
-            && roundInFlight.admissions.stream()
-                .anyMatch(
-                    admission ->
-                        admission.sequence() == message.sequence()
-                            && admission.clientId().equals(message.clientId())));
+  private void markAdmitted(PendingWrite write, int row) {
+    write.markAdmitted(row, openTasks.get(write.message.ids()[row]));
+  }
+
+  private void confirmOutage(PendingWrite write) {
+    if (!write.isConfirmingOutage) {
+      write.isConfirmingOutage = true;
+      replica.read(
+          hasQuorum ->
+              context
+                  .scheduler()
+                  .schedule(
+                      RECONNECT_NANOS,
+                      () -> {
+                        write.isConfirmingOutage = false;
+                        write.isOutageConfirmed = hasQuorum;
+                        scheduleAdmission();
+                      }));
+    }
+  }
+
+  private void expire(PendingWrite write) {
+    if (!write.isFullyAdmitted()) {
+      resolveEarlierAttempts(write);
+    }
+    write.replyIncomplete(getProposedIds(write));
+  }
+
+  private long[] getProposedIds(PendingWrite write) {
+    return roundInFlight == null ? new long[0] : roundInFlight.getAdmittedIds(write.message);
   }
 
   private void startTask(Intent intent) {
@@ -193,7 +269,7 @@ public final class ShardLeader implements LeaderRole {
     if (isClosed || roundInFlight != null) {
       return;
     }
-    var round = new AdmissionRound(context, this, cellWriter);
+    var round = new AdmissionRound(context, this);
     for (int count = waitingWrites.size(); count > 0; count--) {
       PendingWrite write = waitingWrites.remove();
       if (write.isAnswered() || (!round.isFull() && round.offer(write))) {
@@ -225,10 +301,17 @@ public final class ShardLeader implements LeaderRole {
         _ -> {
           roundInFlight = null;
           if (!isClosed) {
-            round.admittedWrites.forEach(this::awaitOpenIntents);
+            round.admittedRows.forEach(this::onCommitted);
             admittedWrites.removeIf(PendingWrite::isAnswered);
             scheduleAdmission();
           }
         });
+  }
+
+  private void onCommitted(AdmissionRound.AdmittedRows admitted) {
+    admitted.rows().forEach((int row) -> markAdmitted(admitted.write(), row));
+    if (admitted.isLast()) {
+      admitted.write().finishAdmission();
+    }
   }
 }

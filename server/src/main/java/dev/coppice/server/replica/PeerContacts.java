@@ -4,8 +4,9 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.function.LongPredicate;
 
-/** When each node last sent a Raft message to this node, for any group. */
+/** What this node has recently heard from the others, whatever the group. */
 public final class PeerContacts {
   private final NodeContext context;
   private final Long2LongMap lastContactNanos = new Long2LongOpenHashMap();
@@ -28,13 +29,25 @@ public final class PeerContacts {
   /** Returns whether the nodes of a majority of the group's voters are active. */
   public boolean hasActiveMajority(long groupId, long intervalNanos) {
     Placement placement = context.map().getPlacement(groupId);
-    if (placement == null) {
-      return false;
-    }
-    int activeCount = 0;
+    return placement != null && hasMajority(placement, nodeId -> isActive(nodeId, intervalNanos));
+  }
+
+  /** Returns whether so many of the group's voters ignore this node that the rest is a minority. */
+  public boolean lacksResponsiveMajority(long groupId) {
+    Placement placement = context.map().getPlacement(groupId);
+    return placement != null && !hasMajority(placement, this::isResponsive);
+  }
+
+  private boolean isResponsive(long nodeId) {
+    String address = context.map().getAddress(nodeId);
+    return address != null && !context.rpc().getPeer(address).isUnresponsive(context.nanoTime());
+  }
+
+  private static boolean hasMajority(Placement placement, LongPredicate isCounted) {
+    int count = 0;
     for (long nodeId : placement.voterNodeIds()) {
-      activeCount += isActive(nodeId, intervalNanos) ? 1 : 0;
+      count += isCounted.test(nodeId) ? 1 : 0;
     }
-    return activeCount > placement.voterNodeIds().length / 2;
+    return count > placement.voterNodeIds().length / 2;
   }
 }

@@ -14,6 +14,7 @@ import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
@@ -37,6 +38,14 @@ final class Reconfigurer {
   private final Reconfigure target;
   private final Runnable onDone;
   private final long startNanos;
+
+  /** The voters that were offered the leadership. Each transfer that fails delays proposals. */
+  private final LongSet offeredVoters = new LongOpenHashSet();
+
+  /** A transfer confirms its target and then waits for its election, each within one timeout. */
+  private final long transferTimeoutNanos;
+
+  private long transferDeadlineNanos;
   private boolean isCancelled;
 
   Reconfigurer(NodeContext context, Replica replica, Reconfigure target, Runnable onDone) {
@@ -46,6 +55,7 @@ final class Reconfigurer {
     this.target = target;
     this.onDone = onDone;
     startNanos = scheduler.nanoTime();
+    transferTimeoutNanos = 2 * context.tuning().raft().maxElectionTimeoutNanos();
   }
 
   void start() {
@@ -69,7 +79,7 @@ final class Reconfigurer {
     }
   }
 
-  /** Starts the next change, if one is possible now. Returns true when the target is reached. */
+  /** Starts the next change, if one is possible now. Returns true once nothing is left to try. */
   private boolean takeStep(RaftNode raft) {
     Configuration current = raft.getConfiguration();
     if (!raft.isReadyLeader() || current.version() != raft.getAppliedConfiguration().version()) {
@@ -112,16 +122,29 @@ final class Reconfigurer {
         && (preferredLeader == 0 || preferredLeader == Ids.getNodeId(raft.getMemberId()))) {
       return true;
     }
-    boolean isTransferring =
-        transferLeadership(replica, voter -> Ids.getNodeId(voter) == preferredLeader);
-    if (!isTransferring && surplusVoter.isPresent()) {
-      transferLeadership(replica, this::isTargetVoter);
+    if (scheduler.nanoTime() < transferDeadlineNanos) {
+      return false;
     }
-    return false;
+    boolean isTransferring =
+        offerLeadership(voter -> Ids.getNodeId(voter) == preferredLeader)
+            || (surplusVoter.isPresent() && offerLeadership(this::isTargetVoter));
+    // A voter whose disk is full, or that is stopping, responds but never takes over.
+    return !isTransferring && !offeredVoters.isEmpty();
   }
 
-  /** Starts a transfer to the most advanced eligible voter. Returns false if none is responsive. */
-  static boolean transferLeadership(Replica replica, LongPredicate isEligible) {
+  private boolean offerLeadership(LongPredicate isEligible) {
+    long successor =
+        transferLeadership(
+            replica, voter -> isEligible.test(voter) && !offeredVoters.contains(voter));
+    if (successor != 0) {
+      offeredVoters.add(successor);
+      transferDeadlineNanos = scheduler.nanoTime() + transferTimeoutNanos;
+    }
+    return successor != 0;
+  }
+
+  /** Starts a transfer to the most advanced eligible voter, and returns it; 0 if none responds. */
+  static long transferLeadership(Replica replica, LongPredicate isEligible) {
     RaftNode raft = replica.getRaft();
     Optional<Long> successor =
         Arrays.stream(raft.getConfiguration().voters())
@@ -133,7 +156,7 @@ final class Reconfigurer {
             .boxed()
             .max(Comparator.comparingLong(raft::getMatchIndex));
     successor.ifPresent(voter -> replica.updateRaft(node -> node.transferLeadership(voter)));
-    return successor.isPresent();
+    return successor.orElse(0L);
   }
 
   private boolean isNeededForRedundancy(RaftNode raft, Configuration current, long voter) {

@@ -235,7 +235,7 @@ public final class ReplicaSet {
     for (Replica replica : replicas.values()) {
       RaftNode raft = replica.getRaft();
       if (raft.isLeader()
-          && (!raft.isReadyLeader() || Reconfigurer.transferLeadership(replica, _ -> true))) {
+          && (!raft.isReadyLeader() || Reconfigurer.transferLeadership(replica, _ -> true) != 0)) {
         isDone = false;
       }
     }

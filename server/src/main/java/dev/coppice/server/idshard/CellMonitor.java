@@ -1,0 +1,163 @@
+package dev.coppice.server.idshard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Tracks which cells can commit, for all ID shards that this node leads.
+ *
+ * <p>A slow cell is not an unavailable one: elections, lease expiries and handoffs can add up to
+ * several seconds. A failed probe therefore counts as an outage only if the nodes of a majority are
+ * unresponsive too, or if probes have failed for as long as a request waits by default.
+ */
+final class CellMonitor {
+  /** Whether a cell can take a write. */
+  enum Health {
+    AVAILABLE,
+    UNDECIDED,
+    UNAVAILABLE
+  }
+
+  /** The end of a probe. */
+  enum ProbeResult {
+    CONFIRMED,
+    TIMED_OUT,
+    /** The cell has retired, and the map has been refreshed. */
+    RETIRED
+  }
+
+  /** The sources of evidence about a cell. */
+  interface Prober {
+    /** Asks the cell's leader to confirm its quorum. {@code onDone} runs in a later turn. */
+    void probe(long label, long timeoutNanos, Consumer<ProbeResult> onDone);
+
+    /** Returns whether a majority of the voters' nodes sent Raft traffic in the interval. */
+    boolean hasActiveMajority(long label, long intervalNanos);
+
+    /** Returns whether too few of the voters' nodes answer this node to form a majority. */
+    boolean lacksResponsiveMajority(long label);
+  }
+
+  /** How long an answer, or contact with most of its nodes, shows that a cell has a majority. */
+  static final long AVAILABLE_NANOS = MILLISECONDS.toNanos(400);
+
+  /** A probe outlasts an election, also one among nodes that this node cannot reach directly. */
+  private static final long PROBE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2500);
+
+  /** How long a failed probe counts, which covers the next one. */
+  private static final long FAILURE_VALIDITY_NANOS = PROBE_TIMEOUT_NANOS + SECONDS.toNanos(1);
+
+  /** A cell on responsive nodes that fails probes for this long is down, as with full disks. */
+  private static final long MAX_STALL_NANOS = SECONDS.toNanos(10);
+
+  private static final long RETENTION_NANOS = MINUTES.toNanos(1);
+
+  private static final class CellState {
+    final Set<Runnable> listeners = new LinkedHashSet<>();
+    boolean isProbing;
+    long lastUseNanos;
+    long availableUntilNanos;
+
+    /** The end of the last failed probe's validity, or 0 if the cell has answered since. */
+    long failedUntilNanos;
+
+    /** The start of the first of the consecutive probes that have failed. */
+    long failingSinceNanos;
+
+    /** The time of the first write since the cell's last answer, or 0. */
+    long awaitingSinceNanos;
+
+    /** Returns whether the last probe failed, or a write is overdue. */
+    boolean isSuspected(long nowNanos) {
+      return failedUntilNanos != 0
+          || (awaitingSinceNanos != 0 && nowNanos - awaitingSinceNanos > AVAILABLE_NANOS);
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Prober prober;
+  private final Long2ObjectMap<CellState> statesByLabel = new Long2ObjectOpenHashMap<>();
+
+  CellMonitor(Scheduler scheduler, Prober prober) {
+    this.scheduler = scheduler;
+    this.prober = prober;
+    scheduler.scheduleRepeating(RETENTION_NANOS, this::removeUnusedStates);
+  }
+
+  /**
+   * Returns the cell's health. Unless that is {@code AVAILABLE}, a probe is running, and {@code
+   * onProbeEnded} runs once at its end, however often it is passed.
+   */
+  Health checkHealth(long label, Runnable onProbeEnded) {
+    CellState state = getState(label);
+    long nowNanos = scheduler.nanoTime();
+    if (nowNanos < state.availableUntilNanos
+        || (!state.isSuspected(nowNanos) && prober.hasActiveMajority(label, AVAILABLE_NANOS))) {
+      return Health.AVAILABLE;
+    }
+    if (!state.isProbing) {
+      state.isProbing = true;
+      prober.probe(label, PROBE_TIMEOUT_NANOS, result -> finishProbe(state, nowNanos, result));
+    }
+    state.listeners.add(onProbeEnded);
+    return nowNanos < state.failedUntilNanos
+            && (nowNanos - state.failingSinceNanos >= MAX_STALL_NANOS
+                || prober.lacksResponsiveMajority(label))
+        ? Health.UNAVAILABLE
+        : Health.UNDECIDED;
+  }
+
+  void recordWriteSent(long label) {
+    CellState state = getState(label);
+    if (state.awaitingSinceNanos == 0) {
+      state.awaitingSinceNanos = scheduler.nanoTime();
+    }
+  }
+
+  void recordWriteAnswered(long label) {
+    CellState state = getState(label);
+    state.awaitingSinceNanos = 0;
+    markAvailable(state);
+  }
+
+  private CellState getState(long label) {
+    CellState state = statesByLabel.computeIfAbsent(label, (long _) -> new CellState());
+    state.lastUseNanos = scheduler.nanoTime();
+    return state;
+  }
+
+  private void finishProbe(CellState state, long startNanos, ProbeResult result) {
+    boolean hasAnsweredSinceStart = state.availableUntilNanos > startNanos;
+    if (result == ProbeResult.CONFIRMED) {
+      markAvailable(state);
+    } else if (result == ProbeResult.TIMED_OUT && !hasAnsweredSinceStart) {
+      if (startNanos >= state.failedUntilNanos) {
+        state.failingSinceNanos = startNanos;
+      }
+      state.failedUntilNanos = scheduler.nanoTime() + FAILURE_VALIDITY_NANOS;
+    }
+    state.isProbing = false;
+    List<Runnable> listeners = List.copyOf(state.listeners);
+    state.listeners.clear();
+    listeners.forEach(Runnable::run);
+  }
+
+  private void markAvailable(CellState state) {
+    state.availableUntilNanos = scheduler.nanoTime() + AVAILABLE_NANOS;
+    state.failedUntilNanos = 0;
+  }
+
+  private void removeUnusedStates() {
+    long nowNanos = scheduler.nanoTime();
+    statesByLabel.values().removeIf(state -> nowNanos - state.lastUseNanos > RETENTION_NANOS);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.coppice.server.idshard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.server.idshard.CellMonitor.Health;
+import dev.coppice.server.idshard.CellMonitor.ProbeResult;
+import dev.coppice.server.replica.ManualScheduler;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+final class CellMonitorTest implements CellMonitor.Prober {
+  private static final long LABEL = 1;
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final CellMonitor monitor = new CellMonitor(scheduler, this);
+  private boolean canCommit;
+  private boolean areNodesActive;
+  private boolean areNodesDown;
+  private int probeCount;
+  private final AtomicInteger notificationCount = new AtomicInteger();
+  private final Runnable listener = notificationCount::incrementAndGet;
+
+  @Test
+  void sharesOneProbeAndNotifiesEachListenerOnce() {
+    canCommit = true;
+
+    assertThat(checkHealth()).isEqualTo(Health.UNDECIDED);
+    assertThat(checkHealth()).isEqualTo(Health.UNDECIDED);
+    scheduler.advanceMillis(10);
+
+    assertThat(checkHealth()).isEqualTo(Health.AVAILABLE);
+    assertThat(probeCount).isEqualTo(1);
+    assertThat(notificationCount).hasValue(1);
+  }
+
+  @Test
+  void raftTrafficReplacesTheProbeUnlessWriteIsOverdue() {
+    areNodesActive = true;
+    monitor.recordWriteSent(LABEL);
+
+    assertThat(pollHealth(400)).containsExactly(Health.AVAILABLE);
+    assertThat(probeCount).isZero();
+    scheduler.advanceMillis(100);
+    assertThat(checkHealth()).isEqualTo(Health.UNDECIDED);
+
+    monitor.recordWriteAnswered(LABEL);
+    assertThat(pollHealth(5000)).containsExactly(Health.AVAILABLE);
+  }
+
+  @Test
+  void cellOnStoppedNodesIsUnavailableAfterOneProbe() {
+    areNodesDown = true;
+
+    assertThat(pollHealth(2400)).containsExactly(Health.UNDECIDED);
+    scheduler.advanceMillis(200);
+    assertThat(pollHealth(20_000)).containsExactly(Health.UNAVAILABLE);
+  }
+
+  @Test
+  void outageEndsAsSoonAsTheNodesRespond() {
+    areNodesDown = true;
+    pollHealth(3000);
+
+    areNodesDown = false;
+
+    assertThat(checkHealth()).isEqualTo(Health.UNDECIDED);
+  }
+
+  @Test
+  void cellOnResponsiveNodesIsUnavailableOnlyAfterTenSeconds() {
+    assertThat(pollHealth(9900)).containsExactly(Health.UNDECIDED);
+    scheduler.advanceMillis(200);
+    assertThat(pollHealth(20_000)).containsExactly(Health.UNAVAILABLE);
+  }
+
+  @Test
+  void separateStallsDoNotAddUp() {
+    pollHealth(8000);
+    scheduler.advanceMillis(10_000);
+
+    assertThat(pollHealth(8000)).containsExactly(Health.UNDECIDED);
+  }
+
+  private Health checkHealth() {
+    return monitor.checkHealth(LABEL, listener);
+  }
+
+  private Set<Health> pollHealth(long durationMillis) {
+    var results = EnumSet.noneOf(Health.class);
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+      results.add(checkHealth());
+      scheduler.advanceMillis(100);
+    }
+    return results;
+  }
+
+  @Override
+  public void probe(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
+    probeCount++;
+    ProbeResult result = canCommit ? ProbeResult.CONFIRMED : ProbeResult.TIMED_OUT;
+    scheduler.schedule(
+        canCommit ? MILLISECONDS.toNanos(1) : timeoutNanos, () -> onDone.accept(result));
+  }
+
+  @Override
+  public boolean hasActiveMajority(long label, long intervalNanos) {
+    return areNodesActive;
+  }
+
+  @Override
+  public boolean lacksResponsiveMajority(long label) {
+    return areNodesDown;
+  }
+}
