@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -40,7 +39,6 @@ import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.Disk;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,14 +161,11 @@ public final class Node {
         () -> {
           services = newServices;
           newServices.start();
+          // The rollback check may have learned that a recovered replica is no longer a member.
+          newServices.replicas.tick();
         };
-    boolean isRestart = store.getBootPosition().durableSequence() > 0;
-    LongStream groupIds =
-        LongStream.concat(
-            LongStream.of(Ids.DIRECTORY),
-            checkpoints.stream().mapToLong(ReplicaCheckpoint::groupId));
     detector.checkDisk(
-        isRestart ? groupIds : LongStream.empty(),
+        checkpoints.stream().mapToLong(ReplicaCheckpoint::groupId).toArray(),
         () -> newServices.replicas.recover(checkpoints, serve));
   }
 

@@ -25,9 +25,13 @@ enum Fault {
   /** The target's fsyncs, scans, copies or segment builds stop. */
   STALLED_WORKER,
   FULL_DISK,
+  /** The target restarts from a current copy of its files. */
+  MOVED_DISK,
   EMPTY_DISK,
-  /** The target restarts from an old copy of its disk. */
+  /** The target restarts from an old copy of its files. */
   OLD_DISK,
+  /** The target restarts from an old block-level snapshot, which looks like its own disk. */
+  OLD_SNAPSHOT,
   /** A byte of the WAL changes while the target is down. */
   CORRUPT_LOG,
   /** A byte of a segment changes while the target is down. */

@@ -53,7 +53,7 @@ final class FaultInjector {
     events.runFor(endNanos - events.getNowNanos());
   }
 
-  /** Takes the copy that a later {@link Fault#OLD_DISK} of {@code machine} restores. */
+  /** Takes the copy that a later {@link Fault#OLD_DISK} or {@link Fault#OLD_SNAPSHOT} restores. */
   void saveDisk(SimulatedMachine machine) {
     InMemoryDisk copy = machine.getDisk().copy();
     copy.crash(random);
@@ -107,10 +107,17 @@ final class FaultInjector {
           target.getWorkers().stall(events.choose(List.of(Lane.values())), durationNanos);
       case FULL_DISK -> fillDisk(target, durationNanos);
       case EMPTY_DISK -> restartWithDisk(target, new InMemoryDisk(), durationNanos);
-      case OLD_DISK -> {
+      case MOVED_DISK -> {
+        target.crash(durationNanos, /* isPowerLoss= */ false);
+        target.getDisk().list().forEach(target.getDisk()::markCopied);
+      }
+      case OLD_DISK, OLD_SNAPSHOT -> {
         InMemoryDisk oldDisk = oldDisksByAddress.remove(target.getAddress());
         if (oldDisk == null) {
           return false;
+        }
+        if (fault == Fault.OLD_DISK) {
+          markRestoredFiles(oldDisk, target.getDisk());
         }
         restartWithDisk(target, oldDisk, durationNanos);
       }
@@ -205,6 +212,16 @@ final class FaultInjector {
     // With capacityBytes=0, another program takes whatever space the node frees.
     disk.setCapacityBytes(random.nextInt(4) == 0 ? 0 : usedBytes + random.nextInt(2000));
     events.schedule(durationNanos, () -> target.getDisk().setCapacityBytes(Long.MAX_VALUE));
+  }
+
+  /** Restores all files, or only those that differ, as {@code rsync -a --delete} does. */
+  private void markRestoredFiles(InMemoryDisk oldDisk, InMemoryDisk currentDisk) {
+    List<String> currentNames = random.nextBoolean() ? currentDisk.list() : List.of();
+    for (String name : oldDisk.list()) {
+      if (!currentNames.contains(name) || currentDisk.getSize(name) != oldDisk.getSize(name)) {
+        oldDisk.markCopied(name);
+      }
+    }
   }
 
   private static void restartWithDisk(

@@ -171,10 +171,25 @@ final class RandomFaultScripts {
   }
 
   /**
-   * Restores an old disk while the other nodes are up. A rollback that no reachable node has
-   * witnessed is the double fault that the guarantees exclude.
+   * Restores an old copy during whatever faults are active. The guarantees exclude a crash of the
+   * witnesses before they have saved the target's position, so that case is skipped.
    */
   private static void restoreOldDisk(Simulation simulation, SimulatedMachine target) {
+    EventQueue events = simulation.events;
+    List<SimulatedMachine> witnesses = simulation.cluster.getReadyMachines();
+    simulation.faults.saveDisk(target);
+    events.runFor(events.draw(FAULT_INTERVAL));
+    if (witnesses.stream().allMatch(SimulatedMachine::isReady)) {
+      simulation.faults.inject(Fault.OLD_DISK, target, events.draw(FAULT_DURATION));
+      events.runFor(ReplicaScripts.WITNESS_SAVE_NANOS);
+    }
+  }
+
+  /**
+   * Restores an old snapshot while the other nodes are up. If no witness is reachable, it cannot be
+   * told from a restart, and the guarantees exclude it.
+   */
+  private static void restoreOldSnapshot(Simulation simulation, SimulatedMachine target) {
     EventQueue events = simulation.events;
     simulation.faults.saveDisk(target);
     events.runFor(events.draw(FAULT_INTERVAL));
@@ -182,7 +197,7 @@ final class RandomFaultScripts {
       simulation.faults.waitUntilEnded();
       events.runFor(WITNESS_NANOS);
     }
-    simulation.faults.inject(Fault.OLD_DISK, target, events.draw(FAULT_DURATION));
+    simulation.faults.inject(Fault.OLD_SNAPSHOT, target, events.draw(FAULT_DURATION));
     simulation.faults.waitUntilEnded();
     events.runUntil(target::isReady, 2 * WITNESS_NANOS);
   }
@@ -197,13 +212,15 @@ final class RandomFaultScripts {
       SimulatedMachine target = simulation.cluster.chooseMachine();
       if (fault == Fault.OLD_DISK) {
         restoreOldDisk(simulation, target);
-        continue;
+      } else if (fault == Fault.OLD_SNAPSHOT) {
+        restoreOldSnapshot(simulation, target);
+      } else {
+        events.runFor(events.draw(FAULT_INTERVAL));
+        // The fault interrupts requests in flight.
+        simulation.workload.sendBurst(8);
+        events.runFor(events.getRandom().nextLong(MILLISECONDS.toNanos(20)));
+        simulation.faults.inject(fault, target, events.draw(FAULT_DURATION));
       }
-      events.runFor(events.draw(FAULT_INTERVAL));
-      // The fault interrupts requests in flight.
-      simulation.workload.sendBurst(8);
-      events.runFor(events.getRandom().nextLong(MILLISECONDS.toNanos(20)));
-      simulation.faults.inject(fault, target, events.draw(FAULT_DURATION));
     }
   }
 }

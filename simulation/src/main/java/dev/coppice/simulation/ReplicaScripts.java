@@ -12,12 +12,21 @@ import java.util.List;
 
 /** Scripts that make one replica stale and then read from it. */
 final class ReplicaScripts {
+  /** A witness saves a position within this time. */
+  static final long WITNESS_SAVE_NANOS = MILLISECONDS.toNanos(700);
+
+  private static final long LAG_NANOS = MILLISECONDS.toNanos(4000);
+  private static final long DOWNTIME_NANOS = MILLISECONDS.toNanos(50);
+  private static final DurationRange SILENCE_DURATION = new DurationRange(3000, 12_000);
   private static final DurationRange BURST_INTERVAL = new DurationRange(50, 600);
   private static final DurationRange ORDER_INTERVAL = new DurationRange(50, 1000);
   private static final DurationRange ABSENCE_DURATION = new DurationRange(700, 5000);
   private static final DurationRange READ_INTERVAL = new DurationRange(20, 600);
   private static final DurationRange LINK_DELAY = new DurationRange(10, 400);
   private static final List<Order> HANDOFF_ORDERS = List.of(Order.SPLIT, Order.MERGE);
+
+  /** The roles of a cell's voters in the loss of the target's disk. */
+  record Voters(SimulatedMachine target, SimulatedMachine lagging, SimulatedMachine witness) {}
 
   private ReplicaScripts() {}
 
@@ -84,21 +93,12 @@ final class ReplicaScripts {
    * would elect a leader that lacks the writes.
    */
   static void loseDiskWhileReplicaLags(Simulation simulation) {
-    EventQueue events = simulation.events;
-    simulation.convergence.waitUntilConverged();
-    Placement cell = events.choose(simulation.cluster.getCellPlacements());
-    var voters = new ArrayList<>(simulation.cluster.getVoters(cell));
-    Collections.shuffle(voters, events.getRandom());
-    SimulatedMachine target = voters.get(0);
-    SimulatedMachine lagging = voters.get(1);
-    String witnessAddress = voters.get(2).getAddress();
-
-    simulation.faults.saveDisk(target);
-    simulation.faults.inject(Fault.ISOLATION, lagging, MILLISECONDS.toNanos(2500));
-    simulation.workload.upsertAll();
-    events.runFor(MILLISECONDS.toNanos(2450));
+    Voters voters = writeWhileVoterLags(simulation);
+    String witnessAddress = voters.witness().getAddress();
     simulation.faults.inject(
-        events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK)), target, MILLISECONDS.toNanos(50));
+        simulation.events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.OLD_SNAPSHOT)),
+        voters.target(),
+        DOWNTIME_NANOS);
     simulation.faults.addRule(
         (source, destination, type) ->
             type.equals("RaftBatch")
@@ -106,7 +106,45 @@ final class ReplicaScripts {
                 ? Rule.DROP
                 : 0,
         SECONDS.toNanos(3));
-    readUntilFaultsEnd(simulation, lagging);
+    readUntilFaultsEnd(simulation, voters.lagging());
+  }
+
+  /**
+   * As {@link #loseDiskWhileReplicaLags}, but the only voter that has the writes is paused, cut off
+   * or down while the other returns with an old copy of its files, perhaps several times.
+   */
+  static void restoreCopyWhileWitnessIsSilent(Simulation simulation) {
+    EventQueue events = simulation.events;
+    Voters voters = writeWhileVoterLags(simulation);
+    long silenceNanos = events.draw(SILENCE_DURATION);
+    simulation.faults.inject(
+        events.choose(List.of(Fault.PAUSE, Fault.ISOLATION, Fault.KILL, Fault.POWER_LOSS)),
+        voters.witness(),
+        silenceNanos);
+    simulation.faults.inject(Fault.OLD_DISK, voters.target(), DOWNTIME_NANOS);
+    for (int restartCount = events.getRandom().nextInt(3); restartCount > 0; restartCount--) {
+      events.runFor(events.draw(READ_INTERVAL));
+      simulation.faults.inject(
+          events.choose(List.of(Fault.KILL, Fault.POWER_LOSS)), voters.target(), DOWNTIME_NANOS);
+    }
+    readUntilFaultsEnd(simulation, voters.lagging());
+  }
+
+  /** Saves the target's disk, and then writes all points while the lagging voter is cut off. */
+  static Voters writeWhileVoterLags(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.convergence.waitUntilConverged();
+    Placement cell = events.choose(simulation.cluster.getCellPlacements());
+    var machines = new ArrayList<>(simulation.cluster.getVoters(cell));
+    Collections.shuffle(machines, events.getRandom());
+    var voters = new Voters(machines.get(0), machines.get(1), machines.get(2));
+
+    simulation.faults.inject(Fault.ISOLATION, voters.lagging(), LAG_NANOS);
+    events.runFor(DOWNTIME_NANOS);
+    simulation.faults.saveDisk(voters.target());
+    simulation.workload.upsertAll();
+    events.runFor(LAG_NANOS - 2 * DOWNTIME_NANOS);
+    return voters;
   }
 
   private static void readUntilFaultsEnd(Simulation simulation, SimulatedMachine machine) {

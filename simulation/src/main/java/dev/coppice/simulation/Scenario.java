@@ -41,6 +41,7 @@ enum Scenario {
   LAGGING_REPLICAS(30, 3, ReplicaScripts::delayEachReplica),
   STALE_REPLICA(20, 3, ReplicaScripts::restartStaleReplica),
   LOST_DISK(40, 3, ReplicaScripts::loseDiskWhileReplicaLags, NO_PLANNER_CHURN),
+  SILENT_WITNESS(20, 3, ReplicaScripts::restoreCopyWhileWitnessIsSilent, NO_PLANNER_CHURN),
   SINGLE_FAILURES(40, 3, AvailabilityScripts::failNodesInTurn, AVAILABILITY),
   CUT_LINKS(30, 3, AvailabilityScripts::cutLinksOfOneNode, AVAILABILITY),
   FULL_DISK(20, 3, AvailabilityScripts::fillOneDisk, AVAILABILITY),

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each rule of {@code RollbackDetector}, on three production nodes. */
@@ -20,12 +22,12 @@ final class RollbackWitnessTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void oldDiskNeverBecomesReady(int seed) {
+  void oldSnapshotNeverBecomesReady(int seed) {
     startCluster(seed);
     long oldNodeId = target.getNodeId();
     simulation.faults.saveDisk(target);
     writePoints();
-    simulation.faults.inject(Fault.OLD_DISK, target, DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.OLD_SNAPSHOT, target, DOWNTIME_NANOS);
 
     assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(5))).isTrue();
     assertThat(getDetectionCount()).isOne();
@@ -53,7 +55,7 @@ final class RollbackWitnessTest {
     simulation.faults.saveDisk(target);
     writePoints();
     simulation.events.runFor(SECONDS.toNanos(1));
-    simulation.faults.inject(Fault.OLD_DISK, target, 5 * DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.OLD_SNAPSHOT, target, 5 * DOWNTIME_NANOS);
     simulation.faults.inject(Fault.POWER_LOSS, witness, DOWNTIME_NANOS);
     simulation.faults.inject(Fault.POWER_LOSS, other, DOWNTIME_NANOS);
 
@@ -74,7 +76,7 @@ final class RollbackWitnessTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void silentWitnessRejectsOldDiskWhenItReturns(int seed) {
+  void silentWitnessRejectsOldSnapshotWhenItReturns(int seed) {
     startCluster(seed);
     long oldNodeId = target.getNodeId();
     // The other node sees nothing newer than the copy, and later forms no majority with the target.
@@ -91,7 +93,7 @@ final class RollbackWitnessTest {
     simulation.events.runFor(MILLISECONDS.toNanos(2900));
     simulation.faults.addRule(
         (_, _, type) -> type.equals("NodeReport") ? Rule.DROP : 0, SECONDS.toNanos(15));
-    simulation.faults.inject(Fault.OLD_DISK, target, DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.OLD_SNAPSHOT, target, DOWNTIME_NANOS);
     simulation.faults.inject(Fault.ISOLATION, witness, SECONDS.toNanos(5));
 
     assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(1))).isFalse();
@@ -100,6 +102,79 @@ final class RollbackWitnessTest {
     // The question to the witness has expired by the time it returns, so it must object unasked.
     assertThat(simulation.events.runUntil(() -> getDetectionCount() == 1, SECONDS.toNanos(10)))
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KILL", "POWER_LOSS"})
+  void restartedNodeServesWhileAPeerIsDown(Fault restart) {
+    startCluster(0);
+    simulation.faults.inject(Fault.KILL, witness, SECONDS.toNanos(60));
+    simulation.faults.inject(restart, target, DOWNTIME_NANOS);
+
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(2))).isTrue();
+    writePoints();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void movedDiskWaitsForEveryWitnessOnceAndKeepsItsIdentity(int seed) {
+    startCluster(seed);
+    long nodeId = target.getNodeId();
+    simulation.faults.inject(Fault.PAUSE, witness, SECONDS.toNanos(10));
+    simulation.faults.inject(Fault.MOVED_DISK, target, DOWNTIME_NANOS);
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(4))).isFalse();
+    simulation.faults.inject(Fault.KILL, target, DOWNTIME_NANOS);
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(5))).isFalse();
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(3))).isTrue();
+    assertThat(target.getNodeId()).isEqualTo(nodeId);
+
+    simulation.faults.inject(Fault.PAUSE, witness, SECONDS.toNanos(10));
+    simulation.faults.inject(Fault.KILL, target, DOWNTIME_NANOS);
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(2))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void allDisksCanMoveAtOnce(int seed) {
+    startCluster(seed);
+    for (SimulatedMachine machine : simulation.cluster.getMachines()) {
+      simulation.faults.inject(Fault.MOVED_DISK, machine, DOWNTIME_NANOS);
+    }
+    simulation.convergence.waitUntilConverged();
+    simulation.workload.readAll();
+    simulation.workload.requireSuccess("after the move");
+    simulation.workload.getHistory().check(simulation.environment.coverage());
+    assertThat(getDetectionCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void acceptedCopyServesWhileAPeerIsDown(int seed) {
+    startCluster(seed);
+    simulation.faults.inject(Fault.KILL, witness, SECONDS.toNanos(60));
+    simulation.faults.inject(Fault.MOVED_DISK, target, DOWNTIME_NANOS);
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(5))).isFalse();
+    target.getDisk().create(NodeStore.ACCEPT_COPY_FILE).close();
+    simulation.faults.inject(Fault.KILL, target, DOWNTIME_NANOS);
+
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(2))).isTrue();
+    assertThat(target.getDisk().list()).doesNotContain(NodeStore.ACCEPT_COPY_FILE);
+    writePoints();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void movedDiskStopsWaitingForAWitnessThatItsGroupsHaveReplaced(int seed) {
+    startCluster(seed);
+    for (int count = 0; count < 4; count++) {
+      simulation.cluster.addMachine();
+    }
+    simulation.convergence.waitUntilConverged();
+    // One at a time, so that no group loses its majority. The target's map still names the witness.
+    simulation.faults.inject(Fault.MOVED_DISK, target, SECONDS.toNanos(60));
+    simulation.events.runFor(SECONDS.toNanos(30));
+    simulation.faults.inject(Fault.KILL, witness, SECONDS.toNanos(600));
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(33))).isTrue();
   }
 
   /** Uses the first seed from {@code 100 * seed} on that gives three nodes. */

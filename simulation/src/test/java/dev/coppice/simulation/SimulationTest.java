@@ -34,6 +34,7 @@ final class SimulationTest {
     "LAGGING_REPLICAS, 4, client_exact_searches",
     "STALE_REPLICA, 4, fault_kill",
     "LOST_DISK, 8, fault_empty_disk rollbacks_detected",
+    "SILENT_WITNESS, 8, fault_old_disk rollbacks_detected",
     "SINGLE_FAILURES, 8, fault_kill fault_pause",
     "CUT_LINKS, 8, client_acknowledged_writes",
     "FULL_DISK, 4, fault_full_disk",

@@ -3,33 +3,51 @@ package dev.coppice.server.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.server.message.NodeMessage.DiskPosition;
 import dev.coppice.server.message.NodeMessage.WitnessReport;
 import dev.coppice.server.message.NodeMessage.WitnessRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Detects a disk that holds less than the node once announced, such as an old copy. Peers remember
- * the WAL position in each Raft message; a restarted node asks them before it votes or answers. A
- * witness that was silent then refuses every later message of that run, so the node can never form
- * a majority with it.
+ * the WAL position in each Raft message; a restarted node asks these witnesses before it votes or
+ * answers.
+ *
+ * <p>A node whose files {@linkplain NodeStore#isCopy were copied} waits for every witness. Any
+ * other must serve while a peer is down, so after a timeout one answer is enough. A witness that
+ * was silent refuses every message of a run that claims too little, so the two never form a
+ * majority.
  */
 public final class RollbackDetector {
-  private static final long SILENT_PEER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
+  private static final long SILENT_WITNESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(30);
+
+  /** Lets a witness that is busy with its own start stay silent for longer than usual. */
+  private static final int ASSUMED_FAILURE_COUNT = 4;
 
   private final NodeContext context;
   private final NodeStore store;
   private final Runnable onRollback;
-  private final LongSet unansweredNodeIds = new LongLinkedOpenHashSet();
-  private boolean hasAnswer;
-  private boolean isDone;
+  private final LongSet answeredNodeIds = new LongOpenHashSet();
+  private long nextWarningNanos;
+  private boolean isRollbackDetected;
 
   public RollbackDetector(NodeContext context, NodeStore store, Runnable onRollback) {
     this.context = context;
@@ -37,18 +55,15 @@ public final class RollbackDetector {
     this.onRollback = onRollback;
   }
 
-  /**
-   * Asks the voters of {@code groupIds}; passes once all have answered, or some have after a
-   * timeout.
-   */
-  public void checkDisk(LongStream groupIds, Runnable onPassed) {
-    groupIds
-        .mapToObj(context.map()::getPlacement)
-        .filter(Objects::nonNull)
-        .flatMapToLong(placement -> Arrays.stream(placement.voterNodeIds()))
-        .forEach(unansweredNodeIds::add);
-    unansweredNodeIds.remove(context.nodeId());
-    askPeers(context.nanoTime() + SILENT_PEER_TIMEOUT_NANOS, onPassed);
+  /** Runs {@code onPassed} once the node may start the replicas of {@code storedGroupIds}. */
+  public void checkDisk(long[] storedGroupIds, Runnable onPassed) {
+    Runnable complete =
+        () -> store.completeRollbackCheck(() -> context.scheduler().defer(onPassed));
+    if (store.getPosition().bootSequence() == 0) {
+      complete.run();
+    } else {
+      askWitnesses(storedGroupIds, context.nanoTime() + SILENT_WITNESS_TIMEOUT_NANOS, complete);
+    }
   }
 
   /**
@@ -57,7 +72,7 @@ public final class RollbackDetector {
    */
   public boolean witness(DiskPosition position) {
     DiskPosition known = store.getWitnessedPosition(position.nodeId());
-    if (position.bootId() != known.bootId() && position.bootSequence() < known.durableSequence()) {
+    if (isRollback(position, known)) {
       context.sendToNode(position.nodeId(), new WitnessReport(known));
       return false;
     }
@@ -68,45 +83,98 @@ public final class RollbackDetector {
   }
 
   public void checkReport(WitnessReport report) {
-    DiskPosition seen = report.position();
-    DiskPosition boot = store.getBootPosition();
-    if (seen.nodeId() == boot.nodeId()
-        && seen.bootId() != boot.bootId()
-        && seen.durableSequence() > boot.durableSequence()) {
-      isDone = true;
+    if (isRollback(store.getPosition(), report.position())) {
+      isRollbackDetected = true;
       onRollback.run();
     }
   }
 
-  private void askPeers(long deadlineNanos, Runnable onPassed) {
-    if (isDone) {
+  private static boolean isRollback(DiskPosition current, DiskPosition witnessed) {
+    return current.nodeId() == witnessed.nodeId()
+        && current.bootId() != witnessed.bootId()
+        && current.bootSequence() < witnessed.durableSequence();
+  }
+
+  private void askWitnesses(long[] storedGroupIds, long deadlineNanos, Runnable onPassed) {
+    if (isRollbackDetected) {
       return;
     }
-    if (unansweredNodeIds.isEmpty() || (hasAnswer && context.nanoTime() > deadlineNanos)) {
+    Map<Long, String> silentWitnesses = findSilentWitnesses(storedGroupIds);
+    boolean isOverdue = context.nanoTime() > deadlineNanos;
+    if (silentWitnesses.isEmpty() || (isOverdue && !store.isCopy() && !answeredNodeIds.isEmpty())) {
       onPassed.run();
       return;
     }
-    for (long nodeId : unansweredNodeIds.toLongArray()) {
-      String address = context.map().getAddress(nodeId);
-      if (address == null) {
-        unansweredNodeIds.remove(nodeId);
-        continue;
-      }
-      context
-          .rpc()
-          .call(
-              address,
-              new WitnessRequest(context.nodeId()),
-              SECONDS.toNanos(2),
-              4,
-              reply -> {
-                if (reply instanceof WitnessReport report) {
-                  hasAnswer = true;
-                  unansweredNodeIds.remove(nodeId);
-                  checkReport(report);
-                }
-              });
+    if (isOverdue) {
+      logWaiting(silentWitnesses);
+      // A witness may have changed its address, or have been replaced in its groups.
+      context.synchronizer().refresh(null);
     }
-    context.scheduler().schedule(RETRY_DELAY_NANOS, () -> askPeers(deadlineNanos, onPassed));
+    silentWitnesses.forEach(
+        (nodeId, address) ->
+            context
+                .rpc()
+                .call(
+                    address,
+                    new WitnessRequest(context.nodeId()),
+                    REQUEST_TIMEOUT_NANOS,
+                    ASSUMED_FAILURE_COUNT,
+                    reply -> handleReply(nodeId, address, reply)));
+    context
+        .scheduler()
+        .schedule(RETRY_DELAY_NANOS, () -> askWitnesses(storedGroupIds, deadlineNanos, onPassed));
+  }
+
+  private void handleReply(long nodeId, String address, Message reply) {
+    if (!(reply instanceof WitnessReport report)) {
+      return;
+    }
+    checkReport(report);
+    if (store.isCopy() && !isRollbackDetected) {
+      // The witness may know of groups that this node joined after the copy was made.
+      context.synchronizer().sync(address, () -> answeredNodeIds.add(nodeId));
+    } else {
+      answeredNodeIds.add(nodeId);
+    }
+  }
+
+  /**
+   * Returns the addresses, by node id, of the other voters that have not answered: those of the
+   * directory, of the stored groups and of the groups that the map places on this node.
+   */
+  private Map<Long, String> findSilentWitnesses(long[] storedGroupIds) {
+    Stream<Placement> storedPlacements =
+        LongStream.concat(LongStream.of(Ids.DIRECTORY), Arrays.stream(storedGroupIds))
+            .mapToObj(context.map()::getPlacement)
+            .filter(Objects::nonNull);
+    Stream<Placement> assignedPlacements =
+        context.map().getActivePlacements().stream()
+            .filter(placement -> placement.hasNode(context.nodeId()));
+    var addresses = new LinkedHashMap<Long, String>();
+    Stream.concat(storedPlacements, assignedPlacements)
+        .flatMapToLong(placement -> Arrays.stream(placement.voterNodeIds()))
+        .filter(nodeId -> nodeId != context.nodeId() && !answeredNodeIds.contains(nodeId))
+        // A replaced node has no address, and gets no entry.
+        .forEach(nodeId -> addresses.computeIfAbsent(nodeId, context.map()::getAddress));
+    return addresses;
+  }
+
+  private void logWaiting(Map<Long, String> silentWitnesses) {
+    if (context.nanoTime() < nextWarningNanos) {
+      return;
+    }
+    nextWarningNanos = context.nanoTime() + WARNING_INTERVAL_NANOS;
+    if (store.isCopy()) {
+      LOGGER.warn(
+          "The data directory was copied, restored or upgraded, so the node waits until {} confirm"
+              + " that it is current. If they are lost and it is certainly current, create the file"
+              + " store/{} in it and restart the node.",
+          silentWitnesses.values(),
+          NodeStore.ACCEPT_COPY_FILE);
+    } else {
+      LOGGER.warn(
+          "Waiting until one of {} confirms that the data directory is current",
+          silentWitnesses.values());
+    }
   }
 }

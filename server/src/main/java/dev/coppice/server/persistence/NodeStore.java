@@ -8,6 +8,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.message.NodeMessage.DiskPosition;
 import dev.coppice.server.persistence.WalRecord.MapChange;
 import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
+import dev.coppice.server.persistence.WalRecord.PendingCheck;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.persistence.WalRecord.ReplicaRemoval;
@@ -21,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * The durable state of a node: its identity, its map and the logs and checkpoints of its replicas.
  */
 public final class NodeStore {
+  /** The file by which an operator declares that a copied data directory is current. */
+  public static final String ACCEPT_COPY_FILE = "accept-copy";
+
   /** The subject id of the node's own checkpoint, which no group has. */
   private static final long NODE_SUBJECT = 0;
 
@@ -37,7 +42,7 @@ public final class NodeStore {
   private final DiskSegmentStorage segments;
   private final CheckpointTracker checkpoints;
   private final RecoveredState state = new RecoveredState();
-  private final long bootSequence;
+  private final PendingCheck bootCheck;
   private final long bootId;
   private final Long2ObjectMap<DiskPosition> unsavedPositions =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -56,8 +61,11 @@ public final class NodeStore {
             workers,
             tuning.walFileBytes(),
             walRecord -> state.replay(walRecord.sequence(), CODEC.decode(walRecord.payload())));
-    bootSequence = wal.getLastSequence();
     bootId = scheduler.getRandom().nextLong();
+    bootCheck = createBootCheck(disk);
+    BootMarker marker = BootMarker.create(disk, bootId);
+    state.bootMarker = marker;
+    state.pendingCheck = bootCheck;
     segments = new DiskSegmentStorage(disk);
     checkpoints = new CheckpointTracker(wal, segments, workers);
     List<RecoveredState.RecoveredReplica> replicas = state.takeReplicas();
@@ -77,11 +85,26 @@ public final class NodeStore {
     if (state.nodeId == 0) {
       state.nodeId = Ids.generateNodeId(scheduler.getRandom());
     }
-    if (state.map != null) {
-      setMap(state.map);
-    } else {
-      checkpointNode();
-    }
+    checkpointNode();
+    whenAllDurable(
+        () -> {
+          marker.deleteOtherMarkers(disk);
+          disk.delete(ACCEPT_COPY_FILE);
+        });
+  }
+
+  private PendingCheck createBootCheck(Disk disk) {
+    PendingCheck check =
+        Objects.requireNonNullElse(
+            state.pendingCheck, new PendingCheck(wal.getLastSequence(), false));
+    boolean isCopy =
+        check.isCopy()
+            || state.bootMarker == null
+            || !state.bootMarker.isOriginal(disk)
+            || wal.isTailReplaced();
+    return new PendingCheck(
+        check.bootSequence(),
+        isCopy && check.bootSequence() > 0 && !disk.list().contains(ACCEPT_COPY_FILE));
   }
 
   public long getNodeId() {
@@ -100,13 +123,24 @@ public final class NodeStore {
     return segments;
   }
 
-  /** Returns the position of the disk when this run started. */
-  public DiskPosition getBootPosition() {
-    return new DiskPosition(state.nodeId, bootId, bootSequence, bootSequence);
+  public DiskPosition getPosition() {
+    return new DiskPosition(
+        state.nodeId, bootId, bootCheck.bootSequence(), wal.getDurableSequence());
   }
 
-  public DiskPosition getPosition() {
-    return new DiskPosition(state.nodeId, bootId, bootSequence, wal.getDurableSequence());
+  /** Returns whether the files may not be the ones that the node last wrote. */
+  public boolean isCopy() {
+    return bootCheck.isCopy();
+  }
+
+  /**
+   * Records that this run has passed its rollback check. The node must not announce its position
+   * before {@code onDurable} runs: its next run would claim less than its peers have seen.
+   */
+  public void completeRollbackCheck(Runnable onDurable) {
+    state.pendingCheck = null;
+    checkpointNode();
+    whenAllDurable(onDurable);
   }
 
   /** Returns the replicas that the WAL held, once. */
@@ -203,7 +237,9 @@ public final class NodeStore {
             state.nodeId,
             map == null ? null : map.createDelta(0),
             removals,
-            List.copyOf(state.witnessedPositions.values()));
+            List.copyOf(state.witnessedPositions.values()),
+            state.bootMarker,
+            state.pendingCheck);
     appendCheckpoint(NODE_SUBJECT, checkpoint, new long[0]);
   }
 

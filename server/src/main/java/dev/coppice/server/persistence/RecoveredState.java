@@ -5,6 +5,7 @@ import dev.coppice.raft.PersistentState;
 import dev.coppice.server.message.NodeMessage.DiskPosition;
 import dev.coppice.server.persistence.WalRecord.MapChange;
 import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
+import dev.coppice.server.persistence.WalRecord.PendingCheck;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.persistence.WalRecord.ReplicaRemoval;
@@ -30,6 +31,8 @@ public final class RecoveredState {
   final Long2ObjectMap<DiskPosition> witnessedPositions = new Long2ObjectLinkedOpenHashMap<>();
   long nodeId;
   @Nullable ClusterMap map;
+  @Nullable BootMarker bootMarker;
+  @Nullable PendingCheck pendingCheck;
 
   /**
    * Applies one record. One whose checkpoint was deleted is skipped: a later checkpoint covers it.
@@ -38,6 +41,8 @@ public final class RecoveredState {
     switch (walRecord) {
       case NodeCheckpoint checkpoint -> {
         nodeId = checkpoint.nodeId();
+        bootMarker = checkpoint.bootMarker();
+        pendingCheck = checkpoint.pendingCheck();
         map = checkpoint.map() == null ? null : ClusterMap.create(checkpoint.map());
         checkpoint
             .removals()

@@ -16,13 +16,26 @@ public sealed interface WalRecord {
    * The state of the node apart from its replicas.
    *
    * @param map null until the node has joined a cluster
+   * @param bootMarker null in version 1 of the WAL
+   * @param pendingCheck null once the run has passed its rollback check
    */
   record NodeCheckpoint(
       long nodeId,
       @Nullable MapDelta map,
       List<ReplicaRemoval> removals,
-      List<DiskPosition> witnessedPositions)
+      List<DiskPosition> witnessedPositions,
+      @Nullable BootMarker bootMarker,
+      @Nullable PendingCheck pendingCheck)
       implements WalRecord {}
+
+  /**
+   * What the rollback check needs to know of the disk. It survives restarts until the check passes,
+   * because each run appends to the WAL and creates a new marker.
+   *
+   * @param bootSequence the end of the WAL before the first run that did not pass
+   * @param isCopy whether the files may not be the ones that the node last wrote
+   */
+  record PendingCheck(long bootSequence, boolean isCopy) {}
 
   /** Facts that changed the map. They are also the forwarding stubs of cells that left the node. */
   record MapChange(List<Fact> facts) implements WalRecord {}

@@ -35,6 +35,15 @@ public interface Disk {
     void close();
   }
 
+  /**
+   * The timestamps of a file. A write sets both to the current time.
+   *
+   * @param modifiedNanos the mtime, which a copy can preserve
+   * @param changedNanos the ctime, which no program can set; a copy, a rename or a change of the
+   *     owner or mode advances it
+   */
+  record FileTimes(long modifiedNanos, long changedNanos) {}
+
   /** Returns the names of the files in ascending order. */
   List<String> list();
 
@@ -51,7 +60,9 @@ public interface Disk {
 
   long getSize(String name);
 
-  /** Makes durable what an earlier process appended to a file. */
+  FileTimes getTimes(String name);
+
+  /** Makes the timestamps of a file durable, and what any process has appended to it. */
   void sync(String name);
 
   /**

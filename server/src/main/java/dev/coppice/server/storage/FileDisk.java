@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.server.runtime.Linux;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -130,6 +132,18 @@ public final class FileDisk implements Disk, AutoCloseable {
   public long getSize(String name) {
     Path path = storeDirectory.resolve(name);
     return call("read the size of", path, () -> Files.size(path));
+  }
+
+  @Override
+  public FileTimes getTimes(String name) {
+    Path path = storeDirectory.resolve(name);
+    return call(
+        "read the timestamps of",
+        path,
+        () ->
+            new FileTimes(
+                Files.getLastModifiedTime(path).to(NANOSECONDS),
+                ((FileTime) Files.getAttribute(path, "unix:ctime")).to(NANOSECONDS)));
   }
 
   @Override

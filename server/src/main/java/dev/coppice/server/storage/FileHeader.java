@@ -13,6 +13,8 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 record FileHeader(int magic, int version) {
+  private static final int FIRST_VERSION = 1;
+
   static final int BYTES = 12;
 
   /** Returns a little-endian buffer that holds the header and has room for {@code bodyBytes}. */
@@ -23,9 +25,9 @@ record FileHeader(int magic, int version) {
   }
 
   /**
-   * Returns whether {@code bytes} starts with this header.
+   * Returns whether {@code bytes} starts with this header, or that of an earlier version.
    *
-   * @throws UnsupportedFormatException if it starts with an intact header of another version
+   * @throws UnsupportedFormatException if it starts with an intact header of an unknown version
    */
   boolean matches(String name, byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
@@ -33,7 +35,7 @@ record FileHeader(int magic, int version) {
       return false;
     }
     int actualVersion = buffer.getInt();
-    if (actualVersion != version) {
+    if (actualVersion < FIRST_VERSION || actualVersion > version) {
       throw new UnsupportedFormatException(name, actualVersion, version);
     }
     return true;

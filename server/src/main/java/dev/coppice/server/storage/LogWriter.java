@@ -39,7 +39,7 @@ final class LogWriter {
       LogFormat format, long firstSequence, List<byte[]> payloads) {
     if (file == null || !file.format().equals(format)) {
       Optional<UncheckedIOException> failure = startFile(format);
-      if (failure.isPresent() || payloads.isEmpty()) {
+      if (failure.isPresent()) {
         return failure;
       }
     }

@@ -6,7 +6,7 @@ public final class UnsupportedFormatException extends RuntimeException {
 
   UnsupportedFormatException(String name, int version, int supportedVersion) {
     super(
-        "the file %s has format version %d, but this release reads version %d; run the release that wrote it"
+        "the file %s has format version %d, but this release reads versions up to %d; run the release that wrote it"
             .formatted(name, version, supportedVersion));
   }
 }

@@ -61,6 +61,7 @@ public final class WriteAheadLog {
   private final Workers workers;
   private final LogWriter writer;
   private final long maxFileBytes;
+  private final boolean isTailReplaced;
 
   /** The size of each file on the disk, by its first sequence. */
   private final NavigableMap<Long, Long> fileSizes;
@@ -103,6 +104,7 @@ public final class WriteAheadLog {
     this.maxFileBytes = maxFileBytes;
     writer = new LogWriter(disk, recovered.range());
     fileSizes = recovered.fileSizes();
+    isTailReplaced = recovered.isTailReplaced();
     totalBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
     lastSequence = recovered.lastSequence();
     durableSequence = lastSequence;
@@ -114,7 +116,7 @@ public final class WriteAheadLog {
    *
    * @throws CorruptLogException if durable records are lost; discard what {@code replay} has
    *     received
-   * @throws UnsupportedFormatException if the log has another format version
+   * @throws UnsupportedFormatException if the log has an unknown format version
    */
   public static WriteAheadLog open(
       Disk disk, Scheduler scheduler, Workers workers, Consumer<Record> replay) {
@@ -172,6 +174,14 @@ public final class WriteAheadLog {
     }
   }
 
+  /**
+   * Returns whether the file with the last replayed record had been changed after its last write,
+   * as when a copy that preserves the mtime has replaced it.
+   */
+  public boolean isTailReplaced() {
+    return isTailReplaced;
+  }
+
   public long getLastSequence() {
     return lastSequence;
   }
@@ -226,14 +236,6 @@ public final class WriteAheadLog {
     obsoleteFiles.values().forEach(size -> totalBytes -= size);
     obsoleteFiles.clear();
     runOnLogLane(() -> writer.deleteFiles(firstSequences, oldestFile));
-  }
-
-  /** Starts a new file after the last record, so that all records so far can be deleted. */
-  public void roll() {
-    if (currentFile == null || currentFile.firstSequence() <= lastSequence) {
-      startFile();
-      requestCommit();
-    }
   }
 
   /** Closes the current file. Call it last, when no record is pending. */
@@ -327,8 +329,8 @@ public final class WriteAheadLog {
     long file = batch.file.firstSequence();
     long oldSize = fileSizes.getOrDefault(file, 0L);
     long startOffset = batch.firstSequence == file ? LogFormat.FILE_HEADER_BYTES : oldSize;
-    long markerBytes = batch.payloads.isEmpty() ? 0 : LogFormat.ENTRY_HEADER_BYTES;
-    long newSize = startOffset + batch.byteCount + markerBytes;
+    // One sync marker follows each batch.
+    long newSize = startOffset + batch.byteCount + LogFormat.ENTRY_HEADER_BYTES;
     fileSizes.put(file, newSize);
     totalBytes += newSize - oldSize;
   }

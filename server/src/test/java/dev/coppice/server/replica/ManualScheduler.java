@@ -27,11 +27,22 @@ public final class ManualScheduler implements Scheduler, Workers {
   public void advanceMillis(long durationMillis) {
     long endNanos = nowNanos + MILLISECONDS.toNanos(durationMillis);
     while (!tasks.isEmpty() && tasks.element().dueNanos() <= endNanos) {
-      Task task = tasks.remove();
-      nowNanos = task.dueNanos();
-      task.action().run();
+      runNextTask();
     }
     nowNanos = endNanos;
+  }
+
+  /** Runs up to {@code maxCount} tasks, and advances the time to each. */
+  public void runTasks(int maxCount) {
+    for (int count = 0; count < maxCount && !tasks.isEmpty(); count++) {
+      runNextTask();
+    }
+  }
+
+  private void runNextTask() {
+    Task task = tasks.remove();
+    nowNanos = task.dueNanos();
+    task.action().run();
   }
 
   @Override
@@ -58,7 +69,11 @@ public final class ManualScheduler implements Scheduler, Workers {
 
   @Override
   public <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone) {
-    defer(() -> onDone.accept(work.get()));
+    defer(
+        () -> {
+          T result = work.get();
+          defer(() -> onDone.accept(result));
+        });
   }
 
   @Override

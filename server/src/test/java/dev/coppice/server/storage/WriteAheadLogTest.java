@@ -3,92 +3,20 @@ package dev.coppice.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.coppice.protocol.runtime.Scheduler;
-import dev.coppice.server.runtime.Workers;
+import dev.coppice.server.replica.ManualScheduler;
+import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class WriteAheadLogTest {
-  /** Runs tasks one by one, in order; a timer is just a later task. */
-  private static final class ManualRuntime implements Scheduler, Workers {
-    final Queue<Runnable> tasks = new ArrayDeque<>();
-    final Random random = new Random(0);
-
-    void runTasks(int maxCount) {
-      for (int count = 0; count < maxCount && !tasks.isEmpty(); count++) {
-        tasks.remove().run();
-      }
-    }
-
-    @Override
-    public long nanoTime() {
-      return 1;
-    }
-
-    @Override
-    public long currentTimeMillis() {
-      return 1;
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return random;
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable task) {
-      tasks.add(task);
-      return () -> tasks.remove(task);
-    }
-
-    @Override
-    public void defer(Runnable task) {
-      tasks.add(task);
-    }
-
-    @Override
-    public <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone) {
-      tasks.add(
-          () -> {
-            T result = work.get();
-            tasks.add(() -> onDone.accept(result));
-          });
-    }
-
-    @Override
-    public int getParallelism(Lane lane) {
-      return 1;
-    }
-
-    @Override
-    public int getCoreCount() {
-      return 1;
-    }
-
-    @Override
-    public long getProcessCpuNanos() {
-      return 0;
-    }
-
-    @Override
-    public long readWorkClockNanos(long vectorCount) {
-      return 0;
-    }
-  }
-
-  private final ManualRuntime runtime = new ManualRuntime();
+  private ManualScheduler scheduler = new ManualScheduler();
   private final List<byte[]> payloads = new ArrayList<>();
   private long acknowledgedSequence;
   private long retainedSequence = 1;
@@ -103,8 +31,8 @@ class WriteAheadLogTest {
     var log =
         WriteAheadLog.open(
             disk,
-            runtime,
-            runtime,
+            scheduler,
+            scheduler,
             1000,
             record -> {
               assertThat(record.payload()).isEqualTo(payloads.get((int) record.sequence() - 1));
@@ -153,7 +81,6 @@ class WriteAheadLogTest {
           });
       for (int step = 0; step < 80; step++) {
         switch (random.nextInt(12)) {
-          case 0 -> log.roll();
           case 1 -> {
             retainedSequence =
                 Math.max(retainedSequence, log.getRetentionBoundary(random.nextInt(3000)));
@@ -164,11 +91,11 @@ class WriteAheadLogTest {
                   random.nextInt(3) == 0
                       ? log.getTotalBytes() + random.nextInt(300)
                       : Long.MAX_VALUE);
-          case 3, 4, 5, 6 -> append(log, random);
-          default -> runtime.runTasks(random.nextInt(6));
+          case 0, 3, 4, 5, 6 -> append(log, random);
+          default -> scheduler.runTasks(random.nextInt(6));
         }
       }
-      runtime.tasks.clear();
+      scheduler = new ManualScheduler();
       disk = snapshots.getFirst();
       if (random.nextBoolean()) {
         disk.crash(random);
@@ -183,7 +110,7 @@ class WriteAheadLogTest {
     var random = new Random(1);
     for (int index = 0; index < 20; index++) {
       append(log, random);
-      runtime.runTasks(100);
+      scheduler.runTasks(100);
     }
     for (String name : disk.list()) {
       InMemoryDisk incomplete = disk.copy();
@@ -199,16 +126,28 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void refusesALaterFormatVersionWithoutReportingDamage() {
+    var disk = new InMemoryDisk();
+    try (Disk.Writer writer = disk.create(LogFormat.getFileName(1))) {
+      writer.append(
+          List.of(MemorySegment.ofArray(new FileHeader(0x4c575043, 3).allocate(20).array())));
+    }
+    assertThatThrownBy(() -> recover(disk))
+        .isInstanceOf(UnsupportedFormatException.class)
+        .hasMessageContaining("format version 3");
+  }
+
+  @Test
   void stallsUntilSpaceIsFreed() {
     var disk = new InMemoryDisk();
     WriteAheadLog log = recover(disk);
     disk.setCapacityBytes(50);
     append(log, new Random(1));
-    runtime.runTasks(100);
+    scheduler.runTasks(100);
     assertThat(log.isStalled()).isTrue();
     assertThat(acknowledgedSequence).isZero();
     disk.setCapacityBytes(5000);
-    runtime.runTasks(100);
+    scheduler.runTasks(100);
     assertThat(acknowledgedSequence).isEqualTo(1);
     assertThat(recover(disk).getTotalBytes()).isEqualTo(log.getTotalBytes());
   }
@@ -219,10 +158,10 @@ class WriteAheadLogTest {
     WriteAheadLog log = recover(pageCache);
     payloads.addAll(List.of(new byte[] {1}, new byte[] {2}));
     log.append(payloads.get(0));
-    runtime.runTasks(100);
+    scheduler.runTasks(100);
     InMemoryDisk device = pageCache.copy();
     log.append(payloads.get(1));
-    runtime.runTasks(100);
+    scheduler.runTasks(100);
 
     var readSource = new AtomicReference<>(pageCache);
     var disk =
