@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Writes the small data directory and export that all later releases must open.
 
-Run it on the commit of a release, with the package `coppice` installed, and commit the output.
-StoredDataIT opens every directory in cli/src/test/releases.
+Run it on the commit of a release, after `mvn verify` and with the package `coppice` installed, and
+commit the output. StoredDataIT and SchemaTest read every directory in cli/src/test/releases.
 """
 
 import argparse
@@ -18,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 import coppice
-from local_cluster import LocalCluster, run_cluster, run_command
+from local_cluster import REPOSITORY, LocalCluster, run_cluster, run_command
 
 DIMENSION = 8
 MAX_CELL_SIZE = 400
@@ -73,6 +73,7 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path, help="such as cli/src/test/releases/0.1.0")
     output_directory: Path = parser.parse_args().output_directory
     output_directory.mkdir(parents=True)
+    shutil.copy(REPOSITORY / "cli/target/schema.json", output_directory)
 
     options = ("--dimension", DIMENSION, "--max-cell-size", MAX_CELL_SIZE, "--id-shards", 2)
     with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory), 1, *options) as cluster:
