@@ -6,12 +6,15 @@ import random
 import socket
 import subprocess
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 LAUNCHER = REPOSITORY / "bin" / "coppice"
+PORT_RANGE = range(10_000, 20_000)
+
+reservations: list[socket.socket] = []
 
 
 class LocalCluster:
@@ -46,15 +49,15 @@ def create_java_command(source_file: Path) -> list[str]:
 
 
 def find_base_port(port_count: int) -> int:
-    """Returns the first of `port_count` free ports, below the ephemeral range."""
-    for base_port in random.sample(range(20_000, 30_000), 100):
-        with ExitStack() as sockets:
-            try:
-                for port in range(base_port, base_port + port_count):
-                    sockets.enter_context(socket.create_server(("127.0.0.1", port)))
-            except OSError:
-                continue
-            return base_port
+    """Reserves `port_count` free ports in the way that Ports.java describes, and returns the first."""
+    for base_port in random.sample(PORT_RANGE[:-port_count], 100):
+        try:
+            for port in range(base_port, base_port + port_count):
+                reservations.append(socket.create_server(("127.0.0.1", port + len(PORT_RANGE))))
+                socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        return base_port
     raise OSError(f"found no range of port_count={port_count} free ports")
 
 

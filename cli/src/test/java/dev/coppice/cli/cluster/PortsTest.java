@@ -1,0 +1,20 @@
+package dev.coppice.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class PortsTest {
+  /** Without reservations, 250 random pairs of 10,000 ports almost certainly overlap. */
+  @Test
+  void noPortIsChosenTwiceWhileNothingListensOnIt() throws IOException {
+    Set<Integer> ports = new HashSet<>();
+    for (int index = 0; index < 250; index++) {
+      int basePort = Ports.findFreeBasePort(1);
+      assertThat(ports.add(basePort) && ports.add(basePort + 1)).isTrue();
+    }
+  }
+}
