@@ -1,29 +1,32 @@
 #!/usr/bin/env python3
 """Compares the search rates of the HTTP API and the Java client on a loaded cluster.
 
-The load is closed-loop. Bodies are encoded beforehand and responses are only checked for errors.
-The nodes' CPU time per search does not depend on whether the generator saturates them. Requires
-the package `coppice`.
+The load is closed-loop, with the same number of searches in flight on every path. Requests are
+encoded beforehand and responses are only checked for errors. Nodes that are not saturated use more
+CPU time per search, because their threads wake up more often. Requires the package `coppice`.
 """
 
 import argparse
 import json
+import random
 import re
+import socket
 import ssl
 import statistics
 import subprocess
 import tempfile
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from http.client import HTTPConnection, HTTPSConnection
 from itertools import cycle, islice
 from multiprocessing import get_context
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -35,13 +38,12 @@ from local_cluster import REPOSITORY, create_java_command
 
 BATCH_SIZE = 256
 MAX_QUERY_COUNT = 40 * BATCH_SIZE
-CONNECTIONS_PER_PROCESS = 16
-"""For single searches. A batch process has one connection."""
+
 
 JSON_MEDIA_TYPE = "application/json"
 
-Load = Callable[[float], int]
-"""Sends searches for the given seconds, and returns how many succeeded."""
+Load = Callable[[float], tuple[int, float]]
+"""Sends searches for the given seconds, and returns how many succeeded and the seconds that this took."""
 
 
 @dataclass(frozen=True)
@@ -98,28 +100,42 @@ def create_requests(queries: NDArray[np.float32], ids: NDArray[np.uint64], k: in
     }
 
 
-def send_requests(requests: Requests, duration_s: float, node: Node) -> int:
-    """Runs in one process, and returns the number of successful searches."""
-    connection_count = CONNECTIONS_PER_PROCESS if requests.searches_per_body == 1 else 1
-    connections = [node.connect() for _ in range(connection_count)]
-    headers = node.create_headers() | {"Content-Type": requests.media_type}
-    bodies = cycle(np.random.default_rng().permutation(len(requests.bodies)).tolist())
+def read_response(stream: BinaryIO) -> tuple[int, bytes]:
+    """Returns the status and the body. The parser of http.client costs more than a search does."""
+    status = int(stream.readline().split()[1])
+    body_length = 0
+    while header := stream.readline().rstrip():
+        if header.startswith(b"content-length:"):
+            body_length = int(header.partition(b":")[2])
+    return status, stream.read(body_length)
+
+
+def send_requests(requests: Requests, node: Node, duration_s: float) -> tuple[int, float]:
+    """Runs in one process, with BATCH_SIZE searches in flight. Returns what a `Load` does."""
+    headers = {"Host": urlsplit(node.url).netloc, "Content-Type": requests.media_type} | node.create_headers()
+    head = f"POST {requests.path} HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    encoded = [f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body for body in requests.bodies]
+    random.shuffle(encoded)
+    messages = cycle(encoded)
     success_count = 0
-    deadline = time.monotonic() + duration_s
-    for connection in connections:
-        connection.request("POST", requests.path, requests.bodies[next(bodies)], headers)
-    while connections:
-        connection = connections.pop(0)
-        response = connection.getresponse()
-        error_count = response.read().count(b'"error"')
-        if response.status == 200:
-            success_count += requests.searches_per_body - error_count
-        if time.monotonic() < deadline:
-            connection.request("POST", requests.path, requests.bodies[next(bodies)], headers)
-            connections.append(connection)
-        else:
-            connection.close()
-    return success_count
+    with ExitStack() as stack:
+        connections: deque[tuple[socket.socket, BinaryIO]] = deque()
+        for _ in range(BATCH_SIZE // requests.searches_per_body):
+            http_connection = stack.enter_context(closing(node.connect()))
+            http_connection.connect()
+            connections.append((http_connection.sock, stack.enter_context(http_connection.sock.makefile("rb"))))
+        start_time = time.monotonic()
+        for connection, _stream in connections:
+            connection.sendall(next(messages))
+        while connections:
+            connection, stream = connections.popleft()
+            status, body = read_response(stream)
+            if status == 200:
+                success_count += requests.searches_per_body - body.count(b'"error"')
+            if time.monotonic() < start_time + duration_s:
+                connection.sendall(next(messages))
+                connections.append((connection, stream))
+        return success_count, time.monotonic() - start_time
 
 
 @contextmanager
@@ -136,11 +152,12 @@ def start_java_loads(
             command += [str(arguments.credentials / name) for name in ("ca.pem", "read-only.token")]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
 
-            def run_mode(mode: str, duration_s: float) -> int:
+            def run_mode(mode: str, duration_s: float) -> tuple[int, float]:
                 assert process.stdin
                 assert process.stdout
+                start_time = time.monotonic()
                 print(mode, duration_s, file=process.stdin, flush=True)
-                return int(process.stdout.readline())
+                return int(process.stdout.readline()), time.monotonic() - start_time
 
             yield {"Java client": partial(run_mode, "vector"), "Java client, by id": partial(run_mode, "id")}
 
@@ -148,9 +165,7 @@ def start_java_loads(
 def measure_load(load: Load, nodes: list[Node], duration_s: float) -> tuple[float, float]:
     """Returns the searches per second, and the nodes' CPU microseconds per search."""
     start_cpu_s = sum(node.read_cpu_seconds() for node in nodes)
-    start_time = time.monotonic()
-    search_count = load(duration_s)
-    elapsed_s = time.monotonic() - start_time
+    search_count, elapsed_s = load(duration_s)
     cpu_s = sum(node.read_cpu_seconds() for node in nodes) - start_cpu_s
     return search_count / elapsed_s, 1e6 * cpu_s / search_count
 
@@ -188,9 +203,10 @@ def main() -> None:
         start_java_loads(members[0]["address"], queries, ids, arguments) as loads,
     ):
 
-        def run_requests(requests: Requests, duration_s: float) -> int:
+        def run_requests(requests: Requests, duration_s: float) -> tuple[int, float]:
             targets = islice(cycle(nodes), arguments.processes)
-            return sum(executor.map(partial(send_requests, requests, duration_s), targets))
+            results = list(executor.map(partial(send_requests, requests, duration_s=duration_s), targets))
+            return sum(count for count, _ in results), max(seconds for _, seconds in results)
 
         for name, requests in create_requests(queries, ids, arguments.k).items():
             loads[name] = partial(run_requests, requests)
