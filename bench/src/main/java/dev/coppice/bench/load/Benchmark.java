@@ -49,8 +49,7 @@ public record Benchmark(
           pool.connectClients(clientCount).stream()
               .map(clients -> clients.stream().<PointService>map(PointService.Remote::new).toList())
               .toList();
-      // Only generator 0 polls the cluster, so that the cost of that does not grow with their
-      // count.
+      // Only generator 0 polls the cluster, so that more generators do not cost it more.
       ClusterMonitor monitor = generator.index() == 0 ? new ClusterMonitor(adminClient) : null;
       var loadRunner =
           new LoadRunner(

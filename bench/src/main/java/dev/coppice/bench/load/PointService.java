@@ -6,7 +6,6 @@ import dev.coppice.client.SearchResult;
 import dev.coppice.protocol.message.CoppiceException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that load consists of. Every future completes, at the latest by a timeout. */
@@ -20,15 +19,10 @@ interface PointService {
 
   /** Returns the error code of a failed request, or the class name of an unexpected failure. */
   static String getErrorCode(Throwable failure) {
-    Throwable cause = unwrapFailure(failure);
+    Throwable cause = CoppiceException.unwrapFailure(failure);
     return cause instanceof CoppiceException exception
         ? exception.getCode().name()
         : cause.getClass().getSimpleName();
-  }
-
-  static Throwable unwrapFailure(Throwable failure) {
-    Throwable cause = failure.getCause();
-    return failure instanceof CompletionException && cause != null ? cause : failure;
   }
 
   /** Sends the requests through a routing client. */

@@ -5,6 +5,7 @@ import dev.coppice.bench.oracle.Write.Outcome;
 import dev.coppice.bench.report.Measurement;
 import dev.coppice.bench.workload.Writes.Mutation;
 import dev.coppice.client.WriteException;
+import dev.coppice.protocol.message.CoppiceException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -88,7 +89,7 @@ final class WriteSender {
                     Math.max(nowNanos - scheduledNanos, interval.timeout().toNanos()),
                     PointService.getErrorCode(failure));
                 boolean isRefused =
-                    PointService.unwrapFailure(failure) instanceof WriteException exception
+                    CoppiceException.unwrapFailure(failure) instanceof WriteException exception
                         && exception.getRefusedIds().length > 0;
                 outcome = isRefused ? Outcome.REFUSED : Outcome.UNKNOWN;
               }

@@ -1,6 +1,7 @@
 package dev.coppice.protocol.message;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import java.util.concurrent.CompletionException;
 
 /** A request failed for the reason that {@link #getCode} gives. */
 public class CoppiceException extends RuntimeException {
@@ -19,5 +20,11 @@ public class CoppiceException extends RuntimeException {
 
   public ErrorReply toReply() {
     return new ErrorReply(code, String.valueOf(getMessage()));
+  }
+
+  /** Returns the failure of a future without the wrapper that a dependent stage adds. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
   }
 }

@@ -2,7 +2,6 @@ package dev.coppice.server.http;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +27,7 @@ record ApiError(int status, String code, String message) {
 
   /** Converts the failure of a request. A failure of an unexpected type is a defect, and logged. */
   static ApiError fromFailure(Throwable failure) {
-    Throwable cause = unwrapFailure(failure);
+    Throwable cause = CoppiceException.unwrapFailure(failure);
     if (cause instanceof CoppiceException exception) {
       return create(exception.getCode(), String.valueOf(exception.getMessage()));
     }
@@ -37,11 +36,5 @@ record ApiError(int status, String code, String message) {
     }
     LOGGER.error("An HTTP request failed unexpectedly", cause);
     return new ApiError(500, "INTERNAL", "the request failed unexpectedly; see the node's log");
-  }
-
-  static Throwable unwrapFailure(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? failure.getCause()
-        : failure;
   }
 }

@@ -175,7 +175,7 @@ final class Endpoints {
     ApiError error = ApiError.fromFailure(failure);
     long[] refusedIds = {};
     long[] unknownIds = {};
-    if (ApiError.unwrapFailure(failure) instanceof WriteException exception) {
+    if (CoppiceException.unwrapFailure(failure) instanceof WriteException exception) {
       refusedIds = exception.getRefusedIds();
       unknownIds = exception.getUnknownIds();
     } else if (error.status() == 429 || error.status() == 503) {

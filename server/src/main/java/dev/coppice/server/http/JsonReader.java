@@ -58,7 +58,7 @@ final class JsonReader {
                     e.getLocation().getByteOffset(), parser.streamReadContext().pathAsPointer());
       }
       throw createInvalidArgument(
-          "the body is not valid JSON%s: %s".formatted(position, e.getOriginalMessage()));
+          "the body is not valid JSON%s: %s".formatted(position, JsonErrors.describeError(e)));
     }
   }
 

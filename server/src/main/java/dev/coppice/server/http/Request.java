@@ -1,5 +1,6 @@
 package dev.coppice.server.http;
 
+import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -69,7 +70,8 @@ final class Request {
    * the temporary form of 413, which has {@code Retry-After} (RFC 9110, 15.5.14).
    */
   Response createRefusal(Throwable failure) {
-    if (ApiError.unwrapFailure(failure) instanceof MemoryReservation.ExhaustedException exhausted) {
+    if (CoppiceException.unwrapFailure(failure)
+        instanceof MemoryReservation.ExhaustedException exhausted) {
       ErrorCode code = route.isWrite() ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED;
       return Response.createError(ApiError.create(code, String.valueOf(exhausted.getMessage())))
           .withHeader(HttpHeaderNames.RETRY_AFTER, "1");

@@ -42,6 +42,13 @@ final class RequestFilter {
       return Response.createError(new ApiError(405, "METHOD_NOT_ALLOWED", message))
           .withHeader(HttpHeaderNames.ALLOW, route.getMethodName());
     }
+    // A GET request may carry a parameter that only defeats a cache.
+    if (route.hasBody() && head.uri().length() > path.length() + 1) {
+      return Response.createError(
+          ApiError.create(
+              ErrorCode.INVALID_ARGUMENT,
+              "%s takes its parameters in the body, not in the URL".formatted(path)));
+    }
     String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
     if (!encoding.equalsIgnoreCase("identity")) {
       return Response.createError(

@@ -66,6 +66,10 @@ enum Route {
     return requiredRole;
   }
 
+  boolean hasBody() {
+    return !methodName.equals(GET.name());
+  }
+
   boolean isWrite() {
     return requiredRole == Role.READ_WRITE;
   }

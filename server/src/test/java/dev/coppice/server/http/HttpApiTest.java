@@ -82,6 +82,21 @@ class HttpApiTest {
     assertThat(cluster.points).containsOnlyKeys(-1L);
   }
 
+  @Test
+  void refusesParametersInTheUrlOfARequestWithABody() throws IOException {
+    assertThat(call("GET /healthz?time=1", "").status()).isEqualTo(200);
+    Reply reply = call("POST /v1/search?k=1", "{'vector':[0,0,0]}");
+    assertThat(reply.getErrorCode()).isEqualTo("INVALID_ARGUMENT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'vector':[0,0,0", "{'vector':[0,0,0}"})
+  void syntaxErrorNamesNoSettingOfTheParser(String body) throws IOException {
+    assertThat(new String(call("POST /v1/search", body).body(), UTF_8))
+        .contains("not valid JSON at byte")
+        .doesNotContain("Source");
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void preservesEveryFiniteFloat(long seed) throws IOException {
