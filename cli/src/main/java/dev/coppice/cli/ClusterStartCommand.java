@@ -1,5 +1,6 @@
 package dev.coppice.cli;
 
+import static dev.coppice.cli.format.Counts.formatCount;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.cli.cluster.LocalCluster;
@@ -94,9 +95,8 @@ final class ClusterStartCommand implements Callable<Integer> {
       spec.commandLine()
           .getOut()
           .printf(
-              "The cluster serves on %d nodes (%d started now).%n  Seeds:     %s%n  Dashboard:"
-                  + " %s%n",
-              options.nodeCount(),
+              "The cluster serves on %s (%d started now).%n  Seeds:     %s%n  Dashboard:" + " %s%n",
+              formatCount(options.nodeCount(), "node"),
               startedCount,
               String.join(",", options.getSeeds()),
               options.getHttpUrl(0));

@@ -1,5 +1,7 @@
 package dev.coppice.cli;
 
+import static dev.coppice.cli.format.Counts.formatCount;
+
 import dev.coppice.cli.cluster.LocalCluster;
 import dev.coppice.cli.cluster.LocalClusterOptions;
 import java.io.IOException;
@@ -34,7 +36,7 @@ final class ClusterStopCommand implements Callable<Integer> {
                     new IllegalArgumentException(
                         "--data-dir=%s contains no cluster".formatted(dataDirectory)));
     try (LocalCluster cluster = LocalCluster.openDetached(dataDirectory, options)) {
-      spec.commandLine().getOut().printf("Stopped %d nodes.%n", cluster.stop());
+      spec.commandLine().getOut().printf("Stopped %s.%n", formatCount(cluster.stop(), "node"));
     }
     return ExitCode.OK;
   }

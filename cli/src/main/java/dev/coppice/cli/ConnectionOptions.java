@@ -1,5 +1,6 @@
 package dev.coppice.cli;
 
+import dev.coppice.bench.workload.Ranges;
 import dev.coppice.cli.cluster.LocalClusterOptions;
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.CoppiceClient;
@@ -45,12 +46,8 @@ public final class ConnectionOptions {
   private double timeoutSeconds = ClientOptions.DEFAULT_TIMEOUT.toSeconds();
 
   public ClientOptions toClientOptions() {
+    Ranges.checkRange("--timeout", timeoutSeconds, 0.001, Limits.MAX_TIMEOUT_MILLIS / 1000.0);
     long timeoutMillis = Math.round(timeoutSeconds * 1000);
-    if (timeoutMillis < 1 || timeoutMillis > Limits.MAX_TIMEOUT_MILLIS) {
-      throw new IllegalArgumentException(
-          "--timeout=%s is outside the range 0.001 to %d seconds"
-              .formatted(timeoutSeconds, Limits.MAX_TIMEOUT_MILLIS / 1000));
-    }
     ClientOptions options =
         ClientOptions.create(seeds).withTimeout(Duration.ofMillis(timeoutMillis));
     if (caCertificate != null) {

@@ -1,5 +1,7 @@
 package dev.coppice.cli;
 
+import static dev.coppice.cli.format.Counts.formatCount;
+
 import dev.coppice.cli.format.Json;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.protocol.cluster.NodeState;
@@ -57,7 +59,7 @@ final class DrainCommand implements Callable<Integer> {
       } else {
         checkDrainCanFinish(client.getStatus());
         client.setDraining(address, true);
-        awaitNoReplicas(client);
+        waitUntilEmpty(client);
       }
     }
     String summary = isCancel ? " takes replicas again." : " has no replicas and can be stopped.";
@@ -87,7 +89,7 @@ final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  private void awaitNoReplicas(CoppiceClient client) throws InterruptedException {
+  private void waitUntilEmpty(CoppiceClient client) throws InterruptedException {
     long previousCount = 0;
     while (true) {
       ClusterStatus status = client.getStatus();
@@ -96,7 +98,9 @@ final class DrainCommand implements Callable<Integer> {
         return;
       }
       if (replicaCount != previousCount) {
-        spec.commandLine().getErr().printf("%s has %,d replicas left%n", address, replicaCount);
+        spec.commandLine()
+            .getErr()
+            .printf("%s has %s left%n", address, formatCount(replicaCount, "replica"));
         previousCount = replicaCount;
       }
       Thread.sleep(POLL_INTERVAL);

@@ -1,5 +1,6 @@
 package dev.coppice.cli;
 
+import dev.coppice.bench.npy.NpyFileException;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.server.storage.CorruptLogException;
@@ -27,7 +28,10 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
   public int handleParseException(ParameterException failure, String[] arguments) {
     CommandLine commandLine = failure.getCommandLine();
     printError(commandLine, String.valueOf(failure.getMessage()).replaceFirst("^Error: ", ""));
-    UnmatchedArgumentException.printSuggestions(failure, commandLine.getErr());
+    if (!UnmatchedArgumentException.printSuggestions(failure, commandLine.getErr())
+        && !commandLine.getSubcommands().isEmpty()) {
+      commandLine.getErr().print(commandLine.getHelp().commandList());
+    }
     commandLine
         .getErr()
         .printf("Run '%s --help' for usage.%n", commandLine.getCommandSpec().qualifiedName());
@@ -37,8 +41,7 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
   @Override
   public int handleExecutionException(
       Exception failure, CommandLine commandLine, ParseResult parseResult) throws Exception {
-    if ((failure instanceof CompletionException || failure instanceof UncheckedIOException)
-        && failure.getCause() instanceof Exception cause) {
+    if (failure.getCause() instanceof Exception cause && isWrapper(failure, cause)) {
       return handleExecutionException(cause, commandLine, parseResult);
     }
     printError(
@@ -50,6 +53,7 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
           case FileAlreadyExistsException e -> e.getFile() + ": the file already exists";
           case CoppiceException _,
               IOException _,
+              UncheckedIOException _,
               IllegalArgumentException _,
               CorruptLogException _,
               UnsupportedFormatException _ ->
@@ -59,8 +63,16 @@ final class ErrorHandler implements IParameterExceptionHandler, IExecutionExcept
     return isInvalidInput(failure) ? ExitCode.USAGE : ExitCode.SOFTWARE;
   }
 
+  /** An exception that was created from its cause alone has the cause's text as its message. */
+  private static boolean isWrapper(Exception failure, Exception cause) {
+    return (failure instanceof CompletionException || failure instanceof UncheckedIOException)
+        && cause.toString().equals(failure.getMessage());
+  }
+
   private static boolean isInvalidInput(Exception failure) {
     return failure instanceof IllegalArgumentException
+        || failure instanceof NoSuchFileException
+        || failure instanceof NpyFileException
         || (failure instanceof CoppiceException e && e.getCode() == ErrorCode.INVALID_ARGUMENT);
   }
 

@@ -1,5 +1,7 @@
 package dev.coppice.cli;
 
+import static dev.coppice.cli.format.Counts.formatCount;
+
 import dev.coppice.cli.format.Json;
 import dev.coppice.cli.format.PointWriter;
 import dev.coppice.client.CoppiceClient;
@@ -55,8 +57,10 @@ final class ExportCommand implements Callable<Integer> {
         .println(
             isJson
                 ? Json.MAPPER.writeValueAsString(report)
-                : "Exported %,d points to %s."
-                    .formatted(report.pointCount(), String.join(" and ", report.files())));
+                : "Exported %s to %s."
+                    .formatted(
+                        formatCount(report.pointCount(), "point"),
+                        String.join(" and ", report.files())));
     return ExitCode.OK;
   }
 

@@ -12,7 +12,7 @@ final class FileOptions {
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "npy, fvecs, fbin, hdf5, csv or jsonl (default: from the file's extension).")
+      description = FileFormat.NAMES + " (default: from the file's extension).")
   private @Nullable FileFormat format;
 
   @Option(
@@ -30,8 +30,16 @@ final class FileOptions {
   @Option(
       names = "--id-column",
       paramLabel = "NAME",
-      description = "The CSV column with the ids (default: detected).")
+      description = "The CSV column or JSON Lines key with the ids (default: detected; id).")
   private @Nullable String idColumn;
+
+  @Option(
+      names = "--vector-column",
+      paramLabel = "NAME",
+      description =
+          "The CSV column or JSON Lines key that holds each vector as a list (default: all other"
+              + " columns; vector).")
+  private @Nullable String vectorColumn;
 
   ReadOptions toReadOptions(int dimension, @Nullable Path idsFile, String defaultDataset) {
     return new ReadOptions(
@@ -40,6 +48,7 @@ final class FileOptions {
         idsFile,
         Objects.requireNonNullElse(dataset, defaultDataset),
         hasHeader,
-        idColumn);
+        idColumn,
+        vectorColumn);
   }
 }

@@ -1,5 +1,7 @@
 package dev.coppice.cli;
 
+import static dev.coppice.cli.format.Counts.formatCount;
+
 import dev.coppice.cli.format.Json;
 import dev.coppice.cli.format.PointReader;
 import dev.coppice.client.BulkImporter;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Spec;
     footer = {
       "  coppice import vectors.npy",
       "  coppice import vectors.npy --ids ids.npy --seeds db1:7400",
-      "  coppice import products.csv --id-column sku"
+      "  coppice import products.csv --id-column sku --vector-column embedding"
     })
 final class ImportCommand implements Callable<Integer> {
   private record Report(long pointCount, double seconds) {}
@@ -65,8 +67,11 @@ final class ImportCommand implements Callable<Integer> {
           .println(
               isJson
                   ? Json.MAPPER.writeValueAsString(report)
-                  : "Imported %,d points in %.1f s, with ids from %s."
-                      .formatted(report.pointCount(), report.seconds(), reader.getIdSource()));
+                  : "Imported %s in %.1f s, with ids from %s."
+                      .formatted(
+                          formatCount(report.pointCount(), "point"),
+                          report.seconds(),
+                          reader.getIdSource()));
     }
     return ExitCode.OK;
   }

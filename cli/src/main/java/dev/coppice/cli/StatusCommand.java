@@ -1,5 +1,6 @@
 package dev.coppice.cli;
 
+import static dev.coppice.cli.format.Counts.formatCount;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.cli.format.Table;
@@ -63,10 +64,10 @@ final class StatusCommand implements Runnable {
 
   private static void printSummary(ClusterStatus status, PrintWriter output) {
     output.printf(
-        "%,d points of dimension %d in %,d cells; %d of %d nodes are up.%n",
-        status.cells().stream().mapToLong(GroupStatus::pointCount).sum(),
+        "%s of dimension %d in %s; %d of %d nodes are up.%n",
+        formatCount(status.cells().stream().mapToLong(GroupStatus::pointCount).sum(), "point"),
         status.settings().dimension(),
-        status.cells().size(),
+        formatCount(status.cells().size(), "cell"),
         status.nodes().stream().filter(node -> node.state() == NodeState.UP).count(),
         status.nodes().stream().filter(node -> node.state() != NodeState.REPLACED).count());
     if (!status.isDirectoryAvailable()) {
@@ -76,12 +77,12 @@ final class StatusCommand implements Runnable {
     }
     ClusterStatus.Totals totals = status.totals();
     output.printf(
-        "%,d splits, %,d merges, %,d moves, %,d read replica changes; %,d operations pending.%n",
-        totals.splitCount(),
-        totals.mergeCount(),
-        totals.moveCount(),
-        totals.readReplicaChangeCount(),
-        status.pendingOperationCount());
+        "%s, %s, %s, %s; %s pending.%n",
+        formatCount(totals.splitCount(), "split"),
+        formatCount(totals.mergeCount(), "merge"),
+        formatCount(totals.moveCount(), "move"),
+        formatCount(totals.readReplicaChangeCount(), "read replica change"),
+        formatCount(status.pendingOperationCount(), "operation"));
   }
 
   private static Table formatNodes(List<NodeStatus> nodes) {

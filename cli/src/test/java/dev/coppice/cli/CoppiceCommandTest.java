@@ -7,9 +7,11 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +50,7 @@ class CoppiceCommandTest {
       value = {
         "statsu | Did you mean",
         "cluster | Missing required subcommand",
+        "cluster | Start one process per node",
         "cluster start | --data-dir",
         "cluster start --data-dir absent --nodes 0 | --nodes=0",
         "cluster start --data-dir absent --dimension 5000 | --dimension=5000",
@@ -56,6 +59,8 @@ class CoppiceCommandTest {
         "status --seeds db1 | is not HOST:PORT",
         "status --timeout 0 | --timeout=0",
         "status --token-file absent | needs --ca-certificate",
+        "workload steady absent --base absent --queries absent | no such file",
+        "bench-merge absent | no such file",
         "query | --vector",
         "query --id 1 --vector 1 | mutually exclusive",
         "query --id 1 -k 0 | -k=0"
@@ -64,6 +69,13 @@ class CoppiceCommandTest {
       throws IOException {
     assertThat(execute(arguments)).isEqualTo(2);
     assertThat(output.toString()).contains(expectedMessage).doesNotContain("Exception");
+  }
+
+  @Test
+  void fileErrorKeepsItsContext() throws IOException {
+    Files.createFile(directory.resolve("absent"));
+    assertThat(execute("credentials absent")).isEqualTo(1);
+    assertThat(output.toString()).contains("cannot write credentials to " + directory);
   }
 
   /** Every default address is one that the test owns, in case a check lets a command proceed. */

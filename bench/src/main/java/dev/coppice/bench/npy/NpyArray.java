@@ -29,7 +29,8 @@ public final class NpyArray {
   private NpyArray(NpyHeader header, MemorySegment file) throws IOException {
     int rank = header.shape().size();
     if (rank < 1 || rank > 2 || (rank == 2 && header.shape().get(1) > Integer.MAX_VALUE)) {
-      throw new IOException("shape=%s is not [rows] or [rows, columns]".formatted(header.shape()));
+      throw new NpyFileException(
+          "shape=%s is not [rows] or [rows, columns]".formatted(header.shape()));
     }
     this.header = header;
     this.data = file.asSlice(header.dataOffset());
@@ -41,18 +42,19 @@ public final class NpyArray {
   /**
    * Maps the file at {@code path}.
    *
-   * @throws IOException with the path and the cause, if the file is missing, malformed or truncated
+   * @throws NpyFileException with the path and the cause, if the file is missing, malformed or
+   *     truncated
    */
   public static NpyArray open(Path path) throws IOException {
     if (!Files.isRegularFile(path)) {
-      throw new IOException(path + ": no such file");
+      throw new NpyFileException(path + ": no such file");
     }
     try (FileChannel channel = FileChannel.open(path)) {
       MemorySegment file =
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
       return new NpyArray(NpyHeader.parse(file), file);
-    } catch (IOException e) {
-      throw new IOException(path + ": " + e.getMessage(), e);
+    } catch (NpyFileException e) {
+      throw new NpyFileException(path + ": " + e.getMessage());
     }
   }
 
@@ -100,7 +102,9 @@ public final class NpyArray {
   /** Returns element {@code index} of an integer array. A uint64 keeps its bit pattern. */
   public long getLong(long index) {
     return switch (header.type()) {
-      case INT32, INT64, UINT64, UINT8 -> getBits(index);
+      case INT8, INT16, INT32, INT64, UINT64 -> getBits(index);
+      case UINT8 -> getBits(index) & 0xFF;
+      case UINT16 -> getBits(index) & 0xFFFF;
       case UINT32 -> getBits(index) & 0xFFFF_FFFFL;
       case FLOAT16, FLOAT32, FLOAT64 ->
           throw new IllegalStateException(
@@ -114,14 +118,15 @@ public final class NpyArray {
       case FLOAT32 -> Float.intBitsToFloat((int) getBits(index));
       case FLOAT64 -> (float) Double.longBitsToDouble(getBits(index));
       case UINT64 -> Float.parseFloat(Long.toUnsignedString(getBits(index)));
-      case INT32, UINT32, INT64, UINT8 -> (float) getLong(index);
+      case INT8, UINT8, INT16, UINT16, INT32, UINT32, INT64 -> (float) getLong(index);
     };
   }
 
+  /** Returns the bits of an element, sign-extended. */
   private long getBits(long index) {
     return switch (header.type()) {
-      case UINT8 -> Byte.toUnsignedLong(data.get(JAVA_BYTE, index));
-      case FLOAT16 -> {
+      case INT8, UINT8 -> data.get(JAVA_BYTE, index);
+      case FLOAT16, INT16, UINT16 -> {
         short bits = data.getAtIndex(JAVA_SHORT_UNALIGNED, index);
         yield isSwapped ? Short.reverseBytes(bits) : bits;
       }

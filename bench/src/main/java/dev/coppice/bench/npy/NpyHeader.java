@@ -36,11 +36,11 @@ record NpyHeader(
             .order(ByteOrder.LITTLE_ENDIAN);
     if (buffer.limit() < VERSION_1_PREFIX_BYTES + 2
         || !Arrays.equals(buffer.array(), 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {
-      throw new IOException("the .npy magic number is missing");
+      throw new NpyFileException("the .npy magic number is missing");
     }
     int version = buffer.get(MAGIC.length);
     if (version < 1 || version > 3) {
-      throw new IOException("format version=%d is not 1, 2 or 3".formatted(version));
+      throw new NpyFileException("format version=%d is not 1, 2 or 3".formatted(version));
     }
     buffer.position(MAGIC.length + 2);
     long length =
@@ -48,7 +48,7 @@ record NpyHeader(
             ? Short.toUnsignedInt(buffer.getShort())
             : Integer.toUnsignedLong(buffer.getInt());
     if (length > buffer.remaining()) {
-      throw new IOException(
+      throw new NpyFileException(
           "header length=%d exceeds the limit of %d bytes".formatted(length, buffer.remaining()));
     }
     String dictionary = new String(buffer.array(), buffer.position(), (int) length, ISO_8859_1);
@@ -60,7 +60,7 @@ record NpyHeader(
             .findFirst()
             .orElseThrow(
                 () ->
-                    new IOException(
+                    new NpyFileException(
                         "dtype=%s is not one of %s"
                             .formatted(descriptor, List.of(NpyType.values()))));
     List<Long> shape =
@@ -76,7 +76,7 @@ record NpyHeader(
     double dataBytes =
         shape.stream().mapToDouble(Long::doubleValue).reduce(type.getByteCount(), (a, b) -> a * b);
     if (dataBytes > file.byteSize() - dataOffset) {
-      throw new IOException(
+      throw new NpyFileException(
           "the file is truncated: shape=%s needs %.0f data bytes, found %d"
               .formatted(shape, dataBytes, file.byteSize() - dataOffset));
     }
@@ -112,7 +112,7 @@ record NpyHeader(
     Matcher matcher =
         Pattern.compile("['\"]" + key + "['\"]\\s*:\\s*" + valuePattern).matcher(dictionary);
     if (!matcher.find()) {
-      throw new IOException(
+      throw new NpyFileException(
           "the header has no supported value for key=%s: %s".formatted(key, dictionary.strip()));
     }
     return matcher.group(1);

@@ -41,10 +41,8 @@ final class BallScanner {
     finishedFlags = new AtomicIntegerArray(queries.length);
     cutoffs = new float[queries.length];
     // A term passes through at most dimension + 3 roundings of relative size 2^-24; the factor
-    // allows
-    // twice that. MIN_NORMAL exceeds every underflow error. A sum overflows only if it exceeds
-    // every
-    // finite cutoff, and an infinite cutoff rejects nothing.
+    // allows twice that. MIN_NORMAL exceeds every underflow error. A sum overflows only if it
+    // exceeds every finite cutoff, and an infinite cutoff rejects nothing.
     double factor = 1 + (rows.dimension() + 3) * 0x1p-23;
     for (int index = 0; index < cutoffs.length; index++) {
       cutoffs[index] = Math.nextUp((float) (squaredRadii[index] * factor + Float.MIN_NORMAL));

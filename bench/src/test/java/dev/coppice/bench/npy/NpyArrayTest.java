@@ -48,6 +48,24 @@ class NpyArrayTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "|i1, fe, -2",
+    "|u1, fe, 254",
+    "<i2, feff, -2",
+    ">i2, fffe, -2",
+    ">u2, fffe, 65534",
+    ">u4, fffffffe, 4294967294"
+  })
+  void readsIntegersWithTheirSign(String descriptor, String data, long expected)
+      throws IOException {
+    NpyArray array = NpyArray.open(writeFile(1, descriptor, "False", "(1,)", data));
+    float[] row = new float[1];
+    array.readRows(0, 1, row);
+    assertThat(array.getLong(0)).isEqualTo(expected);
+    assertThat(row).containsExactly((float) expected);
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = ';',
       value = {

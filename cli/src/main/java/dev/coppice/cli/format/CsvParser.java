@@ -7,16 +7,15 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Parses delimited text with one vector per row. The first row determines the delimiter, the header
- * and the id column; where it is ambiguous, parsing stops and names the option that decides.
+ * Parses delimited text with one vector per row. The first row determines the delimiter and the
+ * {@link CsvLayout}.
  */
 final class CsvParser {
   /** In order of precedence: a file with tabs or semicolons may have commas within its fields. */
@@ -25,17 +24,12 @@ final class CsvParser {
   /** Includes the space, so that a spreadsheet error such as {@code #N/A} is not skipped. */
   private static final String COMMENT_PREFIX = "# ";
 
-  private static final int NO_COLUMN = -1;
   private static final int MAX_PREAMBLE_CHARS = 1 << 22;
-  private static final Pattern NUMERIC_FIELD =
-      Pattern.compile("(?is)[-+\u2212]?([.,]?\\d.*|nan|inf(inity)?)|\\[.*");
-  private static final Pattern ID_COLUMN_NAME = Pattern.compile("(?i)|index|(.*[_ -])?ids?");
 
   private final ReadOptions options;
   private final RowSpool spool;
   private final char delimiter;
-  private boolean isLayoutKnown;
-  private int idColumn = NO_COLUMN;
+  private @Nullable CsvLayout layout;
   private boolean hasDecimalPoint;
   private boolean hasDecimalComma;
 
@@ -95,101 +89,41 @@ final class CsvParser {
     while (!fields.isEmpty() && fields.getLast().isEmpty()) {
       fields.removeLast();
     }
-    if (fields.isEmpty() || (fields.getFirst() + " ").startsWith(COMMENT_PREFIX)) {
+    if (fields.isEmpty() || isComment(fields)) {
       return;
     }
-    if (isLayoutKnown) {
-      if (fields.size() > 1 && fields.stream().noneMatch(NUMERIC_FIELD.asMatchPredicate())) {
+    if (layout != null) {
+      if (fields.size() > 1 && !CsvLayout.hasNumber(fields)) {
         throw new IllegalArgumentException(
             "the row %s has no number; remove any title, and keep at most one header row"
                 .formatted(TextValues.quote(String.join(String.valueOf(delimiter), fields))));
       }
-      parseDataRow(fields);
+      parseDataRow(layout, fields);
     } else if (!fields.getFirst().startsWith("sep=")) {
       // Spreadsheets write "sep=;" above the first row.
-      parseFirstRow(fields);
-      isLayoutKnown = true;
+      layout = CsvLayout.detectLayout(fields, delimiter, options);
+      if (!layout.hasHeader()) {
+        parseDataRow(layout, fields);
+      }
     }
   }
 
-  private void parseFirstRow(List<String> fields) throws IOException {
-    if (isHeader(fields)) {
-      idColumn = findIdColumn(fields);
-      return;
-    }
-    int valueCount = fields.stream().mapToInt(field -> splitField(field).length).sum();
-    if (valueCount == options.dimension() + 1 && fields.getFirst().matches("-?\\d+")) {
-      idColumn = 0;
-    }
-    parseDataRow(fields);
+  /** Beside a named vector column, the first column may hold any text. */
+  private boolean isComment(List<String> fields) {
+    return (layout == null || options.vectorColumn() == null)
+        && (fields.getFirst() + " ").startsWith(COMMENT_PREFIX);
   }
 
-  private boolean isHeader(List<String> fields) {
-    if (options.idColumn() != null) {
-      return true;
-    }
-    if (options.hasHeader() != null) {
-      return options.hasHeader();
-    }
-    if (fields.stream().noneMatch(NUMERIC_FIELD.asMatchPredicate())) {
-      return true;
-    }
-    // Data frames name their columns 0, 1, 2, ... by default.
-    if (fields.size() > 1 && ID_COLUMN_NAME.matcher(fields.getFirst()).matches()) {
-      return isCountFromZero(fields.subList(1, fields.size()));
-    }
-    if (fields.size() > 1 && fields.size() == options.dimension() && isCountFromZero(fields)) {
-      throw new IllegalArgumentException(
-          "the row 0, 1, ... could be a header or a vector; pass --header or --no-header");
-    }
-    return false;
-  }
-
-  private static boolean isCountFromZero(List<String> fields) {
-    return IntStream.range(0, fields.size())
-        .allMatch(index -> fields.get(index).equals(Integer.toString(index)));
-  }
-
-  private int findIdColumn(List<String> names) {
-    String requiredName = options.idColumn();
-    int[] columns =
-        IntStream.range(0, names.size())
-            .filter(
-                column ->
-                    requiredName == null
-                        ? ID_COLUMN_NAME.matcher(names.get(column)).matches()
-                        : names.get(column).equalsIgnoreCase(requiredName))
-            .toArray();
-    if (requiredName != null && columns.length != 1) {
-      throw new IllegalArgumentException(
-          "the header has %d columns named --id-column=%s".formatted(columns.length, requiredName));
-    }
-    // A vector occupies either one column per component, or one column with a list.
-    int vectorColumnCount = names.size() - Math.min(1, columns.length);
-    if (columns.length > 1
-        || (vectorColumnCount != options.dimension() && vectorColumnCount != 1)) {
-      throw new IllegalArgumentException(
-          ("the header %s has %d columns, of which %d look like ids, but the cluster has"
-                  + " dimension=%d; remove other rows and columns, or pass --id-column")
-              .formatted(
-                  TextValues.quote(String.join(String.valueOf(delimiter), names)),
-                  names.size(),
-                  columns.length,
-                  options.dimension()));
-    }
-    return columns.length == 0 ? NO_COLUMN : columns[0];
-  }
-
-  private void parseDataRow(List<String> fields) throws IOException {
+  private void parseDataRow(CsvLayout columns, List<String> fields) throws IOException {
     OptionalLong id = OptionalLong.empty();
     var vector = new FloatArrayList(options.dimension());
     for (int column = 0; column < fields.size(); column++) {
       try {
-        if (column == idColumn) {
+        if (column == columns.idColumn()) {
           id = OptionalLong.of(TextValues.parseId(fields.get(column)));
           continue;
         }
-        for (String text : splitField(fields.get(column))) {
+        for (String text : columns.splitComponents(column, fields.get(column))) {
           vector.add(TextValues.parseComponent(normalizeDecimalSeparator(text)));
         }
       } catch (IllegalArgumentException e) {
@@ -197,14 +131,11 @@ final class CsvParser {
             "column %d: %s".formatted(column + 1, e.getMessage()), e);
       }
     }
-    if (idColumn != NO_COLUMN && id.isEmpty()) {
-      throw new IllegalArgumentException("the id in column %d is missing".formatted(idColumn + 1));
+    if (columns.idColumn() != CsvLayout.NO_COLUMN && id.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the id in column %d is missing".formatted(columns.idColumn() + 1));
     }
     spool.addRow(id, vector);
-  }
-
-  private static String[] splitField(String field) {
-    return field.startsWith("[") ? TextValues.splitList(field) : new String[] {field};
   }
 
   /** Spreadsheets separate fields with semicolons where the decimal separator is a comma. */

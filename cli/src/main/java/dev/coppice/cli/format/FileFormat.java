@@ -14,6 +14,13 @@ public enum FileFormat {
   CSV,
   JSONL;
 
+  /** The values of {@code --format}. */
+  public static final String NAMES = "npy, fvecs, fbin, hdf5, csv or jsonl";
+
+  boolean isText() {
+    return this == CSV || this == JSONL;
+  }
+
   /** Returns the format that the extension of {@code path} denotes. */
   public static Optional<FileFormat> findByExtension(Path path) {
     return Optional.ofNullable(

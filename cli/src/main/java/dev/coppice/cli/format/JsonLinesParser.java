@@ -1,5 +1,8 @@
 package dev.coppice.cli.format;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.coppice.server.http.JsonErrors;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -18,26 +21,34 @@ final class JsonLinesParser {
 
   private JsonLinesParser() {}
 
-  static void parseRows(BufferedReader input, RowSpool spool) throws IOException {
+  static void parseRows(BufferedReader input, ReadOptions options, RowSpool spool)
+      throws IOException {
     long lineNumber = 0;
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       lineNumber++;
       try (JsonParser parser = READER.createParser(line)) {
         while (parser.nextToken() != null) {
-          parseRow(parser, spool);
+          parseRow(parser, options, spool);
         }
       } catch (JacksonException e) {
         throw TextValues.addLineNumber(
             lineNumber,
-            new IllegalArgumentException("malformed JSON: " + e.getOriginalMessage(), e));
+            new IllegalArgumentException("malformed JSON: " + JsonErrors.describeError(e), e));
       } catch (IllegalArgumentException e) {
         throw TextValues.addLineNumber(lineNumber, e);
       }
     }
   }
 
-  private static void parseRow(JsonParser parser, RowSpool spool) throws IOException {
+  private static void parseRow(JsonParser parser, ReadOptions options, RowSpool spool)
+      throws IOException {
+    String idKey = requireNonNullElse(options.idColumn(), "id");
+    String vectorKey = requireNonNullElse(options.vectorColumn(), "vector");
     if (parser.currentToken() != JsonToken.START_OBJECT) {
+      if (options.hasColumnNames()) {
+        throw new IllegalArgumentException(
+            "--id-column and --vector-column need an object on each line");
+      }
       spool.addRow(OptionalLong.empty(), parseVector(parser));
       return;
     }
@@ -45,16 +56,20 @@ final class JsonLinesParser {
     FloatArrayList vector = null;
     for (String key = parser.nextName(); key != null; key = parser.nextName()) {
       parser.nextToken();
-      if (key.equalsIgnoreCase("id")) {
+      if (key.equalsIgnoreCase(idKey)) {
         id = OptionalLong.of(TextValues.parseId(parser.getString()));
-      } else if (key.equalsIgnoreCase("vector")) {
+      } else if (key.equalsIgnoreCase(vectorKey)) {
         vector = parseVector(parser);
       } else {
         parser.skipChildren();
       }
     }
     if (vector == null) {
-      throw new IllegalArgumentException("the key \"vector\" is missing");
+      throw new IllegalArgumentException(
+          "the key \"%s\" is missing; --vector-column names another".formatted(vectorKey));
+    }
+    if (id.isEmpty() && options.idColumn() != null) {
+      throw new IllegalArgumentException("the key \"%s\" is missing".formatted(idKey));
     }
     spool.addRow(id, vector);
   }

@@ -93,7 +93,16 @@ public final class PointReader implements Closeable {
         Optional.ofNullable(options.format())
             .or(() -> FileFormat.findByExtension(path))
             .orElseThrow(
-                () -> new IllegalArgumentException("the extension is unknown; pass --format"));
+                () ->
+                    new IllegalArgumentException(
+                        "the extension is unknown; pass --format " + FileFormat.NAMES));
+    if (options.hasColumnNames() && !format.isText()) {
+      throw new IllegalArgumentException(
+          "--id-column and --vector-column apply to CSV and JSON Lines; give the ids with --ids");
+    }
+    if (!format.isText() && !Files.isRegularFile(path)) {
+      throw new IllegalArgumentException("only CSV and JSON Lines can be read from a pipe");
+    }
     return switch (format) {
       case NPY -> openNpy();
       case FVECS -> BinaryMatrices.openFvecs(path);
@@ -132,7 +141,7 @@ public final class PointReader implements Closeable {
         if (format == FileFormat.CSV) {
           CsvParser.parseRows(input, options, spool);
         } else {
-          JsonLinesParser.parseRows(input, spool);
+          JsonLinesParser.parseRows(input, options, spool);
         }
       }
       Matrix vectors = BinaryMatrices.openNpy(vectorPath, options.dimension());

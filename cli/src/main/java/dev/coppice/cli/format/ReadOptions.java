@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param dimension the dimension that the vectors must have
  * @param dataset the name of the dataset in an HDF5 file
  * @param hasHeader whether a CSV file starts with column names
- * @param idColumn the name of the id column of a CSV file
+ * @param idColumn the CSV column or JSON Lines key with the ids
+ * @param vectorColumn the CSV column or JSON Lines key that holds each vector as a list
  */
 public record ReadOptions(
     int dimension,
@@ -17,4 +18,10 @@ public record ReadOptions(
     @Nullable Path idsFile,
     String dataset,
     @Nullable Boolean hasHeader,
-    @Nullable String idColumn) {}
+    @Nullable String idColumn,
+    @Nullable String vectorColumn) {
+
+  boolean hasColumnNames() {
+    return idColumn != null || vectorColumn != null;
+  }
+}

@@ -32,7 +32,8 @@ class PointReaderTest {
   private static final float[] VECTORS = {1.5f, -2, 0.25f, 4, 5e-3f, 6};
   private static final long[] IDS = {7, -1};
   private static final long[] ROW_INDEXES = {0, 1};
-  private static final ReadOptions DEFAULTS = new ReadOptions(3, null, null, "train", null, null);
+  private static final ReadOptions DEFAULTS =
+      new ReadOptions(3, null, null, "train", null, null, null);
 
   @TempDir Path directory;
 
@@ -77,10 +78,45 @@ class PointReaderTest {
   @Test
   void optionsResolveAmbiguousCsv() throws IOException {
     Path path = writeText("points.csv", "0,1,2\n4,5,6\n");
-    assertThat(read(path, new ReadOptions(3, null, null, "", true, null)).ids()).hasSize(1);
-    assertThat(read(path, new ReadOptions(3, null, null, "", false, null)).ids()).hasSize(2);
+    assertThat(read(path, new ReadOptions(3, null, null, "", true, null, null)).ids()).hasSize(1);
+    assertThat(read(path, new ReadOptions(3, null, null, "", false, null, null)).ids()).hasSize(2);
     writeText("points.csv", "x,sku,y,z\n1.5,7,-2,0.25\n4,18446744073709551615,0.005,6\n");
-    assertPoints(read(path, new ReadOptions(3, null, null, "", null, "sku")), IDS, VECTORS);
+    assertPoints(read(path, new ReadOptions(3, null, null, "", null, "sku", null)), IDS, VECTORS);
+  }
+
+  @Test
+  void namedColumnsSelectIdsAndVectorsAmongOtherFields() throws IOException {
+    var options = new ReadOptions(3, null, null, "", null, "sku", "embedding");
+    Path csv =
+        writeText(
+            "points.csv",
+            """
+            title,embedding,sku,owner_id
+            # Heading,"[1.5, -2, 0.25]",7,1
+            "a, b","4,0.005,6",18446744073709551615,
+            """);
+    assertPoints(read(csv, options), IDS, VECTORS);
+    assertPoints(
+        read(csv, new ReadOptions(3, null, null, "", null, null, "embedding")),
+        ROW_INDEXES,
+        VECTORS);
+    Path jsonLines =
+        writeText(
+            "points.jsonl",
+            """
+            {"id": 1, "sku": 7, "vector": null, "embedding": [1.5, -2, 0.25]}
+            {"embedding": [4, 5e-3, 6], "sku": "18446744073709551615"}
+            """);
+    assertPoints(read(jsonLines, options), IDS, VECTORS);
+  }
+
+  @Test
+  void namedIdColumnIsNeverReplacedByTheRowIndex() throws IOException {
+    var options = new ReadOptions(3, null, null, "", null, "sku", null);
+    assertRejected(writeText("a.csv", "x,y,z\n1,2,3"), options, "0 columns named --id-column=sku");
+    assertRejected(writeText("a.jsonl", "{\"vector\": [1,2,3]}"), options, "\"sku\" is missing");
+    assertRejected(writeText("b.jsonl", "[1,2,3]"), options, "need an object");
+    assertRejected(export("a.npy", IDS, VECTORS), options, "apply to CSV and JSON Lines");
   }
 
   @Test
@@ -161,8 +197,10 @@ class PointReaderTest {
       file.putDataset("test", new double[][] {{1, 2, 3}, {4, 1e300, 6}});
     }
     assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
-    assertRejected(path, new ReadOptions(3, null, null, "test", null, null), "row 1, column 1");
-    assertRejected(path, new ReadOptions(3, null, null, "base", null, null), "does not exist");
+    assertRejected(
+        path, new ReadOptions(3, null, null, "test", null, null, null), "row 1, column 1");
+    assertRejected(
+        path, new ReadOptions(3, null, null, "base", null, null, null), "does not exist");
   }
 
   @Test
@@ -176,7 +214,7 @@ class PointReaderTest {
     buffer.asDoubleBuffer().put(2, Double.NaN);
     assertRejected(
         Files.write(path, buffer.array()), DEFAULTS, "row 0, column 1 (counted from 0) is NaN");
-    assertRejected(path, new ReadOptions(4, null, null, "", null, null), "dimension=4");
+    assertRejected(path, new ReadOptions(4, null, null, "", null, null, null), "dimension=4");
   }
 
   @Test
@@ -258,7 +296,7 @@ class PointReaderTest {
   }
 
   private static ReadOptions withIds(Path idsFile) {
-    return new ReadOptions(3, null, idsFile, "train", null, null);
+    return new ReadOptions(3, null, idsFile, "train", null, null, null);
   }
 
   private static PointBatch read(Path path, ReadOptions options) throws IOException {
