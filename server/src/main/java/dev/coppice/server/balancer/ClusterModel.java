@@ -72,7 +72,7 @@ final class ClusterModel {
   private int liveNodeCount;
   private long growthCheckNanos = NEVER;
   private long pointCountAtGrowthCheck;
-  private boolean isImporting;
+  boolean isImporting;
 
   ClusterModel(ClusterSettings settings, PlannerOptions options, RandomGenerator random) {
     this.settings = settings;

@@ -190,7 +190,7 @@ final class SplitPolicy {
         isPlanned
             ? String.format(
                 Locale.ROOT,
-                "A bulk import planned %d cells for this region.",
+                "A bulk import or a rebuild planned %d cells for this region.",
                 cell.getPlannedCellCount())
             : String.format(
                 Locale.ROOT,
