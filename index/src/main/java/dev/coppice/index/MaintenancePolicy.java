@@ -74,10 +74,11 @@ final class MaintenancePolicy {
   }
 
   void setDefersLargeRewrites(boolean defersLargeRewrites) {
-    maxRewriteRowCount =
-        defersLargeRewrites
-            ? (long) SMALL_REWRITE_FLUSH_COUNT * options.flushRowCount()
-            : Long.MAX_VALUE;
+    maxRewriteRowCount = defersLargeRewrites ? getMaxSmallRewriteRowCount() : Long.MAX_VALUE;
+  }
+
+  long getMaxSmallRewriteRowCount() {
+    return (long) SMALL_REWRITE_FLUSH_COUNT * options.flushRowCount();
   }
 
   /** Returns the next rewrite, or null. Every member must have a live row. */

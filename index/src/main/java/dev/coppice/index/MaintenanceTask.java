@@ -23,10 +23,16 @@ public final class MaintenanceTask implements Runnable {
   private volatile boolean isCancelled;
 
   MaintenanceTask(int dimension, SegmentCatalog catalog, MaintenancePolicy.Plan plan) {
+    this(dimension, catalog, plan, plan.inputs().stream().map(StoreMember::getView).toList());
+  }
+
+  /** Creates a task that writes only the live rows of {@code views}, one for each input. */
+  MaintenanceTask(
+      int dimension, SegmentCatalog catalog, MaintenancePolicy.Plan plan, List<RowView> views) {
     this.dimension = dimension;
     this.catalog = catalog;
     this.plan = plan;
-    views = plan.inputs().stream().map(StoreMember::getView).toList();
+    this.views = views;
     catalog.retainAll(views);
   }
 
@@ -67,6 +73,19 @@ public final class MaintenanceTask implements Runnable {
 
   List<StoreMember> getInputs() {
     return plan.inputs();
+  }
+
+  /** Returns whether the inputs have a live row that the task does not write. */
+  boolean omitsLiveRows() {
+    for (int index = 0; index < views.size(); index++) {
+      RowView current = plan.inputs().get(index).getView();
+      for (int word = 0; word < current.getWordCount(); word++) {
+        if ((current.getLiveWord(word) & ~views.get(index).getLiveWord(word)) != 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Records that the inputs have left the store, so that the result is of no use. */

@@ -9,6 +9,7 @@ import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -176,6 +177,19 @@ public final class PointStore {
     return count;
   }
 
+  /** Returns the number of rows without codes, which are slow to scan. */
+  public long getUnindexedRowCount() {
+    return members.stream()
+        .filter(member -> !member.hasCodes())
+        .mapToLong(StoreMember::getLiveRowCount)
+        .sum();
+  }
+
+  /** Returns whether a task is outstanding that {@link #setDefersLargeRewrites} calls large. */
+  public boolean isLargeRewriteRunning() {
+    return currentTask != null && currentTask.getRowCount() > policy.getMaxSmallRewriteRowCount();
+  }
+
   /**
    * Sets whether {@link #startMaintenance} postpones merges and compactions of more than a few
    * flushes' worth of rows. Flushes, and the building of missing codes, are never postponed.
@@ -221,11 +235,7 @@ public final class PointStore {
       throw new IllegalArgumentException("task is not the outstanding task of this store");
     }
     currentTask = null;
-    StoreMember result = task.finish();
-    if (result != null) {
-      removeMembers(task.getInputs()::contains);
-      addMember(result);
-    }
+    installResult(task);
   }
 
   /** Returns a view of the current rows. Release it once per call. */
@@ -242,6 +252,53 @@ public final class PointStore {
   /** Starts a selection. {@code predicate} must be pure and thread-safe, and keep no argument. */
   public Selection select(Predicate<float[]> predicate) {
     return new Selection(dimension, predicate, acquireSnapshot());
+  }
+
+  /** Returns a selection of the current rows that keeps the results of {@code previous}. */
+  public Selection reselect(Selection previous) {
+    return previous.createSuccessor(acquireSnapshot());
+  }
+
+  /**
+   * Returns a task that rewrites the large segments without the rows of a precomputed {@code
+   * selection}, or null if there is nothing to gain. Scans then need not skip those rows after the
+   * extraction. The task runs beside those of {@link #startMaintenance}; pass it to {@link
+   * #finishEarlyCompaction}.
+   */
+  public @Nullable MaintenanceTask startEarlyCompaction(Selection selection) {
+    var inputs = new ArrayList<StoreMember>();
+    var views = new ArrayList<RowView>();
+    long keptRowCount = 0;
+    for (StoreMember member : members) {
+      if (member.hasCodes()
+          && member.getLiveRowCount() > policy.getMaxSmallRewriteRowCount()
+          && selection.hasResults(member.source)) {
+        RowView kept = selection.excludeMatches(member.getView());
+        if (kept.getLiveRowCount() > 0
+            && kept.getLiveRowCount() < member.getLiveRowCount()
+            && keptRowCount + kept.getLiveRowCount() <= options.maxSegmentRowCount()) {
+          keptRowCount += kept.getLiveRowCount();
+          inputs.add(member);
+          views.add(kept);
+        }
+      }
+    }
+    return inputs.isEmpty()
+        ? null
+        : new MaintenanceTask(dimension, catalog, new MaintenancePolicy.Plan(inputs, true), views);
+  }
+
+  /**
+   * Installs the result of an early compaction that is not running. It is discarded instead if the
+   * selected rows have not been extracted, or if another task has taken one of its segments.
+   */
+  public void finishEarlyCompaction(MaintenanceTask task) {
+    if (!members.containsAll(task.getInputs())
+        || (currentTask != null && !Collections.disjoint(currentTask.getInputs(), task.getInputs()))
+        || task.omitsLiveRows()) {
+      task.cancel();
+    }
+    installResult(task);
   }
 
   /** Moves the rows that match now into a new store, which shares files with this one. */
@@ -294,6 +351,14 @@ public final class PointStore {
     }
     removeMembers(_ -> true);
     invalidateSnapshot();
+  }
+
+  private void installResult(MaintenanceTask task) {
+    StoreMember result = task.finish();
+    if (result != null) {
+      removeMembers(task.getInputs()::contains);
+      addMember(result);
+    }
   }
 
   private static int findExactRow(StoreMember member, long id, long version) {

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.DeletionBitmap;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import java.util.Map;
@@ -26,7 +27,38 @@ public final class Selection {
     this.snapshot = snapshot;
   }
 
-  /** Evaluates the predicate ahead of the extraction, on any thread, before {@link #release}. */
+  /** Returns a selection of {@code newSnapshot} that keeps the results for unchanged rows. */
+  Selection createSuccessor(Snapshot newSnapshot) {
+    var successor = new Selection(dimension, predicate, newSnapshot);
+    for (RowView view : newSnapshot.getViews()) {
+      Mask mask = masks.get(view.source());
+      if (mask != null) {
+        successor.masks.put(view.source(), mask);
+      }
+    }
+    return successor;
+  }
+
+  /** Returns whether {@link #precompute} has evaluated rows of {@code source}. */
+  boolean hasResults(RowSource source) {
+    return masks.containsKey(source);
+  }
+
+  /** Returns {@code view} without the rows that match. */
+  RowView excludeMatches(RowView view) {
+    DeletionBitmap deletions = view.deletions().copy();
+    long[] mask = computeMask(view);
+    for (int word = 0; word < mask.length; word++) {
+      deletions.addWord(word, mask[word]);
+    }
+    return new RowView(view.source(), view.rowCount(), deletions);
+  }
+
+  /**
+   * Evaluates the predicate ahead of the extraction, on any thread, before {@link #release}.
+   *
+   * @throws CorruptSegmentException if a row fails its checksum
+   */
   public void precompute() {
     for (RowView view : snapshot.getViews()) {
       masks.put(view.source(), new Mask(view, computeMask(view)));
@@ -41,6 +73,7 @@ public final class Selection {
   /** Returns one bit for each live row of {@code view} that matches. */
   long[] computeMask(RowView view) {
     Mask cached = masks.get(view.source());
+    var verifier = new RowVerifier();
     float[] vector = new float[dimension];
     long[] words = new long[view.getWordCount()];
     for (int index = 0; index < words.length; index++) {
@@ -50,8 +83,8 @@ public final class Selection {
         unknown &= ~cached.view().getLiveWord(index);
       }
       for (; unknown != 0; unknown &= unknown - 1) {
-        view.source()
-            .copyVector(index * Long.SIZE + Long.numberOfTrailingZeros(unknown), vector, 0);
+        verifier.copyVector(
+            view.source(), index * Long.SIZE + Long.numberOfTrailingZeros(unknown), vector, 0);
         words[index] |= predicate.test(vector) ? Long.lowestOneBit(unknown) : 0;
       }
     }

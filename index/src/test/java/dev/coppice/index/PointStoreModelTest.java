@@ -170,17 +170,29 @@ class PointStoreModelTest {
     int axis = random.nextInt(DIMENSION);
     float limit = sampler.get()[axis];
     Predicate<float[]> predicate = vector -> vector[axis] < limit;
-    Selection selection = model.store().select(predicate);
+    Selection first = model.store().select(predicate);
     if (random.nextBoolean()) {
-      selection.precompute();
+      first.precompute();
+    }
+    MaintenanceTask compaction = model.store().startEarlyCompaction(first);
+    if (compaction != null && !isDiskFull) {
+      compaction.run();
     }
     pendingSteps.add(
         () -> {
-          var extracted =
-              new ModelStore(model.store().extract(selection), new TreeSet<>(KEY_ORDER));
+          Selection selection = model.store().reselect(first);
+          first.release();
+          boolean isAborted = random.nextInt(4) == 0;
+          if (!isAborted) {
+            var extracted =
+                new ModelStore(model.store().extract(selection), new TreeSet<>(KEY_ORDER));
+            model.rows().removeIf(row -> predicate.test(row.vector()) && extracted.rows().add(row));
+            stores.add(extracted);
+          }
           selection.release();
-          model.rows().removeIf(row -> predicate.test(row.vector()) && extracted.rows().add(row));
-          stores.add(extracted);
+          if (compaction != null) {
+            model.store().finishEarlyCompaction(compaction);
+          }
         });
   }
 
