@@ -31,7 +31,7 @@ import dev.coppice.server.directory.Directory;
 import dev.coppice.server.directory.DirectoryLeader;
 import dev.coppice.server.directory.StatusBuilder;
 import dev.coppice.server.handoff.CellLeader;
-import dev.coppice.server.handoff.RecipientWarmUp;
+import dev.coppice.server.handoff.HandoffWarmUp;
 import dev.coppice.server.idshard.CellWriter;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.ShardLeader;
@@ -133,7 +133,7 @@ final class NodeServices implements GroupFactory {
   @Override
   public StateMachine createMachine(long groupId, byte[] metadata, List<PointStore> stores) {
     if (Ids.isCell(groupId)) {
-      return new Cell(context, groupId, metadata, stores);
+      return new Cell(context, groupId, metadata, stores, replicas.getScrubber()::removeUsers);
     }
     return Ids.isShard(groupId)
         ? new IdShard(context, Ids.getShardIndex(groupId), metadata, stores)
@@ -189,7 +189,7 @@ final class NodeServices implements GroupFactory {
       case DrainRequest drain -> callDirectory(drain, request::reply);
       case HandoffReadiness readiness ->
           request.reply(
-              RecipientWarmUp.answerProbe(context, replicas.getServing(readiness.label())));
+              HandoffWarmUp.answerProbe(readiness, replicas.getServing(readiness.label())));
       case CreateGroup create -> replicas.bootstrap(create.placement());
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);

@@ -1,7 +1,6 @@
 package dev.coppice.server.cell;
 
 import static dev.coppice.server.runtime.Invariants.checkState;
-import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.PointStore;
@@ -37,19 +36,11 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The state machine of a cell.
- *
- * <p>A cell takes part in one handoff at a time. Its second store holds that handoff's points while
- * no query may see them: a recipient's from {@code Stage} to {@code Activate}, and a donor's from
- * {@code Seal} to {@code Finish}. Only the donor's log can abort a handoff, and only before the
- * seal.
- */
+/** The state machine of a cell: its leaves, their points, and the handoffs that change both. */
 public final class Cell implements StateMachine {
   /** A handoff as its recipient records it. */
   public record IncomingHandoff(HandoffAttempt attempt, int chunkCount) {}
@@ -66,51 +57,62 @@ public final class Cell implements StateMachine {
   private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
   private static final Message ACCEPTED = new HandoffReply(HandoffStatus.ACCEPTED);
   private static final Message REFUSED = new HandoffReply(HandoffStatus.REFUSED);
-  private static final Message ACTIVATED = new HandoffReply(HandoffStatus.ACTIVATED);
+
+  /** A recipient is ready while fewer than this many flushes' worth of staged rows lack codes. */
+  private static final int MAX_UNINDEXED_FLUSH_COUNT = 2;
 
   private final NodeContext context;
+  private final LongConsumer onCorruptFile;
   private final ReplicaStagger stagger;
   private final long label;
   private final int dimension;
   private final PointStore points;
   private final WatermarkTable watermarks = new WatermarkTable();
 
-  /** The last handoff activated from each donor, which makes its delayed messages harmless. */
-  private final NavigableMap<Long, HandoffAttempt> activations = new TreeMap<>();
-
   private final DepartureLog departures;
   private final CellLoad load = new CellLoad();
-  private PointStore handoffPoints;
+  private final CellHandoffs handoffs;
+  private final ActivationGate activationGate;
   private CellRegions regions;
-  private @Nullable OutgoingHandoff outgoing;
-  private @Nullable IncomingHandoff incoming;
   private boolean isRetired;
-
-  /** The points that the outgoing handoff moves, classified ahead of the seal. */
-  private @Nullable MovingPoints movingPoints;
-
   private Consumer<PointChanges> changeListener = _ -> {};
 
-  public Cell(NodeContext context, long label, byte[] encodedMetadata, List<PointStore> stores) {
+  /**
+   * Creates a new cell if {@code encodedMetadata} and {@code stores} are empty.
+   *
+   * @param onCorruptFile receives the id of a segment file that a handoff has found damaged
+   */
+  public Cell(
+      NodeContext context,
+      long label,
+      byte[] encodedMetadata,
+      List<PointStore> stores,
+      LongConsumer onCorruptFile) {
     this.context = context;
+    this.onCorruptFile = onCorruptFile;
     this.label = label;
     stagger = new ReplicaStagger(context, label);
     dimension = context.getSettings().dimension();
     departures = new DepartureLog(context.nanoTime());
+    Metadata metadata =
+        encodedMetadata.length == 0
+            ? new Metadata(
+                CellRegions.createInitial(label), List.of(), null, null, List.of(), false)
+            : METADATA_CODEC.decode(encodedMetadata);
     points = stores.isEmpty() ? context.createStore(true) : stores.get(0);
-    handoffPoints = stores.isEmpty() ? context.createStore(true) : stores.get(1);
-    regions = CellRegions.createInitial(label);
-    if (encodedMetadata.length > 0) {
-      Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
-      regions = metadata.regions();
-      watermarks.merge(metadata.watermarks());
-      outgoing = metadata.outgoing();
-      incoming = metadata.incoming();
-      metadata.activations().forEach(attempt -> activations.put(attempt.donorLabel(), attempt));
-      isRetired = metadata.isRetired();
-    }
+    handoffs =
+        new CellHandoffs(
+            context, stores.isEmpty() ? context.createStore(true) : stores.get(1), metadata);
+    regions = metadata.regions();
+    watermarks.merge(metadata.watermarks());
+    isRetired = metadata.isRetired();
+    activationGate =
+        new ActivationGate(
+            context.scheduler(),
+            regions.leafIds().length > 0 || metadata.outgoing() != null || isRetired);
+    OutgoingHandoff outgoing = metadata.outgoing();
     if (outgoing != null && !outgoing.isSealed()) {
-      movingPoints = classifyPoints(outgoing.movedLeafIds());
+      beginOutgoing(outgoing);
     }
     publishFacts();
   }
@@ -125,7 +127,7 @@ public final class Cell implements StateMachine {
 
   /** Returns the staged or sealed points, which queries do not see. */
   public PointStore getHandoffPoints() {
-    return handoffPoints;
+    return handoffs.getStore();
   }
 
   public CellRegions getRegions() {
@@ -133,15 +135,15 @@ public final class Cell implements StateMachine {
   }
 
   public @Nullable OutgoingHandoff getOutgoing() {
-    return outgoing;
+    return handoffs.getOutgoing();
   }
 
   public @Nullable IncomingHandoff getIncoming() {
-    return incoming;
+    return handoffs.getIncoming();
   }
 
   public @Nullable MovingPoints getMovingPoints() {
-    return movingPoints;
+    return handoffs.getMovingPoints();
   }
 
   public DepartureLog getDepartures() {
@@ -157,6 +159,32 @@ public final class Cell implements StateMachine {
     this.changeListener = changeListener;
   }
 
+  /** Has this replica dropped and replaced, because the segment {@code fileId} is damaged. */
+  public void reportCorruptFile(long fileId) {
+    onCorruptFile.accept(fileId);
+  }
+
+  /** Runs {@code scan} at once, unless this is a new cell whose activation is imminent. */
+  public void runWhenActivated(Runnable scan) {
+    activationGate.runWhenOpen(scan);
+  }
+
+  /**
+   * Returns whether this replica is ready for the seal of its handoff. A recipient's replica builds
+   * codes from now on, and is ready once it has them for at least {@code minChunkCount} chunks.
+   */
+  public boolean prepareForSeal(int minChunkCount) {
+    IncomingHandoff incoming = getIncoming();
+    if (incoming == null) {
+      MovingPoints movingPoints = getMovingPoints();
+      return movingPoints != null && movingPoints.isPrepared();
+    }
+    getHandoffPoints().expectSearches();
+    return incoming.chunkCount() >= minChunkCount
+        && getHandoffPoints().getUnindexedRowCount()
+            < (long) MAX_UNINDEXED_FLUSH_COUNT * context.tuning().store().flushRowCount();
+  }
+
   @Override
   public Message apply(long index, byte[] command) {
     return switch (CellCommand.CODEC.decode(command)) {
@@ -167,10 +195,10 @@ public final class Cell implements StateMachine {
       case Abort abort -> endOutgoing(abort.handoffId(), false);
       case Finish finish -> endOutgoing(finish.handoffId(), true);
       case Retire _ -> retireIfEmpty();
-      case Stage stage -> applyStage(stage.attempt());
-      case StageChunk chunk -> applyChunk(chunk);
-      case Activate activate -> applyActivate(activate);
-      case Discard discard -> applyDiscard(discard.attempt());
+      case Stage stage -> new HandoffReply(handoffs.stage(stage.attempt(), isRetired));
+      case StageChunk chunk -> new HandoffReply(handoffs.stageChunk(chunk));
+      case Activate activate -> new HandoffReply(applyActivate(activate));
+      case Discard discard -> new HandoffReply(handoffs.discard(discard.attempt()));
     };
   }
 
@@ -180,20 +208,20 @@ public final class Cell implements StateMachine {
         new Metadata(
             regions,
             watermarks.toList(),
-            outgoing,
-            incoming,
-            List.copyOf(activations.values()),
+            getOutgoing(),
+            getIncoming(),
+            handoffs.getActivations(),
             isRetired));
   }
 
   @Override
   public List<PointStore> getStores() {
-    return List.of(points, handoffPoints);
+    return List.of(points, getHandoffPoints());
   }
 
   @Override
   public boolean hasUnfinishedWork() {
-    return outgoing != null || incoming != null;
+    return handoffs.isOpen();
   }
 
   /**
@@ -201,18 +229,20 @@ public final class Cell implements StateMachine {
    */
   @Override
   public boolean defersLargeRewrites() {
-    return movingPoints != null || !stagger.isInSlot();
+    return getMovingPoints() != null || !stagger.isInSlot();
   }
 
   @Override
   public void close() {
-    releaseMovingPoints();
+    handoffs.releaseMovingPoints();
+    activationGate.open();
     StateMachine.super.close();
   }
 
-  private MovingPoints classifyPoints(long[] movedLeafIds) {
-    return new MovingPoints(
-        context, points, regions, movedLeafIds, stagger.chooseStartDelayNanos());
+  private void beginOutgoing(OutgoingHandoff handoff) {
+    handoffs.begin(
+        handoff,
+        new MovingPoints(context, points, regions, handoff.movedLeafIds(), stagger, onCorruptFile));
   }
 
   private Message applyWrite(Write write) {
@@ -260,24 +290,22 @@ public final class Cell implements StateMachine {
       return REFUSED;
     }
     long[] movedLeafIds = Arrays.stream(begin.movedLeafIds()).sorted().toArray();
-    outgoing = new OutgoingHandoff(index, begin.recipient(), movedLeafIds, null);
-    changeRegions(begin.refinements(), regions.plannedGroups());
+    regions = regions.merge(dimension, label, begin.refinements(), regions.plannedGroups());
     checkState(
         Arrays.stream(movedLeafIds).allMatch(regions::owns),
         "a moved leaf is not owned (label, movedLeafIds)",
         label,
         movedLeafIds);
-    movingPoints = classifyPoints(movedLeafIds);
+    beginOutgoing(new OutgoingHandoff(index, begin.recipient(), movedLeafIds, null));
+    publishFacts();
     return ACCEPTED;
   }
 
   private Message applySeal(long handoffId) {
-    OutgoingHandoff handoff = outgoing;
-    if (handoff == null || handoff.handoffId() != handoffId || handoff.isSealed()) {
+    OutgoingHandoff handoff = handoffs.findOutgoing(handoffId, false);
+    if (handoff == null) {
       return REFUSED;
     }
-    replaceHandoffPoints(requireNonNull(movingPoints).extract());
-    releaseMovingPoints();
     List<TreeNode> paths =
         regions.createTransferredPaths(
             dimension, handoff.movedLeafIds(), handoff.recipient().groupId());
@@ -285,30 +313,17 @@ public final class Cell implements StateMachine {
         regions.plannedGroups().stream()
             .filter(group -> Arrays.stream(group).allMatch(handoff::moves))
             .toList();
-    outgoing =
-        new OutgoingHandoff(
-            handoffId,
-            handoff.recipient(),
-            handoff.movedLeafIds(),
-            new LeafTransfer(paths, watermarks.toList(), movedGroups));
+    handoffs.seal(new LeafTransfer(paths, watermarks.toList(), movedGroups));
     changeRegions(paths, regions.plannedGroups());
     load.clearSample();
-    context.counters().increment(Counter.HANDOFFS_SEALED);
     return ACCEPTED;
   }
 
   private Message endOutgoing(long handoffId, boolean isSealExpected) {
-    if (outgoing == null
-        || outgoing.handoffId() != handoffId
-        || outgoing.isSealed() != isSealExpected) {
+    if (handoffs.findOutgoing(handoffId, isSealExpected) == null) {
       return REFUSED;
     }
-    outgoing = null;
-    releaseMovingPoints();
-    replaceHandoffPoints(context.createStore(true));
-    context
-        .counters()
-        .increment(isSealExpected ? Counter.HANDOFFS_FINISHED : Counter.HANDOFFS_ABORTED);
+    handoffs.endOutgoing();
     retireIfEmpty();
     return ACCEPTED;
   }
@@ -328,71 +343,19 @@ public final class Cell implements StateMachine {
     return ACCEPTED;
   }
 
-  private Message applyStage(HandoffAttempt attempt) {
-    if (isActivated(attempt)) {
-      return ACTIVATED;
+  private HandoffStatus applyActivate(Activate activate) {
+    if (!handoffs.tryActivate(
+        new IncomingHandoff(activate.attempt(), activate.chunkCount()), points)) {
+      return handoffs.reject(activate.attempt());
     }
-    if (isRetired || outgoing != null) {
-      return REFUSED;
-    }
-    if (incoming != null) {
-      HandoffAttempt current = incoming.attempt();
-      if (current.equals(attempt)) {
-        return ACCEPTED;
-      }
-      if (!current.isSameHandoff(attempt) || current.term() > attempt.term()) {
-        return REFUSED;
-      }
-    }
-    incoming = new IncomingHandoff(attempt, 0);
-    replaceHandoffPoints(context.createStore(true));
-    return ACCEPTED;
-  }
-
-  private Message applyChunk(StageChunk chunk) {
-    if (incoming == null
-        || !incoming.attempt().equals(chunk.attempt())
-        || chunk.chunkIndex() > incoming.chunkCount()) {
-      return isActivated(chunk.attempt()) ? ACTIVATED : REFUSED;
-    }
-    if (chunk.chunkIndex() == incoming.chunkCount()) {
-      chunk.changes().applyTo(handoffPoints);
-      incoming = new IncomingHandoff(chunk.attempt(), chunk.chunkIndex() + 1);
-    }
-    return ACCEPTED;
-  }
-
-  private Message applyActivate(Activate activate) {
-    HandoffAttempt attempt = activate.attempt();
-    if (!new IncomingHandoff(attempt, activate.chunkCount()).equals(incoming)) {
-      return isActivated(attempt) ? ACTIVATED : REFUSED;
-    }
-    incoming = null;
-    activations.put(attempt.donorLabel(), attempt);
-    points.absorb(handoffPoints);
     LeafTransfer transfer = activate.transfer();
     departures.acquire(activate.departures(), regions.leafIds().length > 0, context.nanoTime());
     watermarks.merge(transfer.watermarks());
     changeRegions(
         transfer.pathNodes(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());
     load.clearSample();
-    context.counters().increment(Counter.HANDOFFS_ACTIVATED);
-    return ACTIVATED;
-  }
-
-  private Message applyDiscard(HandoffAttempt attempt) {
-    if (incoming == null || !incoming.attempt().isSameHandoff(attempt)) {
-      return REFUSED;
-    }
-    incoming = null;
-    replaceHandoffPoints(context.createStore(true));
-    context.counters().increment(Counter.STAGINGS_DISCARDED);
-    return ACCEPTED;
-  }
-
-  private boolean isActivated(HandoffAttempt attempt) {
-    HandoffAttempt last = activations.get(attempt.donorLabel());
-    return last != null && last.handoffId() >= attempt.handoffId();
+    activationGate.open();
+    return HandoffStatus.ACTIVATED;
   }
 
   private void changeRegions(List<TreeNode> nodes, List<long[]> plannedGroups) {
@@ -400,22 +363,11 @@ public final class Cell implements StateMachine {
     publishFacts();
   }
 
-  private void replaceHandoffPoints(PointStore store) {
-    handoffPoints.close();
-    handoffPoints = store;
-  }
-
-  private void releaseMovingPoints() {
-    if (movingPoints != null) {
-      movingPoints.release();
-      movingPoints = null;
-    }
-  }
-
   /** Tells the node's map what this log has decided. */
   private void publishFacts() {
     var facts = new ArrayList<Fact>();
     regions.pathNodes().forEach(node -> facts.add(new Region(node)));
+    OutgoingHandoff outgoing = getOutgoing();
     if (outgoing != null) {
       facts.add(outgoing.recipient());
       LeafTransfer transfer = outgoing.transfer();

@@ -1,39 +1,74 @@
 package dev.coppice.server.cell;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.coppice.geometry.LeafSelector;
+import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.index.MaintenanceTask;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Selection;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Classifies a donor's points in the background as soon as a handoff begins, so that applying the
- * seal only has to classify the points that arrived since.
+ * Prepares one replica of a donor for the seal, off the owner thread. It affects only latency.
+ *
+ * <p>The points are classified when the handoff begins and new ones at intervals, so that applying
+ * the seal has almost none left. A cell with read replicas also rewrites its large segments without
+ * the moving points, because scanning them as deleted rows would add half to its load.
  */
 public final class MovingPoints {
+  private static final long CLASSIFICATION_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MAX_CLASSIFICATION_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MAX_COMPACTION_DELAY_NANOS = MILLISECONDS.toNanos(3500);
+
+  private enum Stage {
+    CLASSIFYING,
+    COMPACTING,
+    PREPARED
+  }
+
+  private final NodeContext context;
   private final PointStore store;
+  private final ReplicaStagger stagger;
+  private final LongConsumer onCorruptFile;
   private final Predicate<float[]> predicate;
-  private @Nullable Selection selection;
-  private boolean isClassifying;
+  private final long compactionStartNanos;
+  private Selection selection;
+  private @Nullable MaintenanceTask compaction;
+  private Stage stage = Stage.CLASSIFYING;
+  private boolean isSelectionInUse;
   private boolean isReleased;
 
-  /** The classification starts after {@code delayNanos}, so that replicas can take turns. */
   MovingPoints(
       NodeContext context,
       PointStore store,
       CellRegions regions,
       long[] movedLeafIds,
-      long delayNanos) {
+      ReplicaStagger stagger,
+      LongConsumer onCorruptFile) {
+    this.onCorruptFile = onCorruptFile;
+    this.context = context;
     this.store = store;
+    this.stagger = stagger;
     predicate =
         LeafSelector.create(
             context.getSettings().dimension(),
             regions.pathNodes(),
             regions.leafIds(),
             movedLeafIds);
-    context.scheduler().schedule(delayNanos, () -> classify(context));
+    selection = store.select(predicate);
+    compactionStartNanos =
+        context.nanoTime() + stagger.chooseDelayNanos(MAX_COMPACTION_DELAY_NANOS);
+    context
+        .scheduler()
+        .schedule(
+            stagger.chooseDelayNanos(MAX_CLASSIFICATION_DELAY_NANOS), this::classifyNewPoints);
   }
 
   /** Returns the thread-safe test of whether one of the cell's vectors moves. */
@@ -41,40 +76,97 @@ public final class MovingPoints {
     return predicate;
   }
 
+  /** Returns whether the seal would neither stall this replica nor slow its scans down. */
+  boolean isPrepared() {
+    return stage == Stage.PREPARED;
+  }
+
   PointStore extract() {
-    if (selection == null) {
-      selection = store.select(predicate);
-    }
     return store.extract(selection);
   }
 
+  /** Ends the preparation. The early compaction takes effect only after {@link #extract}. */
   void release() {
     isReleased = true;
-    if (selection != null && !isClassifying) {
+    if (!isSelectionInUse) {
       selection.release();
+    }
+    if (stage == Stage.PREPARED) {
+      finishCompaction();
     }
   }
 
-  private void classify(NodeContext context) {
+  private void classifyNewPoints() {
     if (isReleased) {
       return;
     }
-    Selection started = store.select(predicate);
-    selection = started;
-    isClassifying = true;
+    Selection current = store.reselect(selection);
+    selection.release();
+    selection = current;
+    isSelectionInUse = true;
+    // A merge from before the handoff replaces segments, which then need classifying again.
+    boolean areSegmentsFinal = !store.isLargeRewriteRunning();
+    runTask(Workers.Lane.COPY, current::precompute, () -> onClassified(areSegmentsFinal));
+  }
+
+  private void onClassified(boolean areSegmentsFinal) {
+    isSelectionInUse = false;
+    if (isReleased) {
+      selection.release();
+      return;
+    }
+    if (stage == Stage.CLASSIFYING
+        && areSegmentsFinal
+        && context.nanoTime() >= compactionStartNanos) {
+      startCompaction();
+    }
+    context.scheduler().schedule(CLASSIFICATION_INTERVAL_NANOS, this::classifyNewPoints);
+  }
+
+  private void startCompaction() {
+    MaintenanceTask task = stagger.hasReadReplicas() ? store.startEarlyCompaction(selection) : null;
+    compaction = task;
+    if (task == null) {
+      stage = Stage.PREPARED;
+      return;
+    }
+    stage = Stage.COMPACTING;
+    runTask(
+        Workers.Lane.BACKGROUND,
+        task,
+        () -> {
+          stage = Stage.PREPARED;
+          if (isReleased) {
+            finishCompaction();
+          }
+        });
+  }
+
+  /** Runs {@code onEnded} even if {@code task} fails. A full disk is left to later maintenance. */
+  private void runTask(Workers.Lane lane, Runnable task, Runnable onEnded) {
     context
         .workers()
         .submit(
-            Workers.Lane.COPY,
+            lane,
             () -> {
-              started.precompute();
-              return true;
+              try {
+                task.run();
+                return Optional.<RuntimeException>empty();
+              } catch (UncheckedIOException | CorruptSegmentException e) {
+                return Optional.of(e);
+              }
             },
-            _ -> {
-              isClassifying = false;
-              if (isReleased) {
-                started.release();
+            failure -> {
+              onEnded.run();
+              if (failure.orElse(null) instanceof CorruptSegmentException corruption) {
+                onCorruptFile.accept(corruption.getFileId());
               }
             });
+  }
+
+  private void finishCompaction() {
+    if (compaction != null) {
+      store.finishEarlyCompaction(compaction);
+    }
   }
 }

@@ -12,7 +12,6 @@ import dev.coppice.server.runtime.NodeContext;
 final class ReplicaStagger {
   private static final long PERIOD_NANOS = SECONDS.toNanos(10);
   private static final long SLOT_NANOS = SECONDS.toNanos(1);
-  private static final long MAX_START_DELAY_NANOS = SECONDS.toNanos(2);
 
   private final NodeContext context;
   private final long label;
@@ -31,11 +30,11 @@ final class ReplicaStagger {
   }
 
   /** Returns how long this replica should wait with work that one log entry starts on all. */
-  long chooseStartDelayNanos() {
-    return hasReadReplicas() ? context.scheduler().getRandom().nextLong(MAX_START_DELAY_NANOS) : 0;
+  long chooseDelayNanos(long maxDelayNanos) {
+    return hasReadReplicas() ? context.scheduler().getRandom().nextLong(maxDelayNanos) : 0;
   }
 
-  private boolean hasReadReplicas() {
+  boolean hasReadReplicas() {
     Placement placement = context.map().getPlacement(label);
     return placement != null && placement.learnerNodeIds().length > 0;
   }

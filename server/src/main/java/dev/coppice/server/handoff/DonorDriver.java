@@ -46,13 +46,25 @@ final class DonorDriver {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
-  private static final long WARM_UP_POLL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long WARM_UP_POLL_NANOS = MILLISECONDS.toNanos(40);
 
   /** A copy that takes longer, or falls further behind, is abandoned. */
   private static final long MAX_COPY_NANOS = MINUTES.toNanos(5);
 
-  private static final int MAX_TAIL_CHUNK_COUNT = 256;
-  private static final int MAX_PENDING_CHUNK_COUNT = 4;
+  private static final int MAX_TAIL_CHUNK_COUNT = 1024;
+  private static final int MAX_PENDING_CHUNK_COUNT = 16;
+
+  /** The recipient's replicas apply a chunk on their event loops, in about 2 ms for this size. */
+  private static final int MAX_CHUNK_BYTES = 128 << 10;
+
+  /** One chunk per interval takes about a tenth of a core on each voter of the recipient. */
+  private static final long PACED_CHUNK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** The interval shrinks so that a copy of the whole donor would take at most this long. */
+  private static final long MAX_PACED_COPY_NANOS = SECONDS.toNanos(6);
+
+  /** The chunks by which a ready replica of the recipient may lag. */
+  private static final int MAX_READY_LAG_CHUNK_COUNT = 3;
 
   private final NodeContext context;
   private final Replica replica;
@@ -61,7 +73,7 @@ final class DonorDriver {
   private final HandoffAttempt attempt;
   private final long recipientLabel;
   private final Runnable onEnded;
-  private final int maxChunkCount;
+  private final int maxChangeCount;
   private final long startNanos;
 
   /** The changes to moving leaves since the snapshot, in chunks, oldest first. */
@@ -72,9 +84,11 @@ final class DonorDriver {
   private @Nullable PointStream stream;
 
   /** Null for a sealed handoff of an earlier leader, whose leaves are unavailable until it ends. */
-  private @Nullable RecipientWarmUp warmUp;
+  private @Nullable HandoffWarmUp warmUp;
 
   private int chunkCount;
+  private long sealStartNanos;
+  private boolean isSealProposed;
   private boolean isSealed;
   private boolean isStopped;
 
@@ -86,9 +100,12 @@ final class DonorDriver {
     this.onEnded = onEnded;
     attempt = new HandoffAttempt(cell.getLabel(), handoff.handoffId(), replica.getTerm());
     recipientLabel = handoff.recipient().groupId();
-    maxChunkCount =
-        PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
+    maxChangeCount =
+        PointChanges.getMaxCount(
+            Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes()),
+            context.getSettings().dimension());
     startNanos = context.nanoTime();
+    sealStartNanos = startNanos;
   }
 
   static boolean hasStatus(Message reply, HandoffStatus status) {
@@ -104,9 +121,12 @@ final class DonorDriver {
     }
     stream =
         new PointStream(
-            context, cell.getPoints(), requireNonNull(cell.getMovingPoints()).getPredicate());
+            context,
+            cell.getPoints(),
+            requireNonNull(cell.getMovingPoints()).getPredicate(),
+            cell::reportCorruptFile);
     cell.setChangeListener(this::recordChanges);
-    warmUp = new RecipientWarmUp(context, cell, handoff.recipient(), learnerNodeIds);
+    warmUp = new HandoffWarmUp(context, cell, handoff.recipient(), learnerNodeIds);
     stage();
   }
 
@@ -119,12 +139,14 @@ final class DonorDriver {
       end(new Abort(handoff.handoffId()));
       return;
     }
+    isSealProposed = true;
     isSealed = true;
     context.counters().increment(Counter.HANDOFFS_RESUMED);
     // Until the seal is reportable, a lease holder may still serve the leaves.
     replica.whenReportable(
         () -> {
-          stream = new PointStream(context, cell.getHandoffPoints(), _ -> true);
+          stream =
+              new PointStream(context, cell.getHandoffPoints(), _ -> true, cell::reportCorruptFile);
           stage();
         });
   }
@@ -153,7 +175,7 @@ final class DonorDriver {
   }
 
   private PointChanges getOpenTailChunk() {
-    if (tail.isEmpty() || tail.getLast().getCount() == maxChunkCount) {
+    if (tail.isEmpty() || tail.getLast().getCount() == maxChangeCount) {
       tail.add(PointChanges.createMutable());
     }
     context.counters().increment(Counter.HANDOFF_TAIL_CHANGES);
@@ -166,19 +188,36 @@ final class DonorDriver {
   }
 
   private void copyPoints() {
+    if (isStopped) {
+      return;
+    }
+    long readStartNanos = context.nanoTime();
     requireNonNull(stream)
         .readChunk(
-            maxChunkCount,
+            maxChangeCount,
             chunk -> {
               if (chunk.getCount() > 0) {
-                sendChunk(chunk, MAX_PENDING_CHUNK_COUNT, this::copyPoints);
+                sendChunk(chunk, MAX_PENDING_CHUNK_COUNT, () -> scheduleCopy(readStartNanos));
               } else {
                 pipeline.whenPendingBelow(1, this::waitForWarmUp);
               }
-              if (warmUp != null) {
-                warmUp.announceQueries();
-              }
             });
+  }
+
+  /** Paces the copy of a queried donor, so that it yields to the queries. */
+  private void scheduleCopy(long previousStartNanos) {
+    long intervalNanos =
+        warmUp == null || !warmUp.isNeeded()
+            ? 0
+            : Math.min(
+                PACED_CHUNK_INTERVAL_NANOS,
+                MAX_PACED_COPY_NANOS
+                    * maxChangeCount
+                    / Math.max(1, cell.getPoints().getRowCount()));
+    context
+        .scheduler()
+        .schedule(
+            Math.max(0, previousStartNanos + intervalNanos - context.nanoTime()), this::copyPoints);
   }
 
   /** Keeps the recipient up to date until the warm-up has ended. */
@@ -186,12 +225,15 @@ final class DonorDriver {
     if (isStopped) {
       return;
     }
-    if (warmUp == null || warmUp.advance()) {
+    Runnable pollLater =
+        () -> context.scheduler().schedule(WARM_UP_POLL_NANOS, this::waitForWarmUp);
+    if (warmUp == null || warmUp.advance(chunkCount - MAX_READY_LAG_CHUNK_COUNT)) {
       copyTail();
-    } else if (tail.size() > 1) {
-      sendChunk(tail.remove(), MAX_PENDING_CHUNK_COUNT, this::waitForWarmUp);
+    } else if (tail.isEmpty()) {
+      pollLater.run();
     } else {
-      context.scheduler().schedule(WARM_UP_POLL_NANOS, this::waitForWarmUp);
+      PointChanges chunk = tail.remove();
+      sendChunk(chunk, MAX_READY_LAG_CHUNK_COUNT, tail.isEmpty() ? pollLater : this::waitForWarmUp);
     }
   }
 
@@ -216,6 +258,12 @@ final class DonorDriver {
   }
 
   private void seal() {
+    isSealProposed = true;
+    sealStartNanos = context.nanoTime();
+    if (!tail.isEmpty()) {
+      // The recipient commits these changes while the donor commits the seal.
+      pipeline.send(createChunkRequest(tail.remove()));
+    }
     replica.propose(
         new Seal(handoff.handoffId()).encode(),
         reply -> {
@@ -235,13 +283,17 @@ final class DonorDriver {
       end(new Abort(handoff.handoffId()));
       return;
     }
+    pipeline.send(createChunkRequest(changes));
+    pipeline.whenPendingBelow(limit, next);
+  }
+
+  private HandoffChunk createChunkRequest(PointChanges changes) {
     context
         .counters()
         .add(
             Counter.COPIED_BYTES,
             (long) changes.insertions().size() * Float.BYTES * context.getSettings().dimension());
-    pipeline.send(new HandoffChunk(recipientLabel, attempt, chunkCount++, changes));
-    pipeline.whenPendingBelow(limit, next);
+    return new HandoffChunk(recipientLabel, attempt, chunkCount++, changes);
   }
 
   private void callRecipient(Message request, Consumer<Message> onReply) {
@@ -262,9 +314,10 @@ final class DonorDriver {
   }
 
   private void handleFinalReply(Message reply) {
-    if (!isSealed) {
+    if (!isSealProposed) {
       end(new Abort(handoff.handoffId()));
-    } else if (hasStatus(reply, HandoffStatus.ACTIVATED) || reply instanceof RedirectReply) {
+    } else if (isSealed
+        && (hasStatus(reply, HandoffStatus.ACTIVATED) || reply instanceof RedirectReply)) {
       // A recipient cannot retire while it stages a sealed handoff, so a retired one has activated
       // it.
       end(new Finish(handoff.handoffId()));
@@ -277,12 +330,14 @@ final class DonorDriver {
   private void end(CellCommand command) {
     stop();
     LOGGER.info(
-        "Handoff from cell {} to cell {}: {} after {} chunks and {} ms",
+        "Handoff from cell {} to cell {}: {} after {} chunks and {} ms, {} ms of them since the"
+            + " seal",
         cell.getLabel(),
         recipientLabel,
         command.getClass().getSimpleName(),
         chunkCount,
-        NANOSECONDS.toMillis(context.nanoTime() - startNanos));
+        NANOSECONDS.toMillis(context.nanoTime() - startNanos),
+        isSealed ? NANOSECONDS.toMillis(context.nanoTime() - sealStartNanos) : 0);
     replica.propose(command.encode(), _ -> onEnded.run());
   }
 }

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the requests of one handoff attempt without waiting for each reply (go-back-N).
  *
- * <p>The recipient accepts them only in order, and retries can reorder them. A reply other than
- * {@code ACCEPTED} is therefore final only if all earlier requests had been accepted when the
- * request was sent. Otherwise the request is sent again.
+ * <p>The recipient accepts them only in order, and retries can reorder them. A refusal is therefore
+ * final only if all earlier requests had been accepted when the request was sent. Otherwise the
+ * request is sent again.
  */
 final class RequestPipeline {
   private static final class Pending {
@@ -90,7 +90,8 @@ final class RequestPipeline {
     Pending first = pendingRequests.peek();
     if (first == null || first.reply == null) {
       runContinuation();
-    } else if (!first.wasSentFirst) {
+    } else if (!first.wasSentFirst
+        && !DonorDriver.hasStatus(first.reply, HandoffStatus.ACTIVATED)) {
       resend();
     } else if (!isPaused) {
       isPaused = true;

@@ -133,8 +133,12 @@ public sealed interface NodeMessage extends Message {
   /** Asks the donor whether a handoff is still open; the answer is accepted or refused. */
   record HandoffInquiry(long groupId, long handoffId) implements LeaderRequest {}
 
-  /** Asks any replica of a recipient whether it could scan the staged points at full speed. */
-  record HandoffReadiness(long label) implements NodeMessage {}
+  /**
+   * Asks any replica of a donor or recipient whether it is ready for the seal.
+   *
+   * @param minChunkCount the chunks that a recipient must have staged
+   */
+  record HandoffReadiness(long label, int minChunkCount) implements NodeMessage {}
 
   /** The reply to each handoff request. */
   record HandoffReply(HandoffStatus status) implements NodeMessage {}

@@ -62,6 +62,19 @@ final class RequestPipelineTest {
     assertThat(acceptedCount).isEqualTo(REQUEST_COUNT);
   }
 
+  @Test
+  void reportsActivationWithoutSendingItAgain() {
+    var activated = new HandoffReply(HandoffStatus.ACTIVATED);
+    pipeline.send(new HandoffInquiry(1, 0));
+    pipeline.send(new HandoffInquiry(1, 1));
+
+    calls.removeFirst().onReply().accept(ACCEPTED);
+    calls.removeFirst().onReply().accept(activated);
+
+    assertThat(finalReplies).containsExactly(activated);
+    assertThat(calls).isEmpty();
+  }
+
   private void sendNext() {
     if (sentCount < REQUEST_COUNT) {
       pipeline.send(new HandoffInquiry(1, sentCount++));

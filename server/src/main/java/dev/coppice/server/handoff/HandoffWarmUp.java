@@ -1,0 +1,115 @@
+package dev.coppice.server.handoff;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.message.NodeMessage.HandoffReadiness;
+import dev.coppice.server.message.NodeMessage.HandoffReply;
+import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays the seal of a queried donor until no replica of either cell would prolong the pause.
+ *
+ * <p>The recipient's voters first index the staged points. Its read replicas are added only then,
+ * so that they copy finished segments from each other instead of receiving every point from the
+ * leader. The donor's replicas are asked last: each holds a lease, so the seal waits for the
+ * slowest.
+ *
+ * <p>It affects only latency, so it ends after a timeout whatever state the replicas are in.
+ */
+public final class HandoffWarmUp {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  /** A donor of this many times the maximum size needs its split more than a low latency. */
+  private static final double MAX_DONOR_SIZE = 1.75;
+
+  private final NodeContext context;
+  private final Cell donor;
+  private final Placement recipient;
+  private final long[] learnerNodeIds;
+  private final long startScanCount;
+  private final ReadinessPoll recipientPoll;
+  private final ReadinessPoll donorPoll;
+  private long deadlineNanos = Long.MAX_VALUE;
+  private boolean areLearnersOrdered;
+
+  HandoffWarmUp(NodeContext context, Cell donor, Placement recipient, long[] learnerNodeIds) {
+    this.context = context;
+    this.donor = donor;
+    this.recipient = recipient;
+    this.learnerNodeIds = learnerNodeIds;
+    startScanCount = donor.getLoad().getOfferedScanCount();
+    recipientPoll = new ReadinessPoll(context);
+    recipientPoll.addNodes(recipient.voterNodeIds());
+    donorPoll = new ReadinessPoll(context);
+  }
+
+  /** Answers {@code probe}. {@code replica} is null if none is serving on this node. */
+  public static HandoffReply answerProbe(HandoffReadiness probe, @Nullable Replica replica) {
+    boolean isReady =
+        replica != null
+            && replica.getMachine() instanceof Cell cell
+            && cell.prepareForSeal(probe.minChunkCount());
+    return new HandoffReply(isReady ? HandoffStatus.ACCEPTED : HandoffStatus.REFUSED);
+  }
+
+  /** Returns whether the handoff should take longer to spare the donor's queries. */
+  boolean isNeeded() {
+    return (learnerNodeIds.length > 0 || donor.getLoad().getOfferedScanCount() > startScanCount)
+        && donor.getPoints().getRowCount() < MAX_DONOR_SIZE * context.getSettings().maxCellSize();
+  }
+
+  /**
+   * Takes the next step after the copy, and returns whether the warm-up has ended.
+   *
+   * @param minChunkCount the chunks that a ready replica of the recipient has staged
+   */
+  boolean advance(int minChunkCount) {
+    deadlineNanos = Math.min(deadlineNanos, context.nanoTime() + TIMEOUT_NANOS);
+    boolean isOver = context.nanoTime() >= deadlineNanos || !isNeeded();
+    var probe = new HandoffReadiness(recipient.groupId(), minChunkCount);
+    if (!areLearnersOrdered && (isOver || recipientPoll.advance(probe))) {
+      areLearnersOrdered = true;
+      orderLearners();
+    }
+    return isOver || (areLearnersOrdered && recipientPoll.advance(probe) && isDonorReady());
+  }
+
+  private boolean isDonorReady() {
+    Placement placement = context.map().getPlacement(donor.getLabel());
+    if (placement != null) {
+      donorPoll.addNodes(placement.voterNodeIds());
+      donorPoll.addNodes(placement.learnerNodeIds());
+    }
+    return donorPoll.advance(new HandoffReadiness(donor.getLabel(), 0));
+  }
+
+  private void orderLearners() {
+    if (learnerNodeIds.length == 0) {
+      return;
+    }
+    // The donor may have been given more read replicas since the split was ordered.
+    var nodeIds = new LongLinkedOpenHashSet(learnerNodeIds);
+    Placement placement = context.map().getPlacement(donor.getLabel());
+    if (placement != null) {
+      nodeIds.addAll(LongArrayList.wrap(placement.learnerNodeIds()));
+    }
+    nodeIds.removeAll(LongArrayList.wrap(recipient.voterNodeIds()));
+    recipientPoll.addNodes(nodeIds.toLongArray());
+    var order =
+        new OperationOrder(
+            new Reconfigure(
+                recipient.groupId(), recipient.voterNodeIds(), nodeIds.toLongArray(), 0));
+    for (long nodeId : recipient.voterNodeIds()) {
+      context.sendToNode(nodeId, order); // Only the leader acts on it.
+    }
+  }
+}
