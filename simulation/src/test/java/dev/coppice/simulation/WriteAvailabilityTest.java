@@ -1,0 +1,149 @@
+package dev.coppice.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that leave every group a majority, and that must not make a write fail. */
+final class WriteAvailabilityTest {
+  private Simulation simulation;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void writeWaitsBehindSlowIntent(int seed) {
+    startCluster(seed);
+    delayMessages("CellWriteReply", SECONDS.toNanos(5));
+    simulation.workload.upsertAll();
+    simulation.events.runFor(MILLISECONDS.toNanos(3500));
+    simulation.workload.upsertAll();
+
+    simulation.workload.requireSuccess("behind a slow intent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void clientWritesThroughAnotherNode(int seed) {
+    startCluster(seed);
+    String leader = getLeader(Ids.getShardGroupId(0)).getAddress();
+    simulation.faults.addRule(
+        (source, destination, _) ->
+            source.startsWith("client") && destination.equals(leader) ? Rule.DROP : 0,
+        SECONDS.toNanos(30));
+
+    for (int round = 0; round < 3; round++) {
+      assertThat(measureUpsertNanos()).isLessThan(SECONDS.toNanos(2));
+    }
+    assertThat(getLeader(Ids.getShardGroupId(0)).getAddress()).isEqualTo(leader);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void transferToFullDiskStopsWritesOnlyOnce(int seed) {
+    startCluster(seed);
+    Placement shard =
+        requireNonNull(simulation.cluster.getPlacements().get(Ids.getShardGroupId(0)));
+    SimulatedMachine leader = getLeader(shard.groupId());
+    SimulatedMachine target =
+        simulation.cluster.getVoters(shard).stream()
+            .filter(voter -> voter != leader)
+            .findFirst()
+            .orElseThrow();
+    // A node whose disk is full ignores the transfer, but in an idle group it has synced
+    // everything.
+    simulation.faults.inject(Fault.FULL_DISK, target, SECONDS.toNanos(30));
+    simulation.operator.sendOrder(Operator.Order.SPLIT);
+    simulation.events.runFor(SECONDS.toNanos(2));
+    var order =
+        new Reconfigure(shard.groupId(), shard.voterNodeIds(), new long[0], target.getNodeId());
+    simulation.operator.call(leader.getAddress(), new OperationOrder(order), _ -> {});
+    simulation.events.runFor(SECONDS.toNanos(2));
+
+    assertThat(leader.getNode().getReplicas())
+        .filteredOn(replica -> replica.getGroupId() == shard.groupId())
+        .singleElement()
+        .matches(replica -> !replica.isReconfiguring());
+    assertThat(measureUpsertNanos()).isLessThan(SECONDS.toNanos(2));
+  }
+
+  /** The first shard's probes fail, and the second shard's idle leader has not stepped down. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void isolatedLeaderDoesNotBlameTheCell(int seed) {
+    startCluster(seed);
+    SimulatedMachine leader = getLeader(Ids.getShardGroupId(0));
+    Placement shard =
+        requireNonNull(simulation.cluster.getPlacements().get(Ids.getShardGroupId(1)));
+    var order =
+        new Reconfigure(shard.groupId(), shard.voterNodeIds(), new long[0], leader.getNodeId());
+    simulation.operator.call(
+        getLeader(shard.groupId()).getAddress(), new OperationOrder(order), _ -> {});
+    simulation.events.runFor(MILLISECONDS.toNanos(200));
+    assertThat(getLeader(shard.groupId())).isSameAs(leader);
+    simulation.faults.addRule(
+        (source, destination, _) ->
+            source.startsWith("server") && destination.equals(leader.getAddress()) ? Rule.DROP : 0,
+        SECONDS.toNanos(30));
+    simulation.events.runFor(MILLISECONDS.toNanos(500));
+
+    float[] vector = simulation.workload.createVectors(1);
+    var replies = new ArrayList<Message>();
+    for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+      simulation.operator.call(leader.getAddress(), createWrite(shardIndex, vector), replies::add);
+      simulation.events.runFor(MILLISECONDS.toNanos(2600));
+    }
+
+    assertThat(replies).hasSize(2).doesNotHaveAnyElementsOfTypes(WriteReply.class);
+  }
+
+  /** Uses the first seed from {@code 100 * seed} on that gives five nodes and several shards. */
+  private void startCluster(int seed) {
+    long candidateSeed = 100L * seed;
+    do {
+      simulation = new Simulation(Scenario.STEADY_STATE, candidateSeed++, _ -> {});
+    } while (simulation.cluster.getMachines().size() != 5 || getShardCount() < 2);
+    measureUpsertNanos();
+    simulation.convergence.waitUntilConverged();
+    simulation.events.runFor(SECONDS.toNanos(2));
+  }
+
+  private void delayMessages(String delayedType, long durationNanos) {
+    simulation.faults.addRule(
+        (_, _, type) -> type.equals(delayedType) ? durationNanos : 0, durationNanos / 2);
+  }
+
+  private long measureUpsertNanos() {
+    long startNanos = simulation.events.getNowNanos();
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("while every group had a majority");
+    return simulation.events.getNowNanos() - startNanos;
+  }
+
+  private WriteRequest createWrite(int shardIndex, float[] vector) {
+    long id = 1_000_000;
+    while (Ids.findShardIndex(id, getShardCount()) != shardIndex) {
+      id++;
+    }
+    return new WriteRequest(shardIndex, "test", 1, 1, new long[] {id}, vector, 10_000);
+  }
+
+  private int getShardCount() {
+    return simulation.environment.parameters().settings().shardCount();
+  }
+
+  private SimulatedMachine getLeader(long groupId) {
+    return requireNonNull(simulation.cluster.findLeader(groupId));
+  }
+}
