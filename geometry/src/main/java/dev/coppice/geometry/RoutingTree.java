@@ -201,13 +201,32 @@ public final class RoutingTree {
 
   /** Returns all nodes except placeholders, parents first. */
   public List<TreeNode> getNodes() {
-    List<TreeNode> nodes = new ArrayList<>(nodeCount);
-    for (TreeEntry entry : listSubtree(root, _ -> false)) {
+    return getSubtreeNodes(TreeNode.ROOT_ID);
+  }
+
+  /** Like {@link #getNodes}, for one node and its descendants; empty if there is no such id. */
+  public List<TreeNode> getSubtreeNodes(long id) {
+    TreeEntry top = entriesById.get(id);
+    if (top == null) {
+      return List.of();
+    }
+    List<TreeNode> nodes = new ArrayList<>();
+    for (TreeEntry entry : listSubtree(top, _ -> false)) {
       if (entry.node.version() > 0) {
         nodes.add(entry.node);
       }
     }
     return nodes;
+  }
+
+  /** Returns the distinct owners of the leaves in {@link #getSubtreeNodes}, sorted. */
+  public long[] findOwners(long id) {
+    return getSubtreeNodes(id).stream()
+        .filter(TreeNode::isLeaf)
+        .mapToLong(TreeNode::owner)
+        .sorted()
+        .distinct()
+        .toArray();
   }
 
   /**

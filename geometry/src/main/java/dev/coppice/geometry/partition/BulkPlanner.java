@@ -10,6 +10,15 @@ import java.util.random.RandomGenerator;
  * sample, cuts those that exceed a cell, and packs the parts into cells by the queries they share.
  */
 public final class BulkPlanner {
+  /** The share of the maximum size to plan for a cell, which leaves room for growth. */
+  public static final double PLANNED_FILL = 0.7;
+
+  /** A cell that has collected a subtree stays whole up to this share of the maximum size. */
+  private static final double MAX_UNDIVIDED_FILL = 0.9;
+
+  /** A bulk import has seen all its data, but more follows a repartition. */
+  private static final double MAX_NEW_GROUP_SHARE = 0.3;
+
   /** Estimates the size of a cell with a standard deviation of 5%. */
   private static final int SAMPLE_SIZE_PER_CELL = 400;
 
@@ -65,25 +74,65 @@ public final class BulkPlanner {
       return singleCell;
     }
     List<float[]> points = Vectors.sampleRows(dimension, sample, MAX_SAMPLE_SIZE, random);
-    double capacity = Math.max(1, (double) targetCellSize * points.size() / totalCount);
-    double maxWeight = (double) maxCellSize * points.size() / totalCount;
-    double clusterCapacity =
-        Math.max(capacity, maxWeight - SIZE_MARGIN_DEVIATIONS * Math.sqrt(maxWeight));
     List<Probe> probes = ClusterFinder.createProbes(points, new NeighborGraph(points, true), true);
     DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
+    List<List<Region>> groups =
+        divideIntoCells(draft, probes, 1, totalCount, targetCellSize, maxCellSize, random);
+    return groups.size() == 1 ? singleCell : draft.build(groups, TreeNode.NO_OWNER, 1);
+  }
+
+  /**
+   * Plans the cells that one cell splits into after it has collected a subtree. The nodes refine
+   * its leaves, have ids from {@code firstFreeNodeId} and the owner {@code label}. Uses one thread.
+   */
+  public static BulkPlan planRepartition(
+      CellSample sample,
+      long label,
+      long firstFreeNodeId,
+      int maxCellSize,
+      RandomGenerator random) {
+    if (sample.pointCount() <= MAX_UNDIVIDED_FILL * maxCellSize || sample.points().length == 0) {
+      return new BulkPlan(List.of(), List.of(sample.leafIds()));
+    }
+    List<float[]> points =
+        Vectors.sampleRows(sample.dimension(), sample.points(), MAX_SAMPLE_SIZE, random);
+    List<Probe> probes = ClusterFinder.createProbes(points, true);
+    DraftTree draft = new DraftTree(sample, probes);
+    int targetCellSize = (int) Math.ceil(PLANNED_FILL * maxCellSize);
+    return draft.build(
+        divideIntoCells(
+            draft,
+            probes,
+            MAX_NEW_GROUP_SHARE,
+            sample.pointCount(),
+            targetCellSize,
+            maxCellSize,
+            random),
+        label,
+        firstFreeNodeId);
+  }
+
+  /** Refines {@code draft}, and returns the leaves of each cell. */
+  private static List<List<Region>> divideIntoCells(
+      DraftTree draft,
+      List<Probe> probes,
+      double maxNewGroupShare,
+      long totalCount,
+      int targetCellSize,
+      int maxCellSize,
+      RandomGenerator random) {
+    double capacity = Math.max(1, (double) targetCellSize * probes.size() / totalCount);
+    double maxWeight = (double) maxCellSize * probes.size() / totalCount;
+    double clusterCapacity =
+        Math.max(capacity, maxWeight - SIZE_MARGIN_DEVIATIONS * Math.sqrt(maxWeight));
     List<List<Region>> parts = new ArrayList<>();
     ClusterSeparator separator = ClusterSeparator.createForImport(probes);
-    separator.encloseWholeSpace(draft);
+    separator.encloseGroups(draft, maxNewGroupShare);
     for (List<Region> unit : separator.createCenterSeparator().separate(draft.listLeaves())) {
       boolean hasFewParts = Region.computeWeight(unit) <= MAX_BINARY_PART_COUNT * capacity;
       cutToCapacity(unit, hasFewParts ? clusterCapacity : capacity, true, parts, random);
     }
-    List<List<Region>> groups = new AffinityGraph(parts).packGroups(capacity);
-    if (groups.size() == 1) {
-      return singleCell;
-    }
-    DraftTree.Result result = draft.build(groups, TreeNode.NO_OWNER, 1);
-    return new BulkPlan(result.refinements(), result.leafGroups());
+    return new AffinityGraph(parts).packGroups(capacity);
   }
 
   private static void cutToCapacity(

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -96,30 +97,43 @@ final class ClusterSeparator {
   }
 
   /**
-   * Like {@link #encloseClusters}, for a draft that is all of space and a sample of all the data.
-   * If most queries would intersect several balls, each ball would need a center for nearly every
-   * cluster, so bisectors between the groups of overlapping clusters come first.
+   * Like {@link #encloseClusters}, for a sample of several cells. If most queries would intersect
+   * several balls, each ball would need a center for nearly every cluster, so bisectors between the
+   * groups of overlapping clusters come first.
+   *
+   * @param maxNewGroupShare bisectors cut the groups that arrive later, so they are used only if at
+   *     most this share of future clusters is expected to start a new group
    */
-  void encloseWholeSpace(DraftTree draft) {
-    Region root = draft.listLeaves().getFirst();
-    List<float[]> groupCenters = findGroupCenters();
-    if (groupCenters.size() < 2 || computeMeanBallVisits() <= MAX_BALL_VISITS) {
+  void encloseGroups(DraftTree draft, double maxNewGroupShare) {
+    List<List<float[]>> groups = findGroups();
+    // The Good-Turing estimate of the probability that the next cluster starts a new group.
+    double newGroupShare =
+        (double) groups.stream().filter(group -> group.size() == 1).count() / clusters.size();
+    if (groups.size() < 2
+        || newGroupShare > maxNewGroupShare
+        || computeMeanBallVisits() <= MAX_BALL_VISITS) {
       encloseClusters(draft);
       return;
     }
+    List<float[]> groupCenters = groups.stream().map(Vectors::computeMean).toList();
+    Region root =
+        Collections.max(draft.listLeaves(), Comparator.comparingInt(Region::computeWeight));
     Division division =
         new Division.NearestCenter(Vectors.concatenate(groupCenters), groupCenters.size());
     for (Region group : root.refine(division)) {
       List<Probe> members =
           group.members.stream().filter(probe -> probe.cluster() != Probe.NO_CLUSTER).toList();
       if (!members.isEmpty()) {
-        group.refine(Enclosure.createBalls(List.of(Enclosure.fit(members))));
+        Enclosure ball = Enclosure.fit(members);
+        if (ball.radius() < MAX_RADIUS_RATIO * group.enclosingRadius) {
+          group.refine(Enclosure.createBalls(List.of(ball)));
+        }
       }
     }
   }
 
-  /** Returns the center of each set of enclosures that lie within each other. */
-  private List<float[]> findGroupCenters() {
+  /** Returns the cluster centers of each set of enclosures that lie within each other. */
+  private List<List<float[]>> findGroups() {
     if (enclosures.isEmpty()) {
       return List.of();
     }
@@ -142,7 +156,7 @@ final class ClusterSeparator {
           .computeIfAbsent(groups.findRoot(enclosureIndexes[cluster]), _ -> new ArrayList<>())
           .add(clusterBalls.get(cluster).center());
     }
-    return centersByGroup.values().stream().map(Vectors::computeMean).toList();
+    return List.copyOf(centersByGroup.values());
   }
 
   /** Returns the mean number of enclosures that a few probes of each cluster visit. */

@@ -14,9 +14,6 @@ import java.util.Objects;
 
 /** The leaves of one cell and the tentative refinements below them, which have no ids yet. */
 final class DraftTree {
-  /** The records of a draft, and the leaf ids of each group. */
-  record Result(List<TreeNode> refinements, List<long[]> leafGroups) {}
-
   private record Placement(Region region, long id, long version) {}
 
   private final List<Placement> ownedLeaves = new ArrayList<>();
@@ -67,7 +64,7 @@ final class DraftTree {
    *
    * @param groups disjoint sets of regions that cover all leaves of the draft
    */
-  Result build(List<List<Region>> groups, long label, long firstFreeNodeId) {
+  BulkPlan build(List<List<Region>> groups, long label, long firstFreeNodeId) {
     IdentityHashMap<Region, Integer> groupsByLeaf = new IdentityHashMap<>();
     List<LongArrayList> leafGroups = new ArrayList<>();
     for (List<Region> group : groups) {
@@ -101,13 +98,13 @@ final class DraftTree {
         }
       }
     }
-    return new Result(refinements, leafGroups.stream().map(LongArrayList::toLongArray).toList());
+    return new BulkPlan(refinements, leafGroups.stream().map(LongArrayList::toLongArray).toList());
   }
 
   /** Returns the plan that moves {@code moved} and keeps {@code kept}. */
   SplitPlan buildSplit(List<Region> moved, List<Region> kept, long label, long firstFreeNodeId) {
-    Result result = build(List.of(moved, kept), label, firstFreeNodeId);
-    return new SplitPlan(result.refinements(), result.leafGroups().getFirst());
+    BulkPlan plan = build(List.of(moved, kept), label, firstFreeNodeId);
+    return new SplitPlan(plan.nodes(), plan.leafGroups().getFirst());
   }
 
   private static Long2DoubleOpenHashMap computeEnclosingRadii(RoutingTree tree) {

@@ -1,9 +1,18 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import java.util.function.Consumer;
+
 /**
  * A recent query that reached a cell.
  *
  * @param radius the Euclidean distance to the k-th neighbor; planners ignore an infinite ball
  * @param isUseful whether the cell contributed a neighbor
  */
-public record QueryBall(float[] center, double radius, boolean isUseful) {}
+public record QueryBall(float[] center, double radius, boolean isUseful) {
+  /** Calls {@code visitor} with each leaf of {@code tree} that this query must read. */
+  void visitLeaves(RoutingTree tree, Consumer<TreeNode> visitor) {
+    tree.findLeaves(center, radius * radius, (leaf, _) -> visitor.accept(leaf));
+  }
+}

@@ -101,7 +101,7 @@ public final class SplitPlanner {
    * visit this one. The leaves are empty, or hold data of which the other cell has more; at most
    * half of {@code maxCellSize} moves.
    *
-   * <p>Failing that, it returns the balls of deleted clusters to the cell that can drop them.
+   * <p>First, however, it returns the balls of deleted clusters to the cell that can drop them.
    *
    * @param tree the complete routing tree, which the calling thread must own
    * @return empty unless queries that the refinements were not fitted to show a gain
@@ -113,10 +113,13 @@ public final class SplitPlanner {
       long firstFreeNodeId,
       int maxCellSize,
       RandomGenerator random) {
+    Optional<RepairPlan> ballReturn = UnusedBalls.planReturn(sample, tree, label);
+    if (ballReturn.isPresent()) {
+      return ballReturn;
+    }
     List<QueryRoute> routes =
         sample.queries().stream().map(query -> QueryRoute.find(tree, query)).toList();
-    return FanOutRepair.plan(sample, routes, label, firstFreeNodeId, maxCellSize, random)
-        .or(() -> UnusedBalls.planReturn(sample, tree, label));
+    return FanOutRepair.plan(sample, routes, label, firstFreeNodeId, maxCellSize, random);
   }
 
   /**

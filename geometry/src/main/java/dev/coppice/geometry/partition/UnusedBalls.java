@@ -18,13 +18,11 @@ import java.util.Optional;
 final class UnusedBalls {
   private UnusedBalls() {}
 
-  /** Plans to hand one cell the balls that hold no sampled point and that no query visits. */
+  /** Plans to hand one cell the balls that hold no sampled point or query center. */
   static Optional<RepairPlan> planReturn(CellSample sample, RoutingTree tree, long label) {
     Long2LongMap unused = findRecipients(tree, sample.leafIds(), label);
-    for (QueryBall query : sample.queries()) {
-      tree.findLeaves(
-          query.center(), query.radius() * query.radius(), (leaf, _) -> unused.remove(leaf.id()));
-    }
+    // A wide query intersects every ball, so only its center marks one as used.
+    sample.queries().forEach(query -> unused.remove(tree.findLeaf(query.center()).id()));
     float[] points = sample.points();
     for (int offset = 0;
         offset < points.length && !unused.isEmpty();

@@ -76,7 +76,7 @@ final class VisitorSeparator {
     draft.listLeaves().forEach(leaf -> divideLeaf(leaf, enclosures));
     return draft
         .build(draft.listLeaves().stream().map(List::of).toList(), label, firstFreeNodeId)
-        .refinements();
+        .nodes();
   }
 
   private static List<List<Probe>> groupQueries(List<QueryBall> queries, DistanceEstimator points) {

@@ -80,24 +80,27 @@ final class FanOutBenchmark {
     long startNanos = System.nanoTime();
     switch (mode) {
       case "bulk" -> cluster.importPoints(points, maxCellSize);
-      case "random" -> shufflePoints().forEach(cluster::insert);
-      case "drifting" -> points.forEach(cluster::insert);
+      case "random" -> grow(cluster, shufflePoints());
+      case "drifting" -> grow(cluster, points);
       default -> throw new IllegalArgumentException("unknown mode=" + mode);
     }
     output.accept(
-        "visits=%.2f cells=%d nodes=%d largest=%d maxSplitMs=%d loadS=%.1f"
+        "visits=%.2f cells=%d nodes=%d largest=%d moved=%.2f maxSplitMs=%d loadS=%.1f"
             .formatted(
                 cluster.computeMeanVisits(testQueries),
                 cluster.getLabels().size(),
                 cluster.getTree().getNodeCount(),
                 cluster.getLargestCellSize(),
+                (double) cluster.getMovedPointCount() / points.size(),
                 cluster.getMaxSplitNanos() / 1_000_000,
                 (System.nanoTime() - startNanos) / 1e9));
     int repairCount = 1;
     for (int round = 0; round < MAX_REPAIR_ROUNDS && repairCount > 0; round++) {
       repairQueries = repairQueries == null ? createQueries(REPAIR_QUERY_COUNT) : repairQueries;
       Collections.shuffle(repairQueries, random);
-      repairCount = cluster.repairFanOut(repairQueries.subList(0, REPAIR_QUERY_COUNT / 3));
+      repairCount =
+          cluster.rebuildDueSubtrees()
+              + cluster.repairFanOut(repairQueries.subList(0, REPAIR_QUERY_COUNT / 3));
       cluster.mergeSmallCells();
       output.accept(
           "round=%d repairs=%d visits=%.2f cells=%d nodes=%d movedPerPoint=%.2f planS=%.1f"
@@ -109,6 +112,17 @@ final class FanOutBenchmark {
                   cluster.getTree().getNodeCount(),
                   (double) cluster.getMovedPointCount() / points.size(),
                   cluster.getRepairNanos() / 1e9));
+    }
+  }
+
+  private void grow(ModelCluster cluster, List<float[]> arrivals) {
+    for (int index = 1; index <= arrivals.size(); index++) {
+      cluster.insert(arrivals.get(index - 1));
+      if (index % maxCellSize == 0) {
+        cluster.rebuildDueSubtrees();
+      } else if (index % (maxCellSize / 4) == 0) {
+        cluster.updateCandidates();
+      }
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.DistanceEstimator;
 import dev.coppice.geometry.LeafSelector;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -35,6 +37,8 @@ final class ModelCluster {
   private final SplittableRandom random;
   private final RoutingTree tree;
   private final Map<Long, Cell> cells = new TreeMap<>();
+  private final RebuildCandidates candidates = new RebuildCandidates();
+  private final Long2IntOpenHashMap writeCounts = new Long2IntOpenHashMap();
   private long nextNodeId = 1;
   private long nextLabel = 2;
   private double maxMovedShare;
@@ -91,6 +95,7 @@ final class ModelCluster {
   void insert(float[] point) {
     long label = tree.findLeaf(point).owner();
     cells.get(label).points.add(point);
+    writeCounts.addTo(label, 1);
     splitIfTooLarge(label);
   }
 
@@ -121,10 +126,7 @@ final class ModelCluster {
                 maxCellSize,
                 random)
             .rebase(tree.getNode(TreeNode.ROOT_ID), 1, nextNodeId);
-    refine(1, plan.nodes());
-    for (long[] group : plan.leafGroups().subList(1, plan.leafGroups().size())) {
-      split(1, new SplitPlan(List.of(), group));
-    }
+    applyBulkPlan(1, plan);
     points.forEach(point -> cells.get(tree.findLeaf(point).owner()).points.add(point));
   }
 
@@ -171,9 +173,104 @@ final class ModelCluster {
     return repairCount;
   }
 
+  /** Estimates every subtree that is due, rebuilds those with a gain, and returns their number. */
+  int rebuildDueSubtrees() {
+    int rebuildCount = 0;
+    while (true) {
+      List<RebuildCandidates.Candidate> due = updateCandidates();
+      if (due.isEmpty()) {
+        return rebuildCount;
+      }
+      candidates.recordEstimate(tree, due.getFirst());
+      RebuildEstimate estimate = estimateRebuild(due.getFirst());
+      if (estimate.hasGain()) {
+        rebuildSubtree(due.getFirst());
+        rebuildCount++;
+      }
+    }
+  }
+
+  /** Attributes the writes so far to the subtrees, as the planner does every second. */
+  List<RebuildCandidates.Candidate> updateCandidates() {
+    List<RebuildCandidates.Candidate> due =
+        candidates.update(
+            tree,
+            label -> (double) getCellSize(label) / maxCellSize,
+            label -> (double) writeCounts.get(label) / maxCellSize);
+    writeCounts.clear();
+    return due;
+  }
+
+  private RebuildEstimate estimateRebuild(RebuildCandidates.Candidate candidate) {
+    List<SubtreeSample> samples = new ArrayList<>();
+    for (long label : candidate.ownerLabels()) {
+      samples.add(
+          SubtreeSampler.createSample(
+              sampleForRebuild(label),
+              candidate.subtreeId(),
+              maxCellSize,
+              point -> findRadius(point, cells.get(label).points),
+              random));
+    }
+    return RebuildEstimate.compute(
+        tree, candidate.subtreeId(), candidate.collectorLabel(), samples, maxCellSize, random);
+  }
+
+  private static double findRadius(float[] center, List<float[]> points) {
+    double[] smallest = new double[SubtreeSampler.NEIGHBOR_COUNT];
+    int last = smallest.length - 1;
+    Arrays.fill(smallest, Double.POSITIVE_INFINITY);
+    for (float[] point : points) {
+      double squaredDistance = DistanceEstimator.estimateSquaredDistance(center, point, 0);
+      if (squaredDistance < smallest[last]) {
+        smallest[last] = squaredDistance;
+        Arrays.sort(smallest);
+      }
+    }
+    return Math.sqrt(smallest[last]);
+  }
+
+  private void rebuildSubtree(RebuildCandidates.Candidate candidate) {
+    long collector = candidate.collectorLabel();
+    for (long label : candidate.ownerLabels()) {
+      if (label != collector) {
+        handOff(
+            label,
+            tree.getSubtreeNodes(candidate.subtreeId()).stream()
+                .filter(node -> node.isLeaf() && node.owner() == label)
+                .mapToLong(TreeNode::id)
+                .toArray(),
+            collector);
+      }
+    }
+    cells.values().removeIf(cell -> cell.leafIds.isEmpty());
+    rebuildSubtrees(collector);
+    applyBulkPlan(
+        collector,
+        BulkPlanner.planRepartition(
+            sampleForRebuild(collector), collector, nextNodeId, maxCellSize, random));
+  }
+
+  private void applyBulkPlan(long label, BulkPlan plan) {
+    refine(label, plan.nodes());
+    for (long[] group : plan.leafGroups().subList(1, plan.leafGroups().size())) {
+      split(label, new SplitPlan(List.of(), group));
+    }
+  }
+
+  private CellSample sampleForRebuild(long label) {
+    return sampleCell(
+        label, SubtreeSampler.getSampleSize(dimension, getCellSize(label), maxCellSize), List.of());
+  }
+
   /** Deletes each point with the given probability. */
   void deletePoints(double probability) {
-    cells.values().forEach(cell -> cell.points.removeIf(_ -> random.nextDouble() < probability));
+    cells.forEach(
+        (label, cell) -> {
+          int size = cell.points.size();
+          cell.points.removeIf(_ -> random.nextDouble() < probability);
+          writeCounts.addTo(label, size - cell.points.size());
+        });
   }
 
   /** Merges each cell under a quarter of the maximum size into its best partner that has room. */
@@ -264,9 +361,13 @@ final class ModelCluster {
   }
 
   private CellSample sampleCell(long label, List<QueryBall> queries) {
+    return sampleCell(label, CellSample.MAX_POINT_COUNT, queries);
+  }
+
+  private CellSample sampleCell(long label, int sampleSize, List<QueryBall> queries) {
     Cell cell = cells.get(label);
     long[] leafIds = cell.leafIds.toLongArray();
-    float[] points = samplePoints(cell.points, CellSample.MAX_POINT_COUNT);
+    float[] points = samplePoints(cell.points, sampleSize);
     return new CellSample(
         dimension, tree.getPathNodes(leafIds), leafIds, cell.points.size(), points, queries);
   }

@@ -67,7 +67,8 @@ public record ClusterStatus(
     TRANSFER_LEADER,
     REPAIR,
     FAN_OUT_REPAIR,
-    NODE_STATE
+    NODE_STATE,
+    REBUILD
   }
 
   /** Counts since the cluster was created. */

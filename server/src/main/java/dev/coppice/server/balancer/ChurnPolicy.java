@@ -1,7 +1,9 @@
 package dev.coppice.server.balancer;
 
 import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.server.message.Operation.RebuildSubtree;
 import dev.coppice.server.message.Operation.SplitCause;
 import java.util.List;
 
@@ -10,6 +12,7 @@ final class ChurnPolicy {
   private static final String REASON = "The operation was chosen at random.";
   private static final int MAX_ATTEMPTS_PER_ROUND = 8;
   private static final int MAX_LEARNER_COUNT = 3;
+  private static final int MAX_REBUILD_OWNER_COUNT = 4;
 
   /** Random splits stop at this relative size, so the cell count stays bounded. */
   private static final double MIN_SPLIT_SIZE = 0.2;
@@ -18,17 +21,20 @@ final class ChurnPolicy {
   private final OperationTracker tracker;
   private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
+  private final RebuildPolicy rebuildPolicy;
   private long lastOperationNanos;
 
   ChurnPolicy(
       ClusterModel model,
       OperationTracker tracker,
       SplitPolicy splitPolicy,
-      MergePolicy mergePolicy) {
+      MergePolicy mergePolicy,
+      RebuildPolicy rebuildPolicy) {
     this.model = model;
     this.tracker = tracker;
     this.splitPolicy = splitPolicy;
     this.mergePolicy = mergePolicy;
+    this.rebuildPolicy = rebuildPolicy;
   }
 
   void plan(ClusterView view) {
@@ -48,7 +54,7 @@ final class ChurnPolicy {
   }
 
   private boolean tryRandomOperation(GroupModel group, ClusterView view) {
-    return switch (model.random.nextInt(group.isCell() ? 5 : 2)) {
+    return switch (model.random.nextInt(group.isCell() ? 6 : 2)) {
       case 0 -> tryTransferLeader(group);
       case 1 -> tryAddMember(group, EventKind.MOVE);
       case 2 ->
@@ -58,7 +64,8 @@ final class ChurnPolicy {
           model.getRelativeSize(group) >= MIN_SPLIT_SIZE
               && splitPolicy.trySplit(
                   group, SplitCause.SIZE, CopyPriority.BACKGROUND, view, _ -> {}, () -> {}, REASON);
-      default -> tryMerge(group, view.getTree());
+      case 4 -> tryMerge(group, view.getTree());
+      default -> tryRebuild(group, view.getTree());
     };
   }
 
@@ -102,6 +109,26 @@ final class ChurnPolicy {
       }
     }
     return false;
+  }
+
+  /** Rebuilds the subtree at the parent or the grandparent of one of the cell's leaves. */
+  private boolean tryRebuild(GroupModel collector, RoutingTree tree) {
+    List<TreeNode> leaves =
+        tree.getNodes().stream()
+            .filter(node -> node.isLeaf() && node.owner() == collector.id)
+            .toList();
+    if (leaves.isEmpty()) {
+      return false;
+    }
+    long parentId = tree.getParentId(pickRandom(leaves).id());
+    long subtreeId = model.random.nextBoolean() ? parentId : tree.getParentId(parentId);
+    long[] ownerLabels = tree.findOwners(subtreeId);
+    if (ownerLabels.length < 2 || ownerLabels.length > MAX_REBUILD_OWNER_COUNT) {
+      return false;
+    }
+    rebuildPolicy.startRebuild(
+        collector, new RebuildSubtree(collector.id, subtreeId, true), ownerLabels, REASON);
+    return true;
   }
 
   private <T> T pickRandom(List<T> values) {

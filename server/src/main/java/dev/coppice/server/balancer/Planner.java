@@ -36,6 +36,7 @@ public final class Planner {
   private final MovePolicy movePolicy;
   private final LeaderPolicy leaderPolicy;
   private final FanOutPolicy fanOutPolicy;
+  private final RebuildPolicy rebuildPolicy;
   private final ChurnPolicy churnPolicy;
   private @Nullable Long originNanos;
   private boolean isWarm;
@@ -55,7 +56,8 @@ public final class Planner {
     movePolicy = new MovePolicy(model, tracker, budget, selector);
     leaderPolicy = new LeaderPolicy(model, tracker);
     fanOutPolicy = new FanOutPolicy(model, tracker, budget);
-    churnPolicy = new ChurnPolicy(model, tracker, splitPolicy, mergePolicy);
+    rebuildPolicy = new RebuildPolicy(model, tracker, budget);
+    churnPolicy = new ChurnPolicy(model, tracker, splitPolicy, mergePolicy, rebuildPolicy);
   }
 
   /**
@@ -148,6 +150,7 @@ public final class Planner {
       movePolicy.planCellMoves();
     }
     leaderPolicy.plan();
+    rebuildPolicy.plan(view.getTree());
     fanOutPolicy.plan();
     churnPolicy.plan(view);
   }

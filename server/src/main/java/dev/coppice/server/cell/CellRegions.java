@@ -38,6 +38,14 @@ public record CellRegions(
     return Arrays.binarySearch(leafIds, leafId) >= 0;
   }
 
+  /** Returns the owned leaves at or below the node {@code subtreeId}. */
+  public long[] findLeavesBelow(int dimension, long subtreeId) {
+    return createTree(dimension).getSubtreeNodes(subtreeId).stream()
+        .mapToLong(TreeNode::id)
+        .filter(this::owns)
+        .toArray();
+  }
+
   /**
    * Returns the regions after {@code nodes} are merged, with the planned groups that remain whole.
    */

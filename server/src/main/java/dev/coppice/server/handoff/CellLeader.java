@@ -30,6 +30,8 @@ import dev.coppice.server.message.NodeMessage.HandoffReply;
 import dev.coppice.server.message.NodeMessage.HandoffStage;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.NodeMessage.SubtreeSampleRequest;
+import dev.coppice.server.message.NodeMessage.SubtreeTransferRequest;
 import dev.coppice.server.message.Operation.Split;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
@@ -95,6 +97,15 @@ public final class CellLeader implements LeaderRole {
       case HandoffActivate activate -> proposeActivation(activate, request);
       case HandoffInquiry inquiry -> replica.read(request, () -> answerInquiry(inquiry, request));
       case PartitionRequest partition -> proposePartition(partition, request);
+      case SubtreeSampleRequest sample ->
+          SubtreeRebuilder.sendSample(context, cell, sample.subtreeId(), request);
+      case SubtreeTransferRequest transfer -> {
+        if (!isBusy()) {
+          newLearnerNodeIds = new long[0];
+          starter.startTransfer(transfer.subtreeId(), transfer.collectorLabel());
+        }
+        request.reply(new OkReply());
+      }
       case OperationOrder order -> {
         if (!isBusy()) {
           newLearnerNodeIds =

@@ -3,10 +3,8 @@ package dev.coppice.server.handoff;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.CellSample;
-import dev.coppice.geometry.partition.QueryBall;
 import dev.coppice.geometry.partition.SplitPlan;
 import dev.coppice.geometry.partition.SplitPlanner;
-import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
@@ -15,6 +13,7 @@ import dev.coppice.server.cell.CellCommand.Retire;
 import dev.coppice.server.cell.CellRegions;
 import dev.coppice.server.message.Operation;
 import dev.coppice.server.message.Operation.Merge;
+import dev.coppice.server.message.Operation.RebuildSubtree;
 import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.message.Operation.RepairFanOut;
 import dev.coppice.server.message.Operation.Split;
@@ -25,7 +24,6 @@ import dev.coppice.server.runtime.Workers;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -79,7 +77,19 @@ final class OperationStarter {
           beginToExistingCell(
               regions, new SplitPlan(List.of(), regions.leafIds()), merge.recipientLabel());
       case RepairFanOut _ -> startFanOutRepair(regions);
+      case RebuildSubtree rebuild ->
+          new SubtreeRebuilder(context, replica, rebuild, isClosed, this::end).start();
       case Reconfigure _ -> end();
+    }
+  }
+
+  /** Hands the cell's leaves below {@code subtreeId} to the collector of a subtree rebuild. */
+  void startTransfer(long subtreeId, long collectorLabel) {
+    CellRegions regions = cell.getRegions();
+    long[] leafIds = regions.findLeavesBelow(context.getSettings().dimension(), subtreeId);
+    if (leafIds.length > 0) {
+      isBusy = true;
+      beginToExistingCell(regions, new SplitPlan(List.of(), leafIds), collectorLabel);
     }
   }
 
@@ -100,8 +110,6 @@ final class OperationStarter {
       boolean isByLoad = split.cause() == SplitCause.QUERY_LOAD;
       planInBackground(
           isByLoad ? Workers.Lane.BACKGROUND : Workers.Lane.COPY,
-          regions,
-          cell.getLoad().getQuerySample(),
           (sample, random) ->
               isByLoad
                   ? SplitPlanner.planLoadSplit(
@@ -122,8 +130,6 @@ final class OperationStarter {
     int maxCellSize = context.getSettings().maxCellSize();
     planInBackground(
         Workers.Lane.BACKGROUND,
-        regions,
-        cell.getLoad().getQuerySample(),
         (sample, random) -> {
           var tree = new RoutingTree(sample.dimension());
           tree.merge(treeNodes);
@@ -139,34 +145,16 @@ final class OperationStarter {
   /** Only a split for size is urgent enough to compete with queries at their priority. */
   private <T> void planInBackground(
       Workers.Lane lane,
-      CellRegions regions,
-      List<QueryBall> queries,
       BiFunction<CellSample, RandomGenerator, Optional<T>> plan,
       Consumer<Optional<T>> onPlanned) {
-    Snapshot snapshot = cell.getPoints().acquireSnapshot();
-    var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
-    int dimension = context.getSettings().dimension();
-    context
-        .workers()
-        .submit(
+    new CellSampler(context, cell)
+        .<T>submit(
             lane,
-            () -> {
-              float[] points =
-                  snapshot.sampleVectors(
-                      Math.min(CellSample.MAX_POINT_COUNT, MAX_SAMPLE_COMPONENTS / dimension),
-                      random);
-              return plan.apply(
-                  new CellSample(
-                      dimension,
-                      regions.pathNodes(),
-                      regions.leafIds(),
-                      snapshot.getRowCount(),
-                      points,
-                      queries),
-                  random);
-            },
+            Math.min(
+                CellSample.MAX_POINT_COUNT,
+                MAX_SAMPLE_COMPONENTS / context.getSettings().dimension()),
+            (sample, _, random) -> plan.apply(sample, random),
             result -> {
-              snapshot.release();
               if (!isClosed.getAsBoolean()) {
                 onPlanned.accept(result);
               }

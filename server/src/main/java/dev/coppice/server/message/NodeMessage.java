@@ -1,5 +1,6 @@
 package dev.coppice.server.message;
 
+import dev.coppice.geometry.partition.SubtreeSample;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -149,6 +150,19 @@ public sealed interface NodeMessage extends Message {
     REFUSED,
     ACTIVATED
   }
+
+  /** Asks a cell for its share of the sample on which a subtree rebuild is decided. */
+  record SubtreeSampleRequest(long groupId, long subtreeId) implements LeaderRequest {}
+
+  /** The reply to a {@link SubtreeSampleRequest}. */
+  record SubtreeSampleReply(SubtreeSample sample) implements NodeMessage {}
+
+  /**
+   * Asks a cell to hand its leaves below {@code subtreeId} to the collector of a rebuild. A busy
+   * cell ignores it; the reply is the same.
+   */
+  record SubtreeTransferRequest(long groupId, long subtreeId, long collectorLabel)
+      implements LeaderRequest {}
 
   /** Delivers a decision of the planner. It has no reply. */
   record OperationOrder(Operation operation) implements LeaderRequest {

@@ -34,6 +34,14 @@ public sealed interface Operation {
    */
   record RepairFanOut(long groupId) implements Operation {}
 
+  /**
+   * Collects the leaves below {@code subtreeId} in this cell and divides them afresh. The leader
+   * declines if samples of their owners show no gain.
+   *
+   * @param isForced whether to rebuild without a gain, which only fault tests do
+   */
+  record RebuildSubtree(long groupId, long subtreeId, boolean isForced) implements Operation {}
+
   /** Why a cell splits. */
   enum SplitCause {
     /** Too many points or writes: divide the points. */

@@ -1,0 +1,59 @@
+package dev.coppice.server.handoff;
+
+import dev.coppice.geometry.partition.CellSample;
+import dev.coppice.geometry.partition.QueryBall;
+import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.index.Snapshot;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellRegions;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Runs a computation on a sample of a cell, off the owner thread. */
+record CellSampler(NodeContext context, Cell cell) {
+  /** A computation that may also search the snapshot that the sample was taken from. */
+  interface Task<T> {
+    Optional<T> compute(CellSample sample, Snapshot snapshot, RandomGenerator random);
+  }
+
+  /**
+   * Samples up to {@code maxPointCount} points of the cell's current state. The result is empty if
+   * the task reads a damaged row; scrubbing repairs the replica later.
+   */
+  <T> void submit(
+      Workers.Lane lane, int maxPointCount, Task<T> task, Consumer<Optional<T>> onDone) {
+    Snapshot snapshot = cell.getPoints().acquireSnapshot();
+    CellRegions regions = cell.getRegions();
+    List<QueryBall> queries = cell.getLoad().getQuerySample();
+    var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
+    int dimension = context.getSettings().dimension();
+    context
+        .workers()
+        .<Optional<T>>submit(
+            lane,
+            () -> {
+              try {
+                var sample =
+                    new CellSample(
+                        dimension,
+                        regions.pathNodes(),
+                        regions.leafIds(),
+                        snapshot.getRowCount(),
+                        snapshot.sampleVectors(maxPointCount, random),
+                        queries);
+                return task.compute(sample, snapshot, random);
+              } catch (CorruptSegmentException _) {
+                return Optional.empty();
+              }
+            },
+            result -> {
+              snapshot.release();
+              onDone.accept(result);
+            });
+  }
+}

@@ -1,0 +1,287 @@
+package dev.coppice.server.handoff;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.BulkPlan;
+import dev.coppice.geometry.partition.BulkPlanner;
+import dev.coppice.geometry.partition.RebuildEstimate;
+import dev.coppice.geometry.partition.RebuildPlanner;
+import dev.coppice.geometry.partition.SubtreeSample;
+import dev.coppice.geometry.partition.SubtreeSampler;
+import dev.coppice.index.NeighborCollector;
+import dev.coppice.index.Searcher;
+import dev.coppice.index.Snapshot;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellCommand.Reshape;
+import dev.coppice.server.cell.CellRegions;
+import dev.coppice.server.message.NodeMessage.HandoffReply;
+import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.NodeMessage.LeaderRequest;
+import dev.coppice.server.message.NodeMessage.SubtreeSampleReply;
+import dev.coppice.server.message.NodeMessage.SubtreeSampleRequest;
+import dev.coppice.server.message.NodeMessage.SubtreeTransferRequest;
+import dev.coppice.server.message.Operation.RebuildSubtree;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one subtree rebuild on the leader of the collecting cell: sample the owners, estimate the
+ * gain, have each owner hand over its leaves, and divide the cell afresh. The activations collapse
+ * the old subtree, and planned splits hand off the new one.
+ *
+ * <p>Each step is an ordinary handoff or log entry, and this class holds only soft state. A rebuild
+ * that stops at any point leaves a valid cell, which splits like any other if it is too large.
+ */
+final class SubtreeRebuilder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SubtreeRebuilder.class);
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /**
+   * A request for leaves that has started no handoff after this many polls goes to another owner.
+   */
+  private static final int POLLS_PER_REQUEST = 10;
+
+  /** The collection ends after this many requests more than there were owners. */
+  private static final int MAX_EXTRA_REQUEST_COUNT = 24;
+
+  private final NodeContext context;
+  private final Replica replica;
+  private final Cell cell;
+  private final CellSampler sampler;
+  private final RebuildSubtree order;
+  private final BooleanSupplier isClosed;
+  private final Runnable onEnded;
+  private final List<SubtreeSample> samples = new ArrayList<>();
+  private int remainingRequestCount = MAX_EXTRA_REQUEST_COUNT;
+
+  SubtreeRebuilder(
+      NodeContext context,
+      Replica replica,
+      RebuildSubtree order,
+      BooleanSupplier isClosed,
+      Runnable onEnded) {
+    this.context = context;
+    this.replica = replica;
+    this.cell = (Cell) replica.getMachine();
+    this.order = order;
+    this.isClosed = isClosed;
+    this.onEnded = onEnded;
+    sampler = new CellSampler(context, cell);
+  }
+
+  /** Replies to a collector with the sample of {@code cell} below {@code subtreeId}. */
+  static void sendSample(NodeContext context, Cell cell, long subtreeId, Request request) {
+    int maxCellSize = context.getSettings().maxCellSize();
+    new CellSampler(context, cell)
+        .<Message>submit(
+            Workers.Lane.COPY,
+            getSampleSize(context, cell),
+            (sample, snapshot, random) -> {
+              var searcher = new Searcher();
+              return Optional.of(
+                  new SubtreeSampleReply(
+                      SubtreeSampler.createSample(
+                          sample,
+                          subtreeId,
+                          maxCellSize,
+                          query -> findRadius(searcher, snapshot, query),
+                          random)));
+            },
+            reply -> request.reply(reply.orElse(new HandoffReply(HandoffStatus.REFUSED))));
+  }
+
+  void start() {
+    long[] ownerLabels = findOwners();
+    remainingRequestCount += ownerLabels.length;
+    if (ownerLabels.length < 2) {
+      onEnded.run();
+    } else {
+      fetchSamples(ownerLabels);
+    }
+  }
+
+  private long[] findOwners() {
+    return context.map().getTree().findOwners(order.subtreeId());
+  }
+
+  private void fetchSamples(long[] ownerLabels) {
+    if (samples.size() == ownerLabels.length) {
+      estimateGain();
+      return;
+    }
+    call(
+        new SubtreeSampleRequest(ownerLabels[samples.size()], order.subtreeId()),
+        reply -> {
+          if (reply instanceof SubtreeSampleReply(SubtreeSample sample)) {
+            samples.add(sample);
+            fetchSamples(ownerLabels);
+          } else {
+            onEnded.run();
+          }
+        });
+  }
+
+  private void estimateGain() {
+    if (findOwners().length < 2) {
+      onEnded.run();
+      return;
+    }
+    List<TreeNode> treeNodes = context.map().getTree().getNodes();
+    var tree = new RoutingTree(context.getSettings().dimension());
+    var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
+    int maxCellSize = context.getSettings().maxCellSize();
+    context
+        .workers()
+        .submit(
+            Workers.Lane.COPY,
+            () -> {
+              tree.merge(treeNodes);
+              return RebuildEstimate.compute(
+                  tree, order.subtreeId(), cell.getLabel(), samples, maxCellSize, random);
+            },
+            this::decide);
+  }
+
+  private void decide(RebuildEstimate estimate) {
+    if (isClosed.getAsBoolean()) {
+      return;
+    }
+    boolean isAccepted = estimate.hasGain() || order.isForced();
+    LOGGER.info(
+        "Cell {} {} the rebuild of subtree {}: {}",
+        cell.getLabel(),
+        isAccepted ? "starts" : "declines",
+        order.subtreeId(),
+        estimate);
+    if (isAccepted) {
+      requestLeaves();
+    } else {
+      onEnded.run();
+    }
+  }
+
+  /** Asks the owners in rotation, so that a busy one does not delay the others. */
+  private void requestLeaves() {
+    long[] donorLabels =
+        LongStream.of(findOwners()).filter(label -> label != cell.getLabel()).toArray();
+    if (donorLabels.length == 0
+        || remainingRequestCount == 0
+        || cell.getPoints().getRowCount()
+            > RebuildEstimate.MAX_SIZE * context.getSettings().maxCellSize()) {
+      replica.whenReportable(this::collapseAndRepartition);
+      return;
+    }
+    long donorLabel = donorLabels[--remainingRequestCount % donorLabels.length];
+    long epoch = cell.getRegions().epoch();
+    call(
+        new SubtreeTransferRequest(donorLabel, order.subtreeId(), cell.getLabel()),
+        _ -> waitForHandoff(epoch, POLLS_PER_REQUEST));
+  }
+
+  private void waitForHandoff(long startEpoch, int remainingPollCount) {
+    if (isClosed.getAsBoolean()) {
+      return;
+    }
+    if (cell.getIncoming() == null
+        && (remainingPollCount <= 0 || cell.getRegions().epoch() != startEpoch)) {
+      requestLeaves();
+    } else {
+      context
+          .scheduler()
+          .schedule(POLL_INTERVAL_NANOS, () -> waitForHandoff(startEpoch, remainingPollCount - 1));
+    }
+  }
+
+  /**
+   * The last activation has proposed the same collapse, perhaps not yet committed. One of the two
+   * takes effect, and the plan must start from the regions after it.
+   */
+  private void collapseAndRepartition() {
+    if (isClosed.getAsBoolean()) {
+      return;
+    }
+    context.counters().increment(Counter.SUBTREE_COLLECTIONS);
+    CellRegions regions = cell.getRegions();
+    List<TreeNode> nodes =
+        RebuildPlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
+    if (nodes.isEmpty()) {
+      repartition();
+    } else {
+      reshape(new Reshape(regions.epoch(), nodes, List.of()), this::repartition);
+    }
+  }
+
+  private void repartition() {
+    CellRegions regions = cell.getRegions();
+    int maxCellSize = context.getSettings().maxCellSize();
+    sampler.<BulkPlan>submit(
+        Workers.Lane.COPY,
+        getSampleSize(context, cell),
+        (sample, _, random) ->
+            Optional.of(
+                    BulkPlanner.planRepartition(
+                        sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random))
+                .filter(plan -> plan.leafGroups().size() > 1),
+        result ->
+            result.ifPresentOrElse(
+                plan ->
+                    reshape(new Reshape(regions.epoch(), plan.nodes(), plan.leafGroups()), onEnded),
+                onEnded));
+  }
+
+  private static int getSampleSize(NodeContext context, Cell cell) {
+    return SubtreeSampler.getSampleSize(
+        context.getSettings().dimension(),
+        cell.getPoints().getRowCount(),
+        context.getSettings().maxCellSize());
+  }
+
+  private static double findRadius(Searcher searcher, Snapshot snapshot, float[] query) {
+    NeighborCollector[] collectors = {new NeighborCollector(SubtreeSampler.NEIGHBOR_COUNT)};
+    searcher.search(snapshot, new float[][] {query}, collectors, 1);
+    return Math.sqrt(collectors[0].getSquaredRadius());
+  }
+
+  private void reshape(Reshape command, Runnable next) {
+    if (!isClosed.getAsBoolean()) {
+      replica.propose(
+          command.encode(),
+          _ -> {
+            if (!isClosed.getAsBoolean()) {
+              next.run();
+            }
+          });
+    }
+  }
+
+  private void call(LeaderRequest request, Consumer<Message> onReply) {
+    context
+        .caller()
+        .callLeader(
+            request.groupId(),
+            () -> request,
+            context.nanoTime() + CALL_TIMEOUT_NANOS,
+            outcome -> {
+              if (!isClosed.getAsBoolean()) {
+                onReply.accept(outcome.reply());
+              }
+            });
+  }
+}
