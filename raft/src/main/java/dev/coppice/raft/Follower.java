@@ -41,7 +41,7 @@ final class Follower {
       reportedMatchIndex = 0;
     }
     replica.leaseHorizon.extend(nowNanos, request.leaseHorizonNanos());
-    if (conflictsWithSnapshot(request)) {
+    if (findCommittedConflictIndex(request) != 0) {
       return;
     }
     if (request.previousIndex() >= log.getCompactedIndex()
@@ -65,6 +65,18 @@ final class Follower {
     isResponseDue |=
         request.entries().isEmpty() || lastIndex <= reportedMatchIndex || replica.isLearner();
     onLeaderCommit(request.commitIndex());
+  }
+
+  /**
+   * Returns whether {@code request}, from the leader of the current term, shows that the group has
+   * lost a committed entry.
+   *
+   * <p>A snapshot comes from any replica, so it may contradict the uncommitted entries of a deposed
+   * leader whose term this member still follows. Such a request is only ignored.
+   */
+  boolean provesDivergence(AppendRequest request) {
+    long index = findCommittedConflictIndex(request);
+    return index != 0 && (index > log.getCompactedIndex() || index <= request.commitIndex());
   }
 
   /** Takes a commit index from the leader of the current term. */
@@ -124,25 +136,26 @@ final class Follower {
     isResponseDue = false;
     isResponseUrgent = false;
     // A voter keeps what the leader keeps, because it may have to serve the same members.
-
     log.compact(
         replica.appliedIndex,
         isLearner ? replica.appliedIndex : leaderCompactedIndex,
         replica.options.maxSnapshotRetainedBytes());
   }
 
-  /**
-   * A snapshot comes from any replica, so it can contradict a deposed leader whose term this member
-   * still follows. Nothing of such a leader's log may be placed after the snapshot.
-   */
-  private boolean conflictsWithSnapshot(AppendRequest request) {
-    long offset = log.getCompactedIndex() - request.previousIndex();
-    if (offset < 0 || offset > request.entries().size()) {
-      return false;
+  /** Returns the first index at which {@code request} contradicts a committed entry, or 0. */
+  private long findCommittedConflictIndex(AppendRequest request) {
+    long index = request.previousIndex();
+    long lastIndex = Math.min(index + request.entries().size(), replica.getCommitIndex());
+    for (int offset = -1; index <= lastIndex; index++, offset++) {
+      long leaderTerm = offset < 0 ? request.previousTerm() : request.entries().get(offset).term();
+      // The terms of compacted entries are unknown, but never decrease along a log.
+      if (index < log.getCompactedIndex()
+          ? leaderTerm > log.getTerm(log.getCompactedIndex())
+          : leaderTerm != log.getTerm(index)) {
+        return index;
+      }
     }
-    long leaderTerm =
-        offset == 0 ? request.previousTerm() : request.entries().get((int) offset - 1).term();
-    return !log.matches(log.getCompactedIndex(), leaderTerm);
+    return 0;
   }
 
   private void reject(AppendRequest request) {

@@ -17,7 +17,7 @@ public record PersistentState(HardState hardState, SnapshotMetadata snapshot, Li
 
   /** Returns the state of a replica that is created when the first message for it arrives. */
   public static PersistentState createEmpty() {
-    return new PersistentState(new HardState(0, 0, 0), EMPTY_SNAPSHOT, List.of());
+    return new PersistentState(new HardState(0, 0, 0, false), EMPTY_SNAPSHOT, List.of());
   }
 
   /**
@@ -32,7 +32,7 @@ public record PersistentState(HardState hardState, SnapshotMetadata snapshot, Li
           "configuration=%s must have a voter and a positive version".formatted(configuration));
     }
     return new PersistentState(
-        new HardState(BOOTSTRAP_TERM, 0, BOOTSTRAP_INDEX),
+        new HardState(BOOTSTRAP_TERM, 0, BOOTSTRAP_INDEX, false),
         EMPTY_SNAPSHOT,
         List.of(new Entry(BOOTSTRAP_TERM, BOOTSTRAP_INDEX, Entry.EMPTY_COMMAND, configuration)));
   }

@@ -91,4 +91,7 @@ public sealed interface RaftMessage {
 
   /** Confirms that the sender has stopped for good, which releases its lease. */
   record RemovalResponse(long term) implements RaftMessage {}
+
+  /** States that the sender {@linkplain RaftNode#isHalted is halted}, and halts the recipient. */
+  record HaltNotice(long term) implements RaftMessage {}
 }

@@ -130,7 +130,7 @@ public final class RaftNode {
 
   /** Starts an election at once. Only a group's first election skips the pre-vote. */
   public void campaign() {
-    if (isLeader() || roles.isRemoved() || !roles.election.canCampaign()) {
+    if (isLeader() || !roles.isActive() || !roles.election.canCampaign()) {
       return;
     }
     if (getTerm() == PersistentState.BOOTSTRAP_TERM) {
@@ -177,7 +177,7 @@ public final class RaftNode {
    * holder and not yet on another.
    */
   public boolean hasReadLease() {
-    return !roles.isRemoved() && roles.reads.hasLease(host.nanoTime());
+    return roles.isActive() && roles.reads.hasLease(host.nanoTime());
   }
 
   /**
@@ -197,7 +197,7 @@ public final class RaftNode {
    * @return false if the snapshot is obsolete
    */
   public boolean installSnapshot(SnapshotMetadata snapshot) {
-    if (isLeader() || roles.isRemoved() || snapshot.index() <= getCommitIndex()) {
+    if (isLeader() || !roles.isActive() || snapshot.index() <= getCommitIndex()) {
       return false;
     }
     Configuration previous = getAppliedConfiguration();
@@ -251,6 +251,15 @@ public final class RaftNode {
   public boolean isReadyLeader() {
     Leader leader = roles.getLeader();
     return leader != null && leader.isReady();
+  }
+
+  /**
+   * Returns whether the group is known to have two histories, because a member has lost durable
+   * state. Either may hold acknowledged writes, so a halted member keeps its log and stops for
+   * good: it completes no read, ignores its removal, and halts each member that contacts it.
+   */
+  public boolean isHalted() {
+    return replica.isHalted();
   }
 
   public long getAppliedIndex() {
@@ -318,13 +327,16 @@ public final class RaftNode {
   /** Every callback may change the node, so each one requires a further pass. */
   private void runPass() {
     replica.nextDeadlineNanos = Replica.NO_DEADLINE;
-    if (!roles.isRemoved()) {
+    if (roles.isActive()) {
       roles.poll(host.nanoTime());
-      if (replica.durability.hasUnsubmittedState()) {
-        replica.durability.submit(replica.getHardState(), replica.isLearner());
-      }
+    }
+    if (!roles.isRemoved() && replica.durability.hasUnsubmittedState()) {
+      replica.durability.submit(replica.getHardState(), replica.isLearner());
     }
     notifyLeaderChange();
+    if (isHalted()) {
+      return;
+    }
     applyCommittedEntries();
     if (roles.isRemoved()) {
       notifyRemoval();

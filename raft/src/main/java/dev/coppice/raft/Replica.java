@@ -1,6 +1,7 @@
 package dev.coppice.raft;
 
 import dev.coppice.raft.RaftCounters.Event;
+import dev.coppice.raft.RaftMessage.HaltNotice;
 
 /** The state that all roles of one member share. */
 final class Replica {
@@ -25,6 +26,7 @@ final class Replica {
   private long term;
   private long votedFor;
   private long commitIndex;
+  private boolean isHalted;
 
   Replica(long memberId, PersistentState state, RaftOptions options, RaftHost host) {
     this.memberId = memberId;
@@ -34,6 +36,7 @@ final class Replica {
     leaseHorizon = new LeaseHorizon(options);
     term = state.hardState().term();
     votedFor = state.hardState().votedFor();
+    isHalted = state.hardState().isHalted();
     appliedIndex = state.snapshot().index();
     commitIndex = appliedIndex;
     advanceCommitIndex(state.hardState().commitIndex());
@@ -54,8 +57,23 @@ final class Replica {
     return commitIndex;
   }
 
+  boolean isHalted() {
+    return isHalted;
+  }
+
+  /** Halts this member durably, and then tells the others. */
+  void halt() {
+    isHalted = true;
+    durability.requireBarrier();
+    for (long otherId : getConfiguration().getMembers()) {
+      if (otherId != memberId) {
+        send(otherId, new HaltNotice(term));
+      }
+    }
+  }
+
   HardState getHardState() {
-    return new HardState(term, votedFor, commitIndex);
+    return new HardState(term, votedFor, commitIndex, isHalted);
   }
 
   Configuration getConfiguration() {

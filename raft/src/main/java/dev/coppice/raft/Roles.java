@@ -4,6 +4,7 @@ import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.AppendRejection;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.AppendResponse;
+import dev.coppice.raft.RaftMessage.HaltNotice;
 import dev.coppice.raft.RaftMessage.NotLeader;
 import dev.coppice.raft.RaftMessage.Ping;
 import dev.coppice.raft.RaftMessage.ReadRequest;
@@ -43,7 +44,18 @@ final class Roles {
     return isRemoved;
   }
 
+  /** Returns whether the member takes part in the protocol: it is neither removed nor halted. */
+  boolean isActive() {
+    return !isRemoved && !replica.isHalted();
+  }
+
   void dispatch(long fromId, RaftMessage message, long nowNanos) {
+    if (replica.isHalted()) {
+      if (!(message instanceof HaltNotice)) {
+        replica.send(fromId, new HaltNotice(replica.getTerm()));
+      }
+      return;
+    }
     if (!isRemoved && isContactAttempt(message)) {
       Configuration committed = replica.getCommittedConfiguration();
       if (committed.version() > 0
@@ -56,6 +68,8 @@ final class Roles {
       onRemovalNotice(fromId, notice);
     } else if (isRemoved) {
       return;
+    } else if (message instanceof HaltNotice) {
+      halt();
     } else if (message instanceof RemovalResponse) {
       if (leader != null) {
         leader.onRemovalResponse(fromId, nowNanos);
@@ -124,10 +138,8 @@ final class Roles {
           leader.onAppendResponse(fromId, response, nowNanos);
       case AppendRejection rejection when isCurrent ->
           leader.onAppendRejection(fromId, rejection, nowNanos);
-      case AppendRequest _ when isCurrent ->
-          throw new IllegalStateException(
-              "memberId=%d and memberId=%d both lead term=%d"
-                  .formatted(replica.memberId, fromId, message.term()));
+      // Two leaders of one term: a voter has forgotten its vote.
+      case AppendRequest _ when isCurrent -> halt();
       case ReadRequest request -> leader.onReadRequest(fromId, request, nowNanos);
       case ReadResponse response -> reads.onResponse(response);
       case Ping _, VoteRequest _, AppendRequest _ -> leader.onPing(fromId, nowNanos);
@@ -138,6 +150,7 @@ final class Roles {
   private void dispatchAsFollower(long fromId, RaftMessage message, long nowNanos) {
     boolean isCurrent = message.term() == replica.getTerm();
     switch (message) {
+      case AppendRequest request when isCurrent && follower.provesDivergence(request) -> halt();
       case AppendRequest request when isCurrent -> {
         election.onLeaderContact(fromId, nowNanos);
         follower.onAppendRequest(fromId, request, nowNanos);
@@ -202,6 +215,11 @@ final class Roles {
     replica.leaderId = 0;
     // Members may still lack entries, and only a leader would notice.
     election.probeLeader();
+  }
+
+  private void halt() {
+    replica.halt();
+    stepDown();
   }
 
   private void markRemoved() {

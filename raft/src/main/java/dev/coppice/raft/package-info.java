@@ -19,7 +19,8 @@
  *
  * <p>Safety requires that a member id never loses durable state. In particular, the host must not
  * recreate a removed member as an empty replica when a late message for it arrives: it could vote
- * for a candidate with an obsolete configuration.
+ * for a candidate with an obsolete configuration. A group that finds this requirement violated
+ * {@linkplain dev.coppice.raft.RaftNode#isHalted halts}.
  */
 @NullMarked
 package dev.coppice.raft;

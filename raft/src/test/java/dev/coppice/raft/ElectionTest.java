@@ -109,6 +109,7 @@ final class ElectionTest {
     assertThat(group.scheduler.runUntil(() -> !group.getNode(1).isReadyLeader(), SECOND)).isFalse();
     assertThat(group.getCount(Event.TRANSFER_TIMED_OUT)).isEqualTo(1);
     assertThat(group.getNode(1).isResponsive(2)).isFalse();
+    assertThat(group.writeUntilReported(1)).isLessThan(5 * MILLISECOND);
   }
 
   @Test
@@ -117,6 +118,10 @@ final class ElectionTest {
     group.getMember(1).submit(node -> node.transferLeadership(2));
     group.waitUntil("the end of proposals", () -> !group.getNode(1).isReadyLeader());
     group.getMember(2).crash();
+    // The leader's clock may be 3% slow.
+    assertThat(group.waitUntil("the timeout", () -> group.getNode(1).isReadyLeader()))
+        .isLessThan(group.options.maxElectionTimeoutNanos() * 104 / 100);
+    assertThat(group.getCount(Event.TRANSFER_TIMED_OUT)).isEqualTo(1);
     group.waitUntilIdle();
     assertThat(group.getNode(1).isReadyLeader()).isTrue();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.AppendResponse;
+import dev.coppice.raft.RaftMessage.HaltNotice;
 import dev.coppice.raft.RaftMessage.ReadContext;
 import dev.coppice.raft.RaftMessage.ReadRequest;
 import dev.coppice.raft.RaftMessage.ReadResponse;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Test;
 
 /** Exact message and storage interleavings on one node, and argument checks. */
 final class RaftNodeTest {
-
   private static final Configuration VOTERS =
       new Configuration(1, new long[] {1, 2, 3}, new long[0]);
 
@@ -97,6 +97,71 @@ final class RaftNodeTest {
     node.onSnapshotPersisted(++host.lastSequence);
     receiveAppend(3, 1, 1, createEntry(3, 2), createEntry(3, 3));
     assertThat(node.getLastIndex()).isEqualTo(2);
+    assertThat(node.isHalted()).isFalse();
+  }
+
+  @Test
+  void conflictWithCommittedEntryHaltsForGoodAndKeepsTheLog() {
+    receiveCommittedAppend(2, 1, 1, createEntry(2, 2), createEntry(2, 3));
+    completeWrites();
+    host.messages.clear();
+    receiveAppend(3, 1, 1, createEntry(3, 2));
+    assertThat(host.messages).isEmpty();
+    completeWrites();
+    assertThat(host.messages).containsExactly(new HaltNotice(3), new HaltNotice(3));
+
+    node = createNode(node.getPersistentState());
+    host.messages.clear();
+    node.step(3, new RemovalNotice(4, 9, true));
+    node.step(3, new VoteRequest(4, false, 9, 3));
+    node.step(3, new HaltNotice(4));
+    node.campaign();
+    node.requestRead();
+    assertThat(node.installSnapshot(new SnapshotMetadata(9, 3, VOTERS))).isFalse();
+    completeWrites();
+    assertThat(host.messages).containsExactly(new HaltNotice(3), new HaltNotice(3));
+    assertThat(host.isRemoved).isFalse();
+    assertThat(node.getPersistentState().snapshot().term()).isEqualTo(2);
+    assertThat(node.getLastIndex()).isEqualTo(3);
+    assertThat(node.getNextDeadlineNanos()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void conflictWithCompactedEntryIsNotAcknowledgedAndHaltsOnceCommitted() {
+    node.installSnapshot(new SnapshotMetadata(9, 2, VOTERS));
+    node.onSnapshotPersisted(++host.lastSequence);
+    receiveAppend(3, 1, 1, createEntry(3, 2));
+    completeWrites();
+    assertThat(host.messages)
+        .noneMatch(
+            message -> message instanceof AppendResponse response && response.matchIndex() > 0);
+    assertThat(node.isHalted()).isFalse();
+    receiveCommittedAppend(3, 1, 1, createEntry(3, 2));
+    assertThat(node.isHalted()).isTrue();
+  }
+
+  @Test
+  void secondLeaderOfATermHalts() {
+    node.campaign();
+    node.step(3, new VoteGrant(2, false, 0));
+    completeWrites();
+    assertThat(node.isLeader()).isTrue();
+    receiveAppend(2, 1, 1);
+    assertThat(node.isHalted()).isTrue();
+    assertThat(node.isLeader()).isFalse();
+  }
+
+  @Test
+  void haltNoticeEndsALease() {
+    receiveAppend(2, 1, 1);
+    node.requestLease();
+    completeWrites();
+    ReadContext context = ((ReadRequest) host.messages.getLast()).context();
+    node.step(2, new ReadResponse(2, context, 1, true));
+    node.flush();
+    assertThat(node.hasReadLease()).isTrue();
+    node.step(3, new HaltNotice(1));
+    assertThat(node.hasReadLease()).isFalse();
   }
 
   @Test
@@ -139,8 +204,9 @@ final class RaftNodeTest {
   void replayOverwritesConflictingSuffixAndRejectsGaps() {
     PersistentState.Replayer replayer =
         new PersistentState.Replayer(PersistentState.createBootstrap(VOTERS));
-    HardState hardState = new HardState(3, 2, 1);
-    replayer.replayRecord(new HardState(2, 0, 1), List.of(createEntry(2, 2), createEntry(2, 3)));
+    HardState hardState = new HardState(3, 2, 1, false);
+    replayer.replayRecord(
+        new HardState(2, 0, 1, false), List.of(createEntry(2, 2), createEntry(2, 3)));
     replayer.replayRecord(hardState, List.of(createEntry(3, 2)));
     assertThat(replayer.getState().hardState()).isEqualTo(hardState);
     assertThat(replayer.getState().entries()).extracting(Entry::term).containsExactly(1L, 3L);
@@ -171,6 +237,17 @@ final class RaftNodeTest {
     node.step(
         term,
         new AppendRequest(term, 1, previousIndex, previousTerm, List.of(entries), 1, 0, 0, false));
+    node.flush();
+  }
+
+  /** As {@link #receiveAppend}, from a leader that has committed all {@code entries}. */
+  private void receiveCommittedAppend(
+      long term, long previousIndex, long previousTerm, Entry... entries) {
+    long commitIndex = previousIndex + entries.length;
+    node.step(
+        term,
+        new AppendRequest(
+            term, 1, previousIndex, previousTerm, List.of(entries), commitIndex, 0, 0, false));
     node.flush();
   }
 

@@ -235,6 +235,7 @@ final class SimulatedMember implements RaftHost {
       deferredInputs.add(_ -> {});
     } else if (isRunning) {
       node.flush();
+      require(!node.isHalted(), "memberId=%d halted", memberId);
       checkLease();
       scheduleTick();
     }
