@@ -16,20 +16,32 @@ public final class MaintenanceTask implements Runnable {
   private record Result(Segment segment, int[][] rowMapping) {}
 
   private final int dimension;
+  private final boolean isSearchable;
   private final SegmentCatalog catalog;
   private final MaintenancePolicy.Plan plan;
   private final List<RowView> views;
   private volatile @Nullable Result result;
   private volatile boolean isCancelled;
 
-  MaintenanceTask(int dimension, SegmentCatalog catalog, MaintenancePolicy.Plan plan) {
-    this(dimension, catalog, plan, plan.inputs().stream().map(StoreMember::getView).toList());
+  MaintenanceTask(
+      int dimension, boolean isSearchable, SegmentCatalog catalog, MaintenancePolicy.Plan plan) {
+    this(
+        dimension,
+        isSearchable,
+        catalog,
+        plan,
+        plan.inputs().stream().map(StoreMember::getView).toList());
   }
 
   /** Creates a task that writes only the live rows of {@code views}, one for each input. */
   MaintenanceTask(
-      int dimension, SegmentCatalog catalog, MaintenancePolicy.Plan plan, List<RowView> views) {
+      int dimension,
+      boolean isSearchable,
+      SegmentCatalog catalog,
+      MaintenancePolicy.Plan plan,
+      List<RowView> views) {
     this.dimension = dimension;
+    this.isSearchable = isSearchable;
     this.catalog = catalog;
     this.plan = plan;
     this.views = views;
@@ -59,7 +71,11 @@ public final class MaintenanceTask implements Runnable {
       var contents = writer.buildFile(plan.hasCodes(), arena);
       verifyInputs();
       int[][] rowMapping = writer.createRowMapping();
-      result = new Result(catalog.createSegment(contents), rowMapping);
+      Segment segment = catalog.createSegment(contents);
+      if (isSearchable) {
+        segment.computeVectorChecksums();
+      }
+      result = new Result(segment, rowMapping);
     }
   }
 

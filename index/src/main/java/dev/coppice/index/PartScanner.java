@@ -9,6 +9,7 @@ import dev.coppice.index.part.PartQuery;
 import dev.coppice.index.part.RowScorer;
 import dev.coppice.index.part.ScoreBound;
 import dev.coppice.index.segment.DeletionBitmap;
+import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -44,7 +45,7 @@ final class PartScanner {
   }
 
   /** Scans one part of the segment of {@code view}, and returns the number of rows it scored. */
-  int scanPart(QueryScan scan, RowView view, int viewIndex, Segment.Part part) {
+  int scanPart(QueryScan scan, RowView view, int viewIndex, Part part) {
     PartModel model = part.model();
     if (!partQuery.project(model, scan.getQuery())) {
       reranker.rerankRange(
@@ -56,7 +57,9 @@ final class PartScanner {
     }
     ensureCapacity(model.getBlockCount());
     // In a part without boxes all blocks score 0, so that one round takes them all.
-    partQuery.scoreBoxes(model, part.boxes(), boxScores, boxBound);
+    if (!partQuery.scoreBoxes(model, part.boxes(), boxScores, boxBound)) {
+      throw createDamageException(view, part);
+    }
     scorer.startPart(model);
     int boxBlockCount = ScoreKernels.getBlockCount(model.getBlockCount());
     int scannedCount = 0;
@@ -73,6 +76,9 @@ final class PartScanner {
       scannedCount += count * BLOCK_SIZE;
       count =
           scorer.scoreBlocks(model, part.codes(), scan.getSquaredRadius(), blocks, count, scores);
+      if (count == RowScorer.DAMAGED) {
+        throw createDamageException(view, part);
+      }
       if (count > 0) {
         rerankLikelyRows(scan, view, viewIndex, part, count);
         deferRows(scan, view, viewIndex, part, count);
@@ -82,6 +88,12 @@ final class PartScanner {
       }
       scan.raiseBlockLimit();
     }
+  }
+
+  private static CorruptSegmentException createDamageException(RowView view, Part part) {
+    return new CorruptSegmentException(
+        ((Segment) view.source()).getFileId(),
+        "the part with firstRow=%d fails a checksum".formatted(part.firstRow()));
   }
 
   private void ensureCapacity(int blockCount) {
@@ -99,7 +111,7 @@ final class PartScanner {
   }
 
   private void rerankLikelyRows(
-      QueryScan scan, RowView view, int viewIndex, Segment.Part part, int blockCount) {
+      QueryScan scan, RowView view, int viewIndex, Part part, int blockCount) {
     ScoreBound bound = scorer.getBound(part.model());
     long rowsPerLiveRow = view.rowCount() / Math.max(1, view.getLiveRowCount());
     int limit = Math.clamp(scan.getRank() * rowsPerLiveRow, MIN_SELECTION_COUNT, scores.length);
@@ -114,8 +126,7 @@ final class PartScanner {
     }
   }
 
-  private void deferRows(
-      QueryScan scan, RowView view, int viewIndex, Segment.Part part, int blockCount) {
+  private void deferRows(QueryScan scan, RowView view, int viewIndex, Part part, int blockCount) {
     ScoreBound bound = scorer.getBound(part.model());
     int threshold = bound.getThreshold(scan.getSquaredRadius());
     int count = takeLiveRows(view.deletions(), part, blockCount, threshold);
@@ -123,8 +134,7 @@ final class PartScanner {
   }
 
   /** Moves the live rows that {@code threshold} selects to {@code rows}; returns their number. */
-  private int takeLiveRows(
-      DeletionBitmap deletions, Segment.Part part, int blockCount, int threshold) {
+  private int takeLiveRows(DeletionBitmap deletions, Part part, int blockCount, int threshold) {
     int count = SelectionKernels.findScores(scores, blockCount, threshold, masks, rows);
     int liveCount = 0;
     for (int index = 0; index < count; index++) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Rows keyed by (id, version), in immutable segment files and write buffers. Versions compare as
  * signed values. All instance methods belong to one owner thread.
  *
+ * <p>A lookup, insert or removal that reads damaged bytes throws {@link CorruptSegmentException}.
+ *
  * <p>The store makes nothing durable by itself: the owner saves a {@link StoreManifest}. The owner
  * also drives {@link #startMaintenance}; without it the write buffers grow without bound.
  */
@@ -80,6 +82,9 @@ public final class PointStore {
         Segment segment = catalog.openSegment(entry.fileId());
         opened.add(segment);
         entry.checkSegment(segment, dimension);
+        if (isSearchable) {
+          segment.computeVectorChecksums();
+        }
         store.addMember(new StoreMember(segment, DeletionBitmap.fromWords(entry.deletedRows())));
       }
       for (int row = 0; row < manifest.bufferedIds().length; row++) {
@@ -133,16 +138,12 @@ public final class PointStore {
     return false;
   }
 
-  /**
-   * Returns the highest version of an id, or null.
-   *
-   * @throws CorruptSegmentException if that row fails its checksum
-   */
+  /** Returns the highest version of an id, or null. */
   public @Nullable Row find(long id) {
     RowSource bestSource = null;
     int bestRow = NO_ROW;
     for (StoreMember member : members) {
-      int row = member.source.findRow(id, Long.MAX_VALUE, member.deletions);
+      int row = verifier.findRow(member, id, Long.MAX_VALUE);
       if (row != NO_ROW
           && (bestSource == null
               || member.source.getVersion(row) > bestSource.getVersion(bestRow))) {
@@ -154,7 +155,7 @@ public final class PointStore {
       return null;
     }
     float[] vector = new float[dimension];
-    verifier.copyVector(bestSource, bestRow, vector, 0);
+    bestSource.copyVector(bestRow, vector, 0);
     return new Row(id, bestSource.getVersion(bestRow), vector);
   }
 
@@ -217,7 +218,7 @@ public final class PointStore {
     if (plan.inputs().stream().anyMatch(this::isActive)) {
       activeBuffer = null;
     }
-    currentTask = new MaintenanceTask(dimension, catalog, plan);
+    currentTask = new MaintenanceTask(dimension, isSearchable, catalog, plan);
     return currentTask;
   }
 
@@ -285,7 +286,8 @@ public final class PointStore {
     }
     return inputs.isEmpty()
         ? null
-        : new MaintenanceTask(dimension, catalog, new MaintenancePolicy.Plan(inputs, true), views);
+        : new MaintenanceTask(
+            dimension, isSearchable, catalog, new MaintenancePolicy.Plan(inputs, true), views);
   }
 
   /**
@@ -361,8 +363,8 @@ public final class PointStore {
     }
   }
 
-  private static int findExactRow(StoreMember member, long id, long version) {
-    int row = member.source.findRow(id, version, member.deletions);
+  private int findExactRow(StoreMember member, long id, long version) {
+    int row = verifier.findRow(member, id, version);
     return row != NO_ROW && member.source.getVersion(row) == version ? row : NO_ROW;
   }
 

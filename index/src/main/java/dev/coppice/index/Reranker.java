@@ -35,8 +35,10 @@ final class Reranker {
   void rerankRows(QueryScan scan, Segment segment, int viewIndex, int[] rows, int count) {
     for (int from = 0; from < count; from += BATCH_SIZE) {
       int to = Math.min(count, from + BATCH_SIZE);
-      FloatKernels.estimateSquaredDistances(
-          scan.getQuery(), segment.getVectors(), rows, from, to, estimates);
+      if (!FloatKernels.estimateSquaredDistances(
+          scan.getQuery(), segment.getCheckedVectors(), rows, from, to, estimates)) {
+        throw new CorruptSegmentException(segment.getFileId(), "a vector fails its checksum");
+      }
       addToShortlist(scan, viewIndex, rows, from, to);
     }
   }

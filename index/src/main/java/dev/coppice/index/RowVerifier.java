@@ -4,9 +4,24 @@ import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.Segment;
 
-/** Reads rows that leave the store, and checks them against their checksums. Not thread-safe. */
+/** Finds and reads rows, and throws if they fail their checksums. Not thread-safe. */
 final class RowVerifier {
   private final RowChecksum checksum = new RowChecksum();
+
+  /**
+   * Does as {@link RowSource#findRow}.
+   *
+   * @throws CorruptSegmentException if the id index or the row is damaged
+   */
+  int findRow(StoreMember member, long id, long maxVersion) {
+    int row = member.source.findRow(id, maxVersion, member.deletions, checksum);
+    if (row == RowSource.DAMAGED) {
+      throw new CorruptSegmentException(
+          ((Segment) member.source).getFileId(),
+          "the lookup of id=%s fails a checksum".formatted(Long.toUnsignedString(id)));
+    }
+    return row;
+  }
 
   /**
    * Copies the vector of {@code row} to {@code target} at {@code offset}.

@@ -1,6 +1,7 @@
 package dev.coppice.index;
 
 import dev.coppice.index.kernel.KernelWarmUp;
+import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import java.lang.foreign.Arena;
@@ -55,7 +56,7 @@ public final class Searcher {
    * Components of queries must be finite.
    *
    * @return the number of rows whose codes or vectors were read, summed over the queries
-   * @throws CorruptSegmentException if a row that would enter a collector fails its checksum
+   * @throws CorruptSegmentException if any bytes that the search has read fail their checksum
    */
   public long search(
       Snapshot snapshot, float[][] queries, NeighborCollector[] collectors, int queryCount) {
@@ -68,6 +69,15 @@ public final class Searcher {
     for (int index = 0; index < queryCount; index++) {
       scans[index].start(queries[index], collectors[index], collectors[index].getCapacity());
     }
+    try {
+      return runScans(views, queryCount);
+    } finally {
+      // An idle searcher must not keep deleted files mapped.
+      reranker.setViews(List.of());
+    }
+  }
+
+  private long runScans(List<RowView> views, int queryCount) {
     long scannedCount = 0;
     for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
       for (int index = 0; index < count; index++) {
@@ -81,8 +91,6 @@ public final class Searcher {
         reranker.offerShortlist(scans[index]);
       }
     }
-    // An idle searcher must not keep deleted files mapped.
-    reranker.setViews(List.of());
     return scannedCount;
   }
 
@@ -148,7 +156,7 @@ public final class Searcher {
       partIndex -= views.get(viewIndex++).source().getPartCount();
     }
     RowView view = views.get(viewIndex);
-    Segment.Part segmentPart = ((Segment) view.source()).getPart(partIndex);
+    Part segmentPart = ((Segment) view.source()).getPart(partIndex);
     long scannedCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];

@@ -75,8 +75,7 @@ final class Shortlist {
     int maxBits = getMaxEstimateBits(squaredRadiusLimit);
     int count = size;
     for (int index = from; index < to; index++) {
-      // Clearing the sign makes a NaN, which only a damaged row has, sort last.
-      int bits = Float.floatToRawIntBits(estimates[index - from]) & Integer.MAX_VALUE;
+      int bits = Float.floatToRawIntBits(estimates[index - from]);
       keys[count] = (long) bits << 32 | count;
       locations[count] = (long) viewIndex << 32 | rows[index];
       count += (bits - maxBits - 1) >>> 31;

@@ -91,13 +91,10 @@ class CorruptionTest {
       NeighborCollector[] collectors = {new NeighborCollector(3)};
       assertThatThrownBy(() -> new Searcher().search(snapshot, queries, collectors, 1))
           .isInstanceOf(CorruptSegmentException.class)
-          .hasMessage("fileId=1 is corrupt: row=0 fails its checksum");
+          .hasMessageMatching("fileId=1 is corrupt: (row=0|a vector) fails its checksum");
       assertThatThrownBy(() -> cursor.copyVector(new float[DIMENSION], 0))
           .isInstanceOf(CorruptSegmentException.class);
-      // A lookup cannot find a row whose id is damaged.
-      if (offset != keyOffset) {
-        assertThatThrownBy(() -> store.find(id)).isInstanceOf(CorruptSegmentException.class);
-      }
+      assertThatThrownBy(() -> store.find(id)).isInstanceOf(CorruptSegmentException.class);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.coppice.index.part.PartModel;
 import dev.coppice.index.part.PartQuery;
 import dev.coppice.index.part.RowScorer;
 import dev.coppice.index.part.ScoreBound;
+import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.Segment;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -38,7 +39,7 @@ class LowerBoundTest {
     var segment = (Segment) store.acquireSnapshot().getViews().getFirst().source();
 
     for (int index = 0; index < segment.getPartCount(); index++) {
-      Segment.Part part = segment.getPart(index);
+      Part part = segment.getPart(index);
       checkPart(segment, part, stored);
       checkPart(segment, part, sampler.get());
       checkPart(segment, part, part.model().featureMap().centroid());
@@ -46,7 +47,7 @@ class LowerBoundTest {
     }
   }
 
-  private static void checkPart(Segment segment, Segment.Part part, float[] query) {
+  private static void checkPart(Segment segment, Part part, float[] query) {
     PartModel model = part.model();
     var partQuery = new PartQuery(query.length);
     if (!partQuery.project(model, query)) {

@@ -3,9 +3,9 @@ package dev.coppice.index.kernel;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
@@ -22,9 +22,8 @@ public final class FloatKernels {
   public static final int COLUMN_ALIGNMENT = 16;
 
   private static final int CACHE_LINE_BYTES = 64;
-  private static final ValueLayout.OfFloat FLOAT =
-      ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Integer> INTS = SPECIES.withLanes(int.class);
   private static final int LANES = SPECIES.length();
   private static final VectorShuffle<Float> SWAP_1 = createSwap(1);
   private static final VectorShuffle<Float> SWAP_2 = createSwap(2);
@@ -142,15 +141,23 @@ public final class FloatKernels {
    * Writes the float32 squared distances from {@code query} to {@code rows[from..to)} of a
    * row-major matrix to {@code estimates[0..to-from)}. The first four cache lines of all those rows
    * should fit in the L1 cache.
+   *
+   * @param vectors one chunk per row
+   * @return whether the rows match their checksums
    */
-  public static void estimateSquaredDistances(
-      float[] query, MemorySegment matrix, int[] rows, int from, int to, float[] estimates) {
+  public static boolean estimateSquaredDistances(
+      float[] query, CheckedChunks vectors, int[] rows, int from, int to, float[] estimates) {
+    MemorySegment matrix = vectors.data;
+    int[] checksums = vectors.checksums;
+    IntVector wordSums = IntVector.zero(INTS);
+    int checksumDifference = 0;
     long rowBytes = (long) query.length * Float.BYTES;
     long lineStride = Math.min(CACHE_LINE_BYTES, rowBytes / 4);
     // Java has no prefetch instruction. So short a loop keeps dozens of cache misses in flight, and
     // storing the sum keeps the compiler from removing it.
     for (int position = from; position < to; position++) {
       long offset = rows[position] * rowBytes;
+      checksumDifference -= checksums[rows[position]];
       estimates[position - from] =
           (float)
               (matrix.get(JAVA_BYTE, offset)
@@ -163,19 +170,23 @@ public final class FloatKernels {
       FloatVector sums = FloatVector.zero(SPECIES);
       int index = 0;
       for (; index <= query.length - LANES; index += LANES) {
-        FloatVector difference =
+        FloatVector components =
             FloatVector.fromMemorySegment(
-                    SPECIES, matrix, offset + (long) index * Float.BYTES, ByteOrder.LITTLE_ENDIAN)
-                .sub(FloatVector.fromArray(SPECIES, query, index));
+                SPECIES, matrix, offset + (long) index * Float.BYTES, ByteOrder.LITTLE_ENDIAN);
+        wordSums = wordSums.add(components.reinterpretAsInts());
+        FloatVector difference = components.sub(FloatVector.fromArray(SPECIES, query, index));
         sums = difference.mul(difference).add(sums);
       }
       float sum = sums.reduceLanes(VectorOperators.ADD);
       for (; index < query.length; index++) {
-        float difference = matrix.get(FLOAT, offset + (long) index * Float.BYTES) - query[index];
+        int bits = matrix.get(CheckedChunks.INT, offset + (long) index * Float.BYTES);
+        checksumDifference += bits;
+        float difference = Float.intBitsToFloat(bits) - query[index];
         sum += difference * difference;
       }
       estimates[position - from] = sum;
     }
+    return wordSums.reduceLanes(VectorOperators.ADD) + checksumDifference == 0;
   }
 
   /** Returns an upper bound on the squared distance of which {@code estimate} is the estimate. */

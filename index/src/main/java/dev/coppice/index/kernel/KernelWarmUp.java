@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.sun.management.ThreadMXBean;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -41,7 +42,11 @@ public final class KernelWarmUp {
 
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final SplittableRandom random = new SplittableRandom(0);
-  private final MemorySegment mapping;
+  private final CheckedChunks vectors;
+
+  /** By number of words: one block. */
+  private final CheckedChunks[] wordBlocks = new CheckedChunks[MAX_WORD_COUNT + 1];
+
   private final float[] query;
   private final float[] matrix;
   private final float[] results = new float[MAX_COLUMN_COUNT];
@@ -59,12 +64,17 @@ public final class KernelWarmUp {
    *     compiled code is specific to the kind of mapping
    */
   public KernelWarmUp(int dimension, MemorySegment mapping) {
-    this.mapping = mapping;
+    vectors = createChunk(mapping, dimension * Float.BYTES);
+    Arrays.setAll(wordBlocks, wordCount -> createChunk(mapping, wordCount * WORD_BYTES));
     query = new float[dimension];
     matrix = new float[Math.max(dimension, BLOCK_COUNT * MAX_COLUMN_COUNT)];
     for (int index = 0; index < randomScores.length; index++) {
       randomScores[index] = (short) random.nextInt();
     }
+  }
+
+  private static CheckedChunks createChunk(MemorySegment mapping, int byteCount) {
+    return new CheckedChunks(mapping.asSlice(0, byteCount), byteCount);
   }
 
   /** Returns the size of the mapping that the constructor needs. */
@@ -78,7 +88,7 @@ public final class KernelWarmUp {
         List.of(
             this::scoreShortCodes,
             this::scoreLongCodes,
-            () -> ScoreKernels.scoreBoxes(mapping, random.nextInt(5), terms, 1, scores),
+            () -> ScoreKernels.scoreBoxes(wordBlocks[random.nextInt(5)], terms, 1, scores),
             () -> SelectionKernels.retainBlocks(scores, blocks, drawCount(), random.nextInt(2) - 1),
             () -> SelectionKernels.findMasks(randomScores, drawCount(), drawThreshold(), masks),
             () -> SelectionKernels.countScores(randomScores, drawCount(), drawThreshold()),
@@ -87,7 +97,7 @@ public final class KernelWarmUp {
                     randomScores, BLOCK_COUNT, random.nextInt(1, 3), scratch),
             () ->
                 FloatKernels.estimateSquaredDistances(
-                    query, mapping, blocks, 0, drawCount() / 2, results),
+                    query, vectors, blocks, 0, drawCount() / 2, results),
             () -> FloatKernels.estimateSquaredDistance(query, matrix, 0),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->
@@ -115,7 +125,13 @@ public final class KernelWarmUp {
 
   private void scoreShortCodes() {
     ShortCodeKernel.scoreBlocks(
-        mapping, 0, terms, (short) 0, blocks, drawCount(), random.nextBoolean(), scores);
+        wordBlocks[MAX_WORD_COUNT],
+        terms,
+        (short) 0,
+        blocks,
+        drawCount(),
+        random.nextBoolean(),
+        scores);
   }
 
   private void scoreLongCodes() {
@@ -124,7 +140,8 @@ public final class KernelWarmUp {
       terms[word * TERM_STRIDE - 1] = WORD_SHIFTS[random.nextInt(WORD_SHIFTS.length)];
     }
     terms[wordCount * TERM_STRIDE - 1] |= ScoreKernels.LAST_WORD_FLAG;
-    ScoreKernels.scoreBlocks(mapping, wordCount, terms, (short) 0, blocks, 0, drawCount(), scores);
+    ScoreKernels.scoreBlocks(
+        wordBlocks[wordCount], terms, (short) 0, blocks, 0, drawCount(), scores);
   }
 
   private int drawCount() {

@@ -1,6 +1,7 @@
 package dev.coppice.index.kernel;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import java.lang.foreign.MemorySegment;
@@ -66,17 +67,23 @@ public final class ScoreKernels {
    * is {@code bias} plus, for each word and each of its four terms, {@code (word >>> shift) *
    * multiplier}, modulo 2^16. The first shift of a word is 0; a third or fourth term with shift 0
    * is omitted.
+   *
+   * @param stage one chunk per block
+   * @return whether the blocks match their checksums
    */
-  public static void scoreBlocks(
-      MemorySegment codes,
-      int wordCount,
+  public static boolean scoreBlocks(
+      CheckedChunks stage,
       int[] terms,
       short bias,
       int[] blocks,
       int from,
       int to,
       short[] scores) {
-    long blockBytes = (long) wordCount * WORD_BYTES;
+    MemorySegment codes = stage.data;
+    long blockBytes = stage.chunkBytes;
+    int[] checksums = stage.checksums;
+    IntVector wordSums = IntVector.zero(INTS);
+    int expectedChecksum = 0;
     // The four blocks come from the four quarters of the list: four sequential streams keep more
     // cache misses in flight than one. Positions past the end repeat the last block.
     int quarter = Math.ceilDiv(to - from, GROUP_SIZE);
@@ -84,6 +91,11 @@ public final class ScoreKernels {
       int position1 = Math.min(position0 + quarter, to - 1);
       int position2 = Math.min(position1 + quarter, to - 1);
       int position3 = Math.min(position2 + quarter, to - 1);
+      expectedChecksum +=
+          checksums[blocks[position0]]
+              + checksums[blocks[position1]]
+              + checksums[blocks[position2]]
+              + checksums[blocks[position3]];
       for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
         long offset0 = blocks[position0] * blockBytes + (long) lane * Short.BYTES;
         long offset1 = blocks[position1] * blockBytes + (long) lane * Short.BYTES;
@@ -106,6 +118,9 @@ public final class ScoreKernels {
               ShortVector.fromMemorySegment(SHORTS, codes, offset2 + step, LITTLE_ENDIAN);
           ShortVector word3 =
               ShortVector.fromMemorySegment(SHORTS, codes, offset3 + step, LITTLE_ENDIAN);
+          IntVector pairSums = word0.reinterpretAsInts().add(word1.reinterpretAsInts());
+          wordSums =
+              word2.reinterpretAsInts().add(word3.reinterpretAsInts()).add(pairSums).add(wordSums);
           shifts = terms[term + 4];
           ShortVector multiplier = IntVector.broadcast(INTS, terms[term]).reinterpretAsShorts();
           sum0 = word0.mul(multiplier).add(sum0);
@@ -144,16 +159,25 @@ public final class ScoreKernels {
         sum3.intoArray(scores, position3 * BLOCK_SIZE + lane);
       }
     }
+    // A repeated block counts twice in the sum, which cancels damage to the highest bit of a word.
+    return wordSums.reduceLanes(ADD) == expectedChecksum
+        && ((to - from) % GROUP_SIZE == 0 || stage.isIntact(blocks[to - 1]));
   }
 
   /**
-   * Scores {@code blockCount} blocks of boxes. A word holds the lower edge of a box on one axis in
-   * its low byte and the upper edge in its high byte. A score is at most the squared distance from
-   * the box to the query box, whose edges are {@code queryEdges[2 * axis]} and the next element, in
-   * the form of {@link #packPair}.
+   * Scores all {@code blockCount} blocks of boxes. A word holds the lower edge of a box on one axis
+   * in its low byte and the upper edge in its high byte. A score is at most the squared distance
+   * from the box to the query box, whose edges are {@code queryEdges[2 * axis]} and the next
+   * element, in the form of {@link #packPair}.
+   *
+   * @param blocks one chunk per block
+   * @return whether the blocks match their checksums
    */
-  public static void scoreBoxes(
-      MemorySegment boxes, int axisCount, int[] queryEdges, int blockCount, short[] scores) {
+  public static boolean scoreBoxes(
+      CheckedChunks blocks, int[] queryEdges, int blockCount, short[] scores) {
+    MemorySegment boxes = blocks.data;
+    int axisCount = blocks.chunkBytes / WORD_BYTES;
+    IntVector wordSums = IntVector.zero(INTS);
     var zero = ShortVector.zero(SHORTS);
     var lowByte = ShortVector.broadcast(SHORTS, (short) 0xFF);
     var maxGap = ShortVector.broadcast(SHORTS, MAX_BOX_GAP);
@@ -167,6 +191,7 @@ public final class ScoreKernels {
         ShortVector edges =
             ShortVector.fromMemorySegment(
                 SHORTS, boxes, offset + (long) axis * WORD_BYTES, LITTLE_ENDIAN);
+        wordSums = wordSums.add(edges.reinterpretAsInts());
         var lower = IntVector.broadcast(INTS, queryEdges[2 * axis]).reinterpretAsShorts();
         var upper = IntVector.broadcast(INTS, queryEdges[2 * axis + 1]).reinterpretAsShorts();
         ShortVector below = edges.and(lowByte).sub(upper);
@@ -176,5 +201,10 @@ public final class ScoreKernels {
       }
       sum.intoArray(scores, item);
     }
+    int difference = wordSums.reduceLanes(ADD);
+    for (int checksum : blocks.checksums) {
+      difference -= checksum;
+    }
+    return difference == 0;
   }
 }

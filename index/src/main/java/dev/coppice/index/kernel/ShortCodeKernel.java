@@ -6,6 +6,7 @@ import static dev.coppice.index.kernel.ScoreKernels.LANES;
 import static dev.coppice.index.kernel.ScoreKernels.SHORTS;
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import java.lang.foreign.MemorySegment;
@@ -28,13 +29,11 @@ public final class ShortCodeKernel {
   /**
    * Does as {@link ScoreKernels#scoreBlocks} for {@code blocks[0..blockCount)}.
    *
-   * @param offset where block 0 starts in {@code codes}
    * @param multipliers one per field, in the form of {@link ScoreKernels#packPair}
    * @param addsToScores whether to add to the elements of {@code scores} instead of replacing them
    */
-  public static void scoreBlocks(
-      MemorySegment codes,
-      long offset,
+  public static boolean scoreBlocks(
+      CheckedChunks stage,
       int[] multipliers,
       short bias,
       int[] blocks,
@@ -57,26 +56,36 @@ public final class ShortCodeKernel {
     var multiplier12 = IntVector.broadcast(INTS, multipliers[12]).reinterpretAsShorts();
     var multiplier13 = IntVector.broadcast(INTS, multipliers[13]).reinterpretAsShorts();
     ShortVector biases = ShortVector.broadcast(SHORTS, bias);
+    MemorySegment codes = stage.data;
+    int[] checksums = stage.checksums;
+    IntVector wordSums = IntVector.zero(INTS);
+    int expectedChecksum = 0;
     for (int position = 0; position < blockCount; position++) {
+      expectedChecksum += checksums[blocks[position]];
       for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
-        long start = offset + blocks[position] * BLOCK_BYTES + (long) lane * Short.BYTES;
+        long start = blocks[position] * BLOCK_BYTES + (long) lane * Short.BYTES;
         int target = position * BLOCK_SIZE + lane;
         var word = ShortVector.fromMemorySegment(SHORTS, codes, start, LITTLE_ENDIAN);
+        IntVector blockSums = word.reinterpretAsInts();
         ShortVector low = word.mul(multiplier0).add(biases);
         ShortVector middle = word.lanewise(LSHR, 9).mul(multiplier1);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + WORD_BYTES, LITTLE_ENDIAN);
+        blockSums = blockSums.add(word.reinterpretAsInts());
         low = word.mul(multiplier2).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier3).add(middle);
         ShortVector high = word.lanewise(LSHR, 11).mul(multiplier4);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + 2 * WORD_BYTES, LITTLE_ENDIAN);
+        blockSums = blockSums.add(word.reinterpretAsInts());
         low = word.mul(multiplier5).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier6).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier7).add(high);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + 3 * WORD_BYTES, LITTLE_ENDIAN);
+        blockSums = blockSums.add(word.reinterpretAsInts());
         low = word.mul(multiplier8).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier9).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier10).add(high);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + 4 * WORD_BYTES, LITTLE_ENDIAN);
+        blockSums = blockSums.add(word.reinterpretAsInts());
         low = word.mul(multiplier11).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier12).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier13).add(high);
@@ -84,7 +93,9 @@ public final class ShortCodeKernel {
           high = ShortVector.fromArray(SHORTS, scores, target).add(high);
         }
         low.add(middle).add(high).intoArray(scores, target);
+        wordSums = wordSums.add(blockSums);
       }
     }
+    return wordSums.reduceLanes(ADD) == expectedChecksum;
   }
 }

@@ -1,5 +1,7 @@
 package dev.coppice.index.part;
 
+import java.util.Arrays;
+
 /**
  * The meaning of a part's codes. Each feature belongs to one stage. A scan adds up the stages in
  * order, and drops a block as soon as the sum excludes all of its rows. Where there are several
@@ -12,17 +14,8 @@ public record Codebook(CodeStage[] stages, double normStep, double maxDecodedNor
   /** The most stages of a part. */
   public static final int MAX_STAGE_COUNT = 6;
 
-  /** Returns the number of words per row in the first {@code stageCount} stages. */
-  public int getWordCount(int stageCount) {
-    int wordCount = 0;
-    for (int stage = 0; stage < stageCount; stage++) {
-      wordCount += stages[stage].layout().getWordCount();
-    }
-    return wordCount;
-  }
-
   /** Returns the number of words per row. */
   public int getWordCount() {
-    return getWordCount(stages.length);
+    return Arrays.stream(stages).mapToInt(stage -> stage.layout().getWordCount()).sum();
   }
 }

@@ -3,9 +3,9 @@ package dev.coppice.index.part;
 import static dev.coppice.index.kernel.ScoreKernels.TERM_STRIDE;
 import static dev.coppice.index.kernel.ScoreKernels.packPair;
 
+import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.kernel.ScoreKernels;
 import dev.coppice.index.kernel.ShortCodeKernel;
-import java.lang.foreign.MemorySegment;
 
 /**
  * A linear function of one stage's codes with integer weights, as the kernels take it. A shifted
@@ -19,7 +19,6 @@ final class IntegerWeights {
   private final int[] fieldWeights;
 
   private final int[] terms;
-  private int wordCount;
   private boolean isShort;
   private short bias;
 
@@ -69,7 +68,7 @@ final class IntegerWeights {
   }
 
   private void writeTerms(CodeLayout layout) {
-    wordCount = layout.getWordCount();
+    int wordCount = layout.getWordCount();
     terms[TERM_STRIDE - 1] = CodeLayout.NORM_BITS << 4;
     int field = 0;
     for (int word = 1; word < wordCount; word++) {
@@ -90,20 +89,18 @@ final class IntegerWeights {
   }
 
   /**
-   * Evaluates the function modulo 2^16 on the rows of {@code blocks[0..blockCount)}. For a stage
-   * after the first, whose {@code offset} in {@code codes} is positive, it adds to {@code scores}.
+   * Evaluates the function modulo 2^16 on the rows of {@code blocks[0..blockCount)}, and returns
+   * whether they are intact. Only a short stage can add to {@code scores}.
    */
-  void scoreBlocks(MemorySegment codes, long offset, int[] blocks, int blockCount, short[] scores) {
-    if (isShort) {
-      ShortCodeKernel.scoreBlocks(
-          codes, offset, terms, bias, blocks, blockCount, offset > 0, scores);
-    } else {
-      scoreBlockRange(codes, blocks, 0, blockCount, scores);
-    }
+  boolean scoreBlocks(
+      CheckedChunks codes, int[] blocks, int blockCount, boolean addsToScores, short[] scores) {
+    return isShort
+        ? ShortCodeKernel.scoreBlocks(codes, terms, bias, blocks, blockCount, addsToScores, scores)
+        : scoreBlockRange(codes, blocks, 0, blockCount, scores);
   }
 
-  /** Evaluates the function of a code with one stage on the rows of {@code blocks[from..to)}. */
-  void scoreBlockRange(MemorySegment codes, int[] blocks, int from, int to, short[] scores) {
-    ScoreKernels.scoreBlocks(codes, wordCount, terms, bias, blocks, from, to, scores);
+  /** Does the same for {@code blocks[from..to)} of a code with one stage. */
+  boolean scoreBlockRange(CheckedChunks codes, int[] blocks, int from, int to, short[] scores) {
+    return ScoreKernels.scoreBlocks(codes, terms, bias, blocks, from, to, scores);
   }
 }

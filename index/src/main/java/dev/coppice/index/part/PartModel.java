@@ -20,14 +20,9 @@ public record PartModel(
     return ScoreKernels.getBlockCount(rowCount);
   }
 
-  /** Returns the size of the codes. */
+  /** Returns the size of the codes of all stages. */
   public long getCodeBytes() {
-    return getStageOffset(codebook.stages().length);
-  }
-
-  /** Returns the offset of a stage within the codes. All blocks of a stage are contiguous. */
-  long getStageOffset(int stage) {
-    return (long) getBlockCount() * codebook.getWordCount(stage) * ScoreKernels.WORD_BYTES;
+    return (long) getBlockCount() * codebook.getWordCount() * ScoreKernels.WORD_BYTES;
   }
 
   /** Returns the size of the boxes. */

@@ -2,9 +2,9 @@ package dev.coppice.index.part;
 
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 
+import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.kernel.ScoreKernels;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
@@ -80,8 +80,11 @@ public final class PartQuery {
   /**
    * Scores the box of each block into {@code scores}, and sets {@code bound} to match. Call {@link
    * #isPartExcluded} before, since afterwards it ignores the features that boxes cover.
+   *
+   * @return whether the boxes match their checksums
    */
-  public void scoreBoxes(PartModel model, MemorySegment boxes, short[] scores, ScoreBound bound) {
+  public boolean scoreBoxes(
+      PartModel model, CheckedChunks boxes, short[] scores, ScoreBound bound) {
     BoxGrid grid = model.boxGrid();
     for (int axis = 0; axis < grid.getAxisCount(); axis++) {
       int feature = grid.features()[axis];
@@ -94,7 +97,7 @@ public final class PartQuery {
       gaps[feature] = 0;
     }
     int boxBlockCount = ScoreKernels.getBlockCount(model.getBlockCount());
-    ScoreKernels.scoreBoxes(boxes, grid.getAxisCount(), boxEdges, boxBlockCount, scores);
+    boolean isIntact = ScoreKernels.scoreBoxes(boxes, boxEdges, boxBlockCount, scores);
     Arrays.fill(scores, model.getBlockCount(), boxBlockCount * BLOCK_SIZE, ScoreKernels.EXCLUDED);
     double scoreScale = 1 / (grid.step() * grid.step());
     bound.set(
@@ -103,5 +106,6 @@ public final class PartQuery {
         scoreScale,
         1 - scoreScale * sumSquaredGaps(model),
         0);
+    return isIntact;
   }
 }

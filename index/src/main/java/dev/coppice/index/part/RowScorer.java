@@ -3,10 +3,10 @@ package dev.coppice.index.part;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 import static dev.coppice.index.kernel.ScoreKernels.GROUP_SIZE;
 
+import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.kernel.ScoreKernels;
 import dev.coppice.index.kernel.SelectionKernels;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
@@ -14,6 +14,9 @@ import java.util.Arrays;
  * other methods take the same model. Reused from part to part without allocation.
  */
 public final class RowScorer {
+  /** The result of {@link #scoreBlocks} if a block fails its checksum. */
+  public static final int DAMAGED = -1;
+
   private static final int MIN_TWO_PASS_FEATURE_COUNT = 160;
 
   /** The score range, less the rounding of the bias. */
@@ -160,10 +163,13 @@ public final class RowScorer {
    * Scores the rows of the ascending {@code blocks[0..blockCount)}, moves those blocks that may
    * have a row within the radius to the front, and returns their number. The scores of {@code
    * blocks[i]} are {@code scores[32 * i..32 * i + 32)}.
+   *
+   * @param codes by stage
+   * @return that number, or {@link #DAMAGED}
    */
   public int scoreBlocks(
       PartModel model,
-      MemorySegment codes,
+      CheckedChunks[] codes,
       double squaredRadius,
       int[] blocks,
       int blockCount,
@@ -173,10 +179,12 @@ public final class RowScorer {
       if (stage == preparedStageCount) {
         prepareStage(model);
       }
-      if (fractionShift == 0) {
-        weights[stage].scoreBlocks(codes, model.getStageOffset(stage), blocks, count, scores);
-      } else {
-        scoreBlocksTwice(codes, blocks, count, scores);
+      boolean isIntact =
+          fractionShift == 0
+              ? weights[stage].scoreBlocks(codes[stage], blocks, count, stage > 0, scores)
+              : scoreBlocksTwice(codes[stage], blocks, count, scores);
+      if (!isIntact) {
+        return DAMAGED;
       }
       int threshold = bounds[stage].getThreshold(squaredRadius);
       count = SelectionKernels.retainBlocks(scores, blocks, count, threshold);
@@ -189,16 +197,18 @@ public final class RowScorer {
     return count;
   }
 
-  private void scoreBlocksTwice(MemorySegment codes, int[] blocks, int count, short[] scores) {
+  private boolean scoreBlocksTwice(CheckedChunks codes, int[] blocks, int count, short[] scores) {
     fractionScores = ShortArrays.grow(fractionScores, scores.length);
+    boolean isIntact = true;
     // A few blocks at a time, so that the second pass finds them in the cache.
     for (int start = 0; start < count; start += GROUP_SIZE) {
       int end = Math.min(count, start + GROUP_SIZE);
-      weights[0].scoreBlockRange(codes, blocks, start, end, scores);
-      fractionWeights.scoreBlockRange(codes, blocks, start, end, fractionScores);
+      isIntact &= weights[0].scoreBlockRange(codes, blocks, start, end, scores);
+      isIntact &= fractionWeights.scoreBlockRange(codes, blocks, start, end, fractionScores);
     }
     for (int index = 0; index < count * BLOCK_SIZE; index++) {
       scores[index] = (short) (scores[index] + (fractionScores[index] >> fractionShift));
     }
+    return isIntact;
   }
 }

@@ -7,6 +7,9 @@ public sealed interface RowSource extends VectorSource permits Segment, WriteBuf
   /** The result of a lookup that finds nothing. */
   int NO_ROW = -1;
 
+  /** The result of a lookup that reads bytes which fail their checksum. */
+  int DAMAGED = -2;
+
   /** Returns the number of rows, deleted or not. */
   int getRowCount();
 
@@ -24,9 +27,9 @@ public sealed interface RowSource extends VectorSource permits Segment, WriteBuf
 
   /**
    * Returns the row of {@code id} with the highest version up to {@code maxVersion} that is not in
-   * {@code deletions}, or {@link #NO_ROW}. Reads no vector.
+   * {@code deletions}, or {@link #NO_ROW}, or {@link #DAMAGED}.
    */
-  int findRow(long id, long maxVersion, DeletionBitmap deletions);
+  int findRow(long id, long maxVersion, DeletionBitmap deletions, RowChecksum rowChecksum);
 
   /** Returns {@code row} if it is a better result of {@link #findRow} than {@code best}. */
   default int chooseRow(int best, int row, long maxVersion, DeletionBitmap deletions) {

@@ -4,20 +4,22 @@ import static dev.coppice.index.segment.SegmentLayout.FLOAT;
 import static dev.coppice.index.segment.SegmentLayout.INT;
 import static dev.coppice.index.segment.SegmentLayout.LONG;
 
+import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.part.PartModel;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A mapped segment file (see {@link SegmentLayout}). Immutable; every read is bounds-checked. */
 public final class Segment implements RowSource {
   /** The most rows that the format can hold. */
   public static final int MAX_ROW_COUNT = SegmentLayout.SLOT_ROW_MASK;
 
-  /** The rows from {@code firstRow} that one model describes. */
-  public record Part(PartModel model, int firstRow, MemorySegment boxes, MemorySegment codes) {}
+  private static final int LINE_BYTES = SegmentLayout.ALIGNMENT_BYTES;
 
   private final long fileId;
   private final MemorySegment file;
@@ -35,6 +37,9 @@ public final class Segment implements RowSource {
   private final MemorySegment idTable;
   private final MemorySegment filter;
   private final int filterWordCount;
+  private final CheckedChunks idTableLines;
+  private final CheckedChunks filterLines;
+  private volatile @Nullable CheckedChunks checkedVectors;
   private final List<Part> parts = new ArrayList<>();
 
   // The balls of all parts, contiguous because a query that misses the segment reads only these.
@@ -56,9 +61,11 @@ public final class Segment implements RowSource {
     vectors = file.asSlice(SegmentLayout.HEADER_BYTES, (long) rowCount * layout.getVectorBytes());
     keysOffset = layout.getKeysOffset();
     keyBytes = layout.getKeyBytes();
-    idTable = file.asSlice(layout.getIdTableOffset(), (long) slotCount * Integer.BYTES);
+    idTable = file.asSlice(0, layout.getFilterOffset()).asSlice(layout.getIdTableOffset());
+    idTableLines = new CheckedChunks(idTable, LINE_BYTES);
     filterWordCount = layout.getFilterWordCount();
-    filter = file.asSlice(layout.getFilterOffset(), (long) filterWordCount * Long.BYTES);
+    filter = file.asSlice(0, layout.getPartsOffset()).asSlice(layout.getFilterOffset());
+    filterLines = new CheckedChunks(filter, LINE_BYTES);
     readParts(layout.getPartsOffset());
     centroids = new float[parts.size() * dimension];
     radii = new double[parts.size()];
@@ -81,10 +88,8 @@ public final class Segment implements RowSource {
                 .formatted(index, model.featureMap().centroid().length, dimension));
       }
       offset = SegmentLayout.alignOffset(offset + buffer.position());
-      MemorySegment boxes = file.asSlice(offset, model.getBoxBytes());
-      MemorySegment codes = file.asSlice(offset + boxes.byteSize(), model.getCodeBytes());
-      parts.add(new Part(model, firstRow, boxes, codes));
-      offset += boxes.byteSize() + codes.byteSize();
+      parts.add(Part.create(model, firstRow, file.asSlice(offset)));
+      offset += model.getBoxBytes() + model.getCodeBytes();
       firstRow += model.rowCount();
     }
   }
@@ -137,9 +142,20 @@ public final class Segment implements RowSource {
     return dimension;
   }
 
-  /** Returns the row-major vectors. */
-  public MemorySegment getVectors() {
-    return vectors;
+  /**
+   * Computes the checksums that scans need, unless they exist. They take 4 bytes of heap per row. A
+   * searchable store calls this as soon as the file is verified.
+   */
+  public void computeVectorChecksums() {
+    if (checkedVectors == null) {
+      checkedVectors = new CheckedChunks(vectors, layout.getVectorBytes());
+    }
+  }
+
+  /** Returns the vectors, one chunk per row. */
+  public CheckedChunks getCheckedVectors() {
+    computeVectorChecksums();
+    return Objects.requireNonNull(checkedVectors);
   }
 
   @Override
@@ -202,25 +218,33 @@ public final class Segment implements RowSource {
   }
 
   @Override
-  public int findRow(long id, long maxVersion, DeletionBitmap deletions) {
+  public int findRow(long id, long maxVersion, DeletionBitmap deletions, RowChecksum rowChecksum) {
     if (id < minId || id > maxId) {
       return NO_ROW;
     }
     long hash = SegmentLayout.hashId(id, hashSeed);
-    long filterWord = filter.getAtIndex(LONG, SegmentLayout.getFirstSlot(hash, filterWordCount));
+    int filterIndex = SegmentLayout.getFirstSlot(hash, filterWordCount);
+    long filterWord = filter.getAtIndex(LONG, filterIndex);
     // Unlike the probe loop this branch is predictable, so cache misses overlap across segments.
     if ((SegmentLayout.getFilterBits(hash) & ~filterWord) != 0) {
-      return NO_ROW;
+      return filterLines.isIntact(filterIndex / (LINE_BYTES / Long.BYTES)) ? NO_ROW : DAMAGED;
     }
     int best = NO_ROW;
     int slot = SegmentLayout.getFirstSlot(hash, slotCount);
-    for (int entry; (entry = idTable.getAtIndex(INT, slot)) != 0; ) {
+    while (idTableLines.isIntact(slot / (LINE_BYTES / Integer.BYTES))) {
+      int entry = idTable.getAtIndex(INT, slot);
+      if (entry == 0) {
+        return best;
+      }
       if (SegmentLayout.getFingerprint(entry) == SegmentLayout.getFingerprint(hash)) {
         int row = (entry & SegmentLayout.SLOT_ROW_MASK) - 1;
+        if (!isRowIntact(row, rowChecksum)) {
+          return DAMAGED;
+        }
         best = getId(row) == id ? chooseRow(best, row, maxVersion, deletions) : best;
       }
       slot = slot + 1 == slotCount ? 0 : slot + 1;
     }
-    return best;
+    return DAMAGED;
   }
 }

@@ -95,7 +95,7 @@ public final class WriteBuffer implements RowSource {
   }
 
   @Override
-  public int findRow(long id, long maxVersion, DeletionBitmap deletions) {
+  public int findRow(long id, long maxVersion, DeletionBitmap deletions, RowChecksum rowChecksum) {
     int best = NO_ROW;
     for (int row = lastRowById.get(id); row != NO_ROW; row = previousRows.getInt(row)) {
       best = chooseRow(best, row, maxVersion, deletions);

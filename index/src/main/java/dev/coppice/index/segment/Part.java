@@ -1,0 +1,31 @@
+package dev.coppice.index.segment;
+
+import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
+
+import dev.coppice.index.kernel.CheckedChunks;
+import dev.coppice.index.part.CodeStage;
+import dev.coppice.index.part.PartModel;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The rows of a segment, from {@code firstRow}, that one model describes.
+ *
+ * @param codes by stage; each has one chunk per block
+ */
+public record Part(PartModel model, int firstRow, CheckedChunks boxes, CheckedChunks[] codes) {
+  /** Creates a part from the intact {@code data}, which starts with its boxes and its codes. */
+  static Part create(PartModel model, int firstRow, MemorySegment data) {
+    long offset = model.getBoxBytes();
+    var boxes =
+        new CheckedChunks(data.asSlice(0, offset), model.boxGrid().getAxisCount() * WORD_BYTES);
+    CodeStage[] stages = model.codebook().stages();
+    var codes = new CheckedChunks[stages.length];
+    for (int stage = 0; stage < stages.length; stage++) {
+      int blockBytes = stages[stage].layout().getWordCount() * WORD_BYTES;
+      long stageBytes = (long) model.getBlockCount() * blockBytes;
+      codes[stage] = new CheckedChunks(data.asSlice(offset, stageBytes), blockBytes);
+      offset += stageBytes;
+    }
+    return new Part(model, firstRow, boxes, codes);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.coppice.index.kernel;
+
+import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
+import static dev.coppice.index.kernel.ScoreKernels.TERM_STRIDE;
+import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.foreign.MemorySegment;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** Checks that each kernel detects every flipped bit in the chunks that it reads. */
+class CheckedChunksTest {
+  private static final int[] CHUNKS = {0, 1};
+
+  private final int[] terms = new int[3 * TERM_STRIDE];
+  private final short[] scores = new short[CHUNKS.length * BLOCK_SIZE];
+
+  @Test
+  void shortCodeKernelDetectsDamage() {
+    assertDetectsEveryFlip(
+        5 * WORD_BYTES,
+        codes -> ShortCodeKernel.scoreBlocks(codes, terms, (short) 0, CHUNKS, 2, false, scores));
+  }
+
+  @Test
+  void generalKernelDetectsDamageInRepeatedBlock() {
+    terms[2 * TERM_STRIDE - 1] = ScoreKernels.LAST_WORD_FLAG;
+    for (int[] blocks : new int[][] {CHUNKS, {1, 1, 1, 0}}) {
+      short[] blockScores = new short[blocks.length * BLOCK_SIZE];
+      assertDetectsEveryFlip(
+          2 * WORD_BYTES,
+          codes ->
+              ScoreKernels.scoreBlocks(
+                  codes, terms, (short) 0, blocks, 0, blocks.length, blockScores));
+    }
+  }
+
+  @Test
+  void boxKernelDetectsDamage() {
+    assertDetectsEveryFlip(
+        2 * WORD_BYTES, boxes -> ScoreKernels.scoreBoxes(boxes, terms, 2, scores));
+  }
+
+  @Test
+  void distanceKernelDetectsDamage() {
+    float[] query = new float[19];
+    assertDetectsEveryFlip(
+        query.length * Float.BYTES,
+        rows -> FloatKernels.estimateSquaredDistances(query, rows, CHUNKS, 0, 2, new float[2]));
+  }
+
+  private static void assertDetectsEveryFlip(int chunkBytes, Predicate<CheckedChunks> isIntact) {
+    byte[] bytes = new byte[CHUNKS.length * chunkBytes];
+    new SplittableRandom(1).nextBytes(bytes);
+    var chunks = new CheckedChunks(MemorySegment.ofArray(bytes), chunkBytes);
+    assertThat(isIntact.test(chunks)).isTrue();
+    for (int bit = 0; bit < bytes.length * Byte.SIZE; bit++) {
+      bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      assertThat(isIntact.test(chunks)).as("bit %d", bit).isFalse();
+      bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+    }
+  }
+}
