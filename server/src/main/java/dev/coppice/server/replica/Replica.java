@@ -30,12 +30,16 @@ import dev.coppice.server.runtime.NodeContext;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member of one group: joins a Raft node to the WAL, the network, the clock and a state
  * machine.
  */
 public final class Replica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
   private final ReplicaSet owner;
   private final NodeContext context;
   private final long groupId;
@@ -51,6 +55,7 @@ public final class Replica {
 
   private boolean isFlushScheduled;
   private boolean isClosed;
+  private boolean isHaltReported;
 
   Replica(
       ReplicaSet owner, long groupId, long memberId, PersistentState state, StateMachine machine) {
@@ -98,8 +103,14 @@ public final class Replica {
    */
   public boolean isServing() {
     return !isClosed
+        && !isHalted()
         && snapshotFetch == null
         && raft.getAppliedConfiguration().contains(raft.getMemberId());
+  }
+
+  /** See {@link RaftNode#isHalted}. The node keeps such a replica, whatever its group decides. */
+  public boolean isHalted() {
+    return raft.isHalted();
   }
 
   public boolean isReconfiguring() {
@@ -284,6 +295,7 @@ public final class Replica {
     closeOutdatedLeaderRole();
     proposals.submitWaiting();
     raft.flush();
+    reportHalt();
     closeOutdatedLeaderRole();
     if (leaderRole == null && raft.isReadyLeader()) {
       leaderRoleTerm = raft.getTerm();
@@ -299,6 +311,17 @@ public final class Replica {
       }
     }
     timer.setDeadline(raft.getNextDeadlineNanos());
+  }
+
+  private void reportHalt() {
+    if (isHalted() && !isHaltReported) {
+      isHaltReported = true;
+      context.counters().increment(Counter.REPLICAS_HALTED);
+      LOGGER.error(
+          "The replicas of {} have committed different entries, because a disk was rolled back. The"
+              + " group is halted and keeps its data; restore an export into a new cluster.",
+          Ids.formatGroup(groupId));
+    }
   }
 
   private void closeOutdatedLeaderRole() {

@@ -175,7 +175,9 @@ public final class ReplicaSet {
     }
     contacts.recordContact(Ids.getNodeId(packet.fromMemberId()));
     Replica replica = replicas.get(packet.groupId());
-    if (replica != null && replica.getRaft().getMemberId() < packet.toMemberId()) {
+    if (replica != null
+        && !replica.isHalted()
+        && replica.getRaft().getMemberId() < packet.toMemberId()) {
       // A leader adds a new member on a node only after the removal of the old one has committed.
       remove(replica);
       replica = null;
@@ -191,7 +193,9 @@ public final class ReplicaSet {
   /** Removes the local replica if {@code placement} shows that its group has dropped it. */
   public void onPlacementChanged(Placement placement) {
     Replica replica = replicas.get(placement.groupId());
-    if (replica != null && isExcluded(placement, replica.getRaft().getMemberId())) {
+    if (replica != null
+        && !replica.isHalted()
+        && isExcluded(placement, replica.getRaft().getMemberId())) {
       removeLater(replica);
     }
   }
