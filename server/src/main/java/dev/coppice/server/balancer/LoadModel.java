@@ -138,6 +138,7 @@ final class LoadModel {
   private void calibrateCosts(double gain) {
     double products = 0;
     double squares = 0;
+    boolean isShedding = false;
     for (NodeModel node : model.nodes) {
       NodeLoad load = node.load;
       if (!node.isLive || load == null) {
@@ -145,7 +146,10 @@ final class LoadModel {
         continue;
       }
       double cpuCores = load.cpuUtilization() * load.coreCount();
-      if (load.shedRate() == 0 && node.scanCores >= MIN_CALIBRATION_UTILIZATION * node.getCores()) {
+      isShedding |= load.shedRate() > 0;
+      // The CPU time of a node that sheds is only a lower bound of what its scans need.
+      if ((load.shedRate() == 0 || cpuCores > costFactor * node.scanCores)
+          && node.scanCores >= MIN_CALIBRATION_UTILIZATION * node.getCores()) {
         products += cpuCores * node.scanCores;
         squares += node.scanCores * node.scanCores;
       }
@@ -158,7 +162,10 @@ final class LoadModel {
           Math.max(0, node.backgroundCores + gain * (otherCores - node.backgroundCores));
     }
     if (squares > 0) {
-      costFactor += gain * (Math.clamp(products / squares, 1, MAX_COST_FACTOR) - costFactor);
+      double error = Math.clamp(products / squares, 1, MAX_COST_FACTOR) - costFactor;
+      // While queries are shed, a cost that is too low delays the replicas that they need.
+      double fastGain = DemandFilter.computeGain(model.elapsedNanos, SMOOTHING_TIME_CONSTANT_NANOS);
+      costFactor += (isShedding && error > 0 ? fastGain : gain) * error;
     }
   }
 
