@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
@@ -40,7 +39,6 @@ final class SearchSender {
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final GroupCaller caller;
-  private final OverloadThrottle throttle;
   private double retryTokens = MAX_RETRY_TOKENS;
   private long nextBackgroundSyncNanos;
 
@@ -50,84 +48,77 @@ final class SearchSender {
     this.map = map;
     this.synchronizer = synchronizer;
     this.caller = caller;
-    throttle = new OverloadThrottle(scheduler.getRandom());
   }
 
   CompletableFuture<SearchResult> search(Query query, long deadlineNanos) {
-    var future = new CompletableFuture<SearchResult>();
-    send(query, /* isWide= */ false, deadlineNanos, FIRST_BACKOFF_NANOS, future);
-    return future;
+    var search = new PendingSearch(query, deadlineNanos);
+    search.send();
+    return search.future;
   }
 
-  private void send(
-      Query query,
-      boolean isWide,
-      long deadlineNanos,
-      long backoffNanos,
-      CompletableFuture<SearchResult> future) {
-    long homeLabel = map.getTree().findLikelyLeaf(query.vector()).owner();
-    if (!isWide && !throttle.tryAdmit(homeLabel, scheduler.nanoTime())) {
-      var error =
-          new ErrorReply(
-              ErrorCode.OVERLOADED,
-              Ids.formatGroup(homeLabel) + " has more queries than it can serve; retry later");
-      retryOrFail(error, query, isWide, deadlineNanos, backoffNanos, future);
-      return;
-    }
-    caller.callReplica(
-        homeLabel,
-        isWide ? ReplicaPreference.RANDOM_NODE : ReplicaPreference.ANY_NODE,
-        () ->
-            new SearchRequest(
-                query.vector(),
-                query.k(),
-                query.allowPartial(),
-                Replies.getRemainingMillis(scheduler, deadlineNanos),
-                isWide,
-                throttle.takeWithheldCount(homeLabel, scheduler.nanoTime())),
-        deadlineNanos,
-        outcome -> {
-          if (outcome.reply() instanceof SearchReply reply) {
-            retryTokens = Math.min(MAX_RETRY_TOKENS, retryTokens + RETRY_TOKENS_PER_ANSWER);
-            throttle.recordAnswer(homeLabel, scheduler.nanoTime());
-            updateMap(homeLabel, reply, outcome.address());
-            future.complete(createResult(reply));
-            return;
-          }
-          if (outcome.reply() instanceof WideQueryReply && !isWide) {
-            send(query, /* isWide= */ true, deadlineNanos, backoffNanos, future);
-            return;
-          }
-          ErrorReply error = Replies.toError(outcome.reply());
-          if (error.code() == ErrorCode.OVERLOADED) {
-            // The cell may have new read replicas.
-            synchronizer.refresh(outcome.address());
-            if (!isWide) {
-              throttle.recordRefusal(homeLabel, scheduler.nanoTime());
-            }
-          }
-          retryOrFail(error, query, isWide, deadlineNanos, backoffNanos, future);
-        });
-  }
+  private final class PendingSearch {
+    final CompletableFuture<SearchResult> future = new CompletableFuture<>();
+    private final Query query;
+    private final long deadlineNanos;
+    private long backoffNanos = FIRST_BACKOFF_NANOS;
+    private long homeLabel;
+    private boolean isWide;
 
-  private void retryOrFail(
-      ErrorReply error,
-      Query query,
-      boolean isWide,
-      long deadlineNanos,
-      long backoffNanos,
-      CompletableFuture<SearchResult> future) {
-    if (error.code() != ErrorCode.OVERLOADED
-        || retryTokens < 1
-        || scheduler.nanoTime() + 2 * backoffNanos >= deadlineNanos) {
-      future.completeExceptionally(error.toException());
-      return;
+    PendingSearch(Query query, long deadlineNanos) {
+      this.query = query;
+      this.deadlineNanos = deadlineNanos;
     }
-    retryTokens--;
-    long nextBackoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
-    scheduler.schedule(
-        scheduler.getRandom().nextLong(backoffNanos / 2, backoffNanos),
-        () -> send(query, isWide, deadlineNanos, nextBackoffNanos, future));
+
+    void send() {
+      homeLabel = map.getTree().findLikelyLeaf(query.vector()).owner();
+      caller.callReplica(
+          homeLabel, choosePreference(), this::createRequest, deadlineNanos, this::handleOutcome);
+    }
+
+    private ReplicaPreference choosePreference() {
+      if (isWide) {
+        return ReplicaPreference.RANDOM_NODE;
+      }
+      return query.allowPartial()
+          ? ReplicaPreference.ANY_NODE_FOR_PARTIAL_RESULT
+          : ReplicaPreference.ANY_NODE;
+    }
+
+    private SearchRequest createRequest() {
+      return new SearchRequest(
+          query.vector(),
+          query.k(),
+          query.allowPartial(),
+          Replies.getRemainingMillis(scheduler, deadlineNanos),
+          isWide,
+          caller.takeWithheldCount(homeLabel));
+    }
+
+    private void handleOutcome(GroupCaller.Outcome outcome) {
+      if (outcome.reply() instanceof SearchReply reply) {
+        retryTokens = Math.min(MAX_RETRY_TOKENS, retryTokens + RETRY_TOKENS_PER_ANSWER);
+        updateMap(homeLabel, reply, outcome.address());
+        future.complete(createResult(reply));
+      } else if (outcome.reply() instanceof WideQueryReply && !isWide) {
+        isWide = true;
+        send();
+      } else {
+        retryOrFail(Replies.toError(outcome.reply()));
+      }
+    }
+
+    private void retryOrFail(ErrorReply error) {
+      if (error.code() != ErrorCode.OVERLOADED
+          || retryTokens < 1
+          || scheduler.nanoTime() + 2 * backoffNanos >= deadlineNanos) {
+        future.completeExceptionally(error.toException());
+        return;
+      }
+      retryTokens--;
+      scheduler.schedule(
+          scheduler.getRandom().nextLong(backoffNanos / 2, backoffNanos), this::send);
+      backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+    }
   }
 
   /** Fetches a newer map at once if it routes this query differently, and otherwise rarely. */

@@ -53,6 +53,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private final Queue<Runnable> currentTasks = new ArrayDeque<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private final Queue<Runnable> nextTurnTasks = new ArrayDeque<>();
   private final Queue<Runnable> betweenTurnTasks = new ArrayDeque<>();
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
@@ -157,6 +158,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     betweenTurnTasks.add(task);
   }
 
+  /** Runs {@code task} after the next poll of the sockets, and does not sleep until then. */
+  void executeInNextTurn(Runnable task) {
+    nextTurnTasks.add(task);
+  }
+
   public boolean isOwnerThread() {
     return thread.equals(Thread.currentThread());
   }
@@ -246,6 +252,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   private void runTurn() {
     long nowNanos = readInput();
+    runAll(nextTurnTasks);
     runSubmittedTasks();
     for (Runnable task; (task = timers.pollDue(nowNanos >>> TICK_SHIFT)) != null; ) {
       runGuarded(task);
@@ -260,7 +267,9 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Polls the sockets, or sleeps on them, and returns a time up to which timers may fire. */
   private long readInput() {
-    if (betweenTurnTasks.isEmpty() && deferredTasks.isEmpty() && flushTasks.isEmpty()) {
+    if (!nextTurnTasks.isEmpty()) {
+      ioLoop.runNow();
+    } else if (betweenTurnTasks.isEmpty() && deferredTasks.isEmpty() && flushTasks.isEmpty()) {
       setWakeup();
       ioLoop.run(0);
     } else {

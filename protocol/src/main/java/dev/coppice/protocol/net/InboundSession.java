@@ -7,6 +7,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.InputPacer;
 import dev.coppice.protocol.runtime.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -17,9 +18,10 @@ import java.nio.charset.StandardCharsets;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** A connection that a peer has opened. The listener learns of it only after authentication. */
-final class InboundSession extends Session implements Connection {
+final class InboundSession extends Session implements Connection, InputPacer.Source {
   private final String peerAddress;
   private Role role = Role.READ_ONLY;
+  private boolean isPaused;
 
   InboundSession(NettyTransport transport, Channel channel) {
     super(transport);
@@ -116,12 +118,33 @@ final class InboundSession extends Session implements Connection {
     }
   }
 
-  /** Stops reading the requests of a client that does not read its replies. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (isOpenClient() && !isPaused) {
+      transport.getInputPacer().recordRead(this);
+    }
+  }
+
+  @Override
+  public void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    updateAutoRead();
+  }
+
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (isOpen() && role != Role.NODE) {
-      getChannel().config().setAutoRead(getChannel().isWritable());
+    updateAutoRead();
+  }
+
+  /** Also stops reading the requests of a client that does not read its replies. */
+  private void updateAutoRead() {
+    if (isOpenClient()) {
+      getChannel().config().setAutoRead(!isPaused && getChannel().isWritable());
     }
+  }
+
+  private boolean isOpenClient() {
+    return isOpen() && role != Role.NODE;
   }
 
   @Override

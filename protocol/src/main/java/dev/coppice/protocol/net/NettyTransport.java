@@ -4,6 +4,7 @@ import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.InputPacer;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
 import io.netty.bootstrap.ServerBootstrap;
@@ -41,12 +42,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
    */
   public static final int MAX_FRAME_BYTES = 64 << 20;
 
-  private static final int MAX_ACCEPT_COUNT_PER_TURN = 256;
+  /** A TLS handshake takes milliseconds, so further connections wait in the listen queue. */
+  public static final int MAX_ACCEPT_COUNT_PER_TURN = 4;
 
   private final EventLoop loop;
   private final MessageCodec codec;
   private final TransportSecurity security;
   private final TransportLimits limits;
+  private final InputPacer inputPacer;
   private final MemoryBudget nodeFrameBudget;
   private final MemoryBudget clientFrameBudget;
   private final Map<String, OutboundConnection> outboundConnections = new HashMap<>();
@@ -66,6 +69,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.codec = codec;
     this.security = security;
     this.limits = limits;
+    inputPacer = new InputPacer(loop, loop::executeInNextTurn);
     nodeFrameBudget = new MemoryBudget(limits.partialFrameBytes());
     clientFrameBudget = new MemoryBudget(limits.partialFrameBytes());
   }
@@ -74,6 +78,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public void setListener(Listener listener) {
     this.listener = listener;
+  }
+
+  @Override
+  public long getInputDelayNanos() {
+    return inputPacer.getDelayNanos();
   }
 
   @Override
@@ -120,7 +129,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
             .group(loop.getIoLoop())
             .channelFactory(channelFactory)
             .option(ChannelOption.SO_REUSEADDR, true)
-            // By default a turn accepts 16, which starves the others while turns are long.
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator()
@@ -205,6 +213,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Clients and nodes have separate budgets, so that clients cannot stop replication. */
   MemoryBudget getFrameBudget(Role peerRole) {
     return peerRole == Role.NODE ? nodeFrameBudget : clientFrameBudget;
+  }
+
+  InputPacer getInputPacer() {
+    return inputPacer;
   }
 
   EventLoop getLoop() {

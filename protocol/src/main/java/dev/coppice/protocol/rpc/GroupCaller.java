@@ -1,6 +1,7 @@
 package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -13,6 +14,8 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls Raft groups by id. It finds their nodes in the map, and repairs the map on a redirect. */
 public final class GroupCaller {
   private static final long RELAY_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+  private static final long CLEANUP_INTERVAL_NANOS = SECONDS.toNanos(20);
 
   /**
    * The end of a call.
@@ -41,6 +45,8 @@ public final class GroupCaller {
   final HedgePolicy hedgePolicy = new HedgePolicy();
   final ReplicaSelector selector;
   private BiFunction<Long, Message, @Nullable Message> relayWrapper = (_, _) -> null;
+  private final Long2ObjectMap<GroupTraffic> trafficByGroupId = new Long2ObjectOpenHashMap<>();
+  private long nextCleanupNanos;
 
   public GroupCaller(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
@@ -131,6 +137,20 @@ public final class GroupCaller {
     return new ErrorReply(
         ErrorCode.UNAVAILABLE,
         Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered");
+  }
+
+  /** Returns the number of reads that were withheld from the group since the previous call. */
+  public int takeWithheldCount(long groupId) {
+    return getTraffic(groupId).takeWithheldCount();
+  }
+
+  GroupTraffic getTraffic(long groupId) {
+    long nowNanos = scheduler.nanoTime();
+    if (nowNanos >= nextCleanupNanos) {
+      nextCleanupNanos = nowNanos + CLEANUP_INTERVAL_NANOS;
+      trafficByGroupId.values().removeIf(traffic -> traffic.isIdle(nowNanos));
+    }
+    return trafficByGroupId.computeIfAbsent(groupId, (long _) -> new GroupTraffic());
   }
 
   public long getHedgeCount() {

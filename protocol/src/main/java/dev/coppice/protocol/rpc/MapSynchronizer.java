@@ -26,6 +26,7 @@ public final class MapSynchronizer {
   private static final long SYNC_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long MIN_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
   private static final int RANDOM_CHOICE_COUNT = 8;
+  private static final int MIN_CONNECTED_CHOICE_COUNT = 24;
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -106,10 +107,20 @@ public final class MapSynchronizer {
   }
 
   /**
-   * Returns a random other node, a responsive one if a few draws find one, and otherwise a seed.
+   * Returns a random other node, a responsive one if a few draws find one, and otherwise a seed. A
+   * process with many connections prefers an idle one to a new handshake.
    */
   public String chooseAnyAddress() {
     Scheduler scheduler = rpc.getScheduler();
+    List<PeerState> connectedPeers = rpc.getConnectedPeers();
+    if (connectedPeers.size() >= MIN_CONNECTED_CHOICE_COUNT) {
+      for (int draw = 0; draw < RANDOM_CHOICE_COUNT; draw++) {
+        PeerState peer = connectedPeers.get(scheduler.getRandom().nextInt(connectedPeers.size()));
+        if (!peer.isBusy(scheduler.nanoTime())) {
+          return peer.address;
+        }
+      }
+    }
     for (int draw = 0; draw < RANDOM_CHOICE_COUNT; draw++) {
       NodeRecord node = map.chooseRandomNode(scheduler.getRandom());
       if (node != null && node.state() != NodeState.REPLACED && !rpc.isLocal(node.address())) {

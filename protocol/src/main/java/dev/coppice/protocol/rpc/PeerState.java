@@ -26,7 +26,7 @@ public final class PeerState {
   private static final long RECENT_LOAD_NANOS = MILLISECONDS.toNanos(15);
 
   /** Half of the load that a node reports while it sheds queries. */
-  private static final double SHORT_QUEUE_MICROS = 4000;
+  static final double SHORT_QUEUE_MICROS = 4000;
 
   private static final double LOAD_DISCOUNT = 0.97;
 
@@ -46,7 +46,9 @@ public final class PeerState {
   int unreportedRequestCount;
 
   long lastReceiveNanos;
+  long lastCallNanos;
   long lastPingNanos;
+  long refusalEndNanos;
   boolean isWatched;
   boolean wasDialed;
 
@@ -85,6 +87,11 @@ public final class PeerState {
 
   boolean hasShortQueue(long nowNanos) {
     return hasRecentLoad(nowNanos) && estimateWaitMicros(nowNanos) < SHORT_QUEUE_MICROS;
+  }
+
+  /** Returns whether the peer has recently refused a read, or is slow to answer one. */
+  boolean isBusy(long nowNanos) {
+    return nowNanos < refusalEndNanos || getSilenceNanos(nowNanos) > RECENT_LOAD_NANOS;
   }
 
   boolean hasRecentLoad(long nowNanos) {

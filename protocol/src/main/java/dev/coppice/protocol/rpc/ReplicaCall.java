@@ -3,6 +3,8 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
@@ -10,9 +12,11 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One read from any replica of a group, with its hedges and retries. */
@@ -24,6 +28,8 @@ final class ReplicaCall {
 
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
+  private static final long MAX_WITHHELD_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
   private static final int STOPPED_PEER_CALL_COUNT = 12;
 
   /** After this many answers that the group lacks a majority, the call believes them. */
@@ -31,6 +37,7 @@ final class ReplicaCall {
 
   private final GroupCaller caller;
   private final long groupId;
+  private final GroupTraffic traffic;
   private final ReplicaPreference preference;
   private final Supplier<Message> createRequest;
   private final long startNanos;
@@ -46,6 +53,9 @@ final class ReplicaCall {
   private int noReplyCount;
   private int unavailableCount;
   private boolean isDone;
+
+  /** The group's congestion has prevented the latest attempt. */
+  private boolean isWithheld;
 
   /** A partial result. Its coordinator may be the one that is cut off, so another is asked. */
   private GroupCaller.@Nullable Outcome partialOutcome;
@@ -65,38 +75,77 @@ final class ReplicaCall {
     this.onDone = onDone;
     hedgeDelayNanos = caller.hedgePolicy.getDelayNanos();
     startNanos = caller.scheduler.nanoTime();
+    traffic = caller.getTraffic(groupId);
   }
 
   void start() {
+    traffic.recordRead(startNanos);
     if (!sendAttempt()) {
-      setTimer(0, this::continueAfterFailure);
+      if (isWithheld) {
+        traffic.recordWithheldRead();
+      }
+      setTimer(0, this::retryOrFail);
     }
   }
 
-  /** Sends the request to a peer that this round has not tried. Returns false if there is none. */
+  /**
+   * Sends the request to a peer that this round has not tried. Returns false if there is none, or
+   * if the attempt is withheld.
+   */
   private boolean sendAttempt() {
     long nowNanos = caller.scheduler.nanoTime();
     PeerState peer = choosePeer(nowNanos);
-    if (peer != null) {
-      send(peer, nowNanos);
-    }
-    return peer != null;
-  }
-
-  /** An attempt on a peer that has just reported a short queue cannot feed an overload. */
-  private boolean sendAttemptAfterOverload() {
-    long nowNanos = caller.scheduler.nanoTime();
-    PeerState peer = choosePeer(nowNanos);
-    if (peer == null || !(peer.hasShortQueue(nowNanos) || caller.hedgePolicy.tryAcquireToken())) {
+    isWithheld = peer != null && shouldWithhold(peer, nowNanos);
+    if (peer == null || isWithheld) {
       return false;
     }
     send(peer, nowNanos);
     return true;
   }
 
+  /** An attempt on a peer that has just reported a short queue cannot feed an overload. */
+  private boolean sendAttemptAfterOverload() {
+    long nowNanos = caller.scheduler.nanoTime();
+    PeerState peer = choosePeer(nowNanos);
+    if (peer == null
+        || !(peer.hasShortQueue(nowNanos) || caller.hedgePolicy.tryAcquireToken())
+        || shouldWithhold(peer, nowNanos)) {
+      return false;
+    }
+    send(peer, nowNanos);
+    return true;
+  }
+
+  private boolean shouldWithhold(PeerState peer, long nowNanos) {
+    // An overloaded node also refuses the reads of groups whose other replicas have room.
+    boolean isCongested =
+        traffic.isSilent(nowNanos)
+            || (traffic.isRefusing(nowNanos) && (peer.isBusy(nowNanos) || !isReplica(peer)));
+    if (!isCongested
+        || preference == ReplicaPreference.RANDOM_NODE
+        || caller.rpc.isLocal(peer.address)) {
+      return false;
+    }
+    // A lasting silence is an outage, for which another node may have a partial result.
+    boolean isOutage =
+        preference == ReplicaPreference.ANY_NODE_FOR_PARTIAL_RESULT
+            && !traffic.isRefusing(nowNanos)
+            && nowNanos - startNanos >= Math.min(OVERDUE_NANOS, (deadlineNanos - startNanos) / 3);
+    return !isOutage && !traffic.tryAcquireToken(nowNanos);
+  }
+
+  private boolean isReplica(PeerState peer) {
+    Placement placement = caller.map.getPlacement(groupId);
+    return placement != null
+        && LongStream.concat(
+                Arrays.stream(placement.learnerNodeIds()), Arrays.stream(placement.voterNodeIds()))
+            .anyMatch(nodeId -> peer.address.equals(caller.map.getAddress(nodeId)));
+  }
+
   private void send(PeerState peer, long nowNanos) {
     triedPeers.add(peer);
     outstandingCount++;
+    traffic.recordAttempt();
     setTimer(hedgeDelayNanos, () -> hedge(peer));
     caller.rpc.call(
         peer.address,
@@ -125,9 +174,11 @@ final class ReplicaCall {
     boolean isOverdue =
         outstandingCount == 1
             && triedPeers.size() == 1
-            && preference == ReplicaPreference.ANY_NODE
+            && preference.allowsProxy()
             && nowNanos - startNanos >= OVERDUE_NANOS;
-    if (isStopped || isOverdue || (!isLong && caller.hedgePolicy.tryAcquireToken())) {
+    if (isStopped
+        || isOverdue
+        || (!isLong && traffic.allowsHedge() && caller.hedgePolicy.tryAcquireToken())) {
       if (sendAttempt()) {
         return;
       }
@@ -140,6 +191,7 @@ final class ReplicaCall {
 
   private void handleReply(PeerState peer, long sentNanos, Message reply) {
     outstandingCount--;
+    recordReply(peer, reply);
     if (isDone) {
       return;
     }
@@ -172,30 +224,62 @@ final class ReplicaCall {
         };
     if (!isRetried) {
       finish(reply, peer.address);
-    } else if (!(reply instanceof ErrorReply error && error.code() == ErrorCode.OVERLOADED)) {
+    } else if (!isRefusal(reply)) {
       continueAfterFailure();
     }
   }
 
-  private void continueAfterFailure() {
-    if (sendAttempt() || outstandingCount > 0) {
-      return;
+  private void recordReply(PeerState peer, Message reply) {
+    if (!isRefusal(reply)) {
+      if (!(reply instanceof NoReply)) {
+        traffic.recordAnswer();
+      }
+    } else if (preference != ReplicaPreference.RANDOM_NODE) {
+      long nowNanos = caller.scheduler.nanoTime();
+      traffic.recordRefusal(nowNanos);
+      peer.refusalEndNanos = nowNanos + GroupTraffic.REFUSAL_NANOS;
+      // The group may have new read replicas. Another node can tell that at no cost to it.
+      caller.synchronizer.refresh(null);
     }
+  }
+
+  private static boolean isRefusal(Message reply) {
+    return reply instanceof ErrorReply error && error.code() == ErrorCode.OVERLOADED;
+  }
+
+  private void continueAfterFailure() {
+    if (!sendAttempt() && outstandingCount == 0) {
+      retryOrFail();
+    }
+  }
+
+  private void retryOrFail() {
+    long nowNanos = caller.scheduler.nanoTime();
     if (isRetired()) {
       finish(new RedirectReply(0, caller.map.getPlacement(groupId)), null);
-    } else if (caller.scheduler.nanoTime() >= deadlineNanos) {
-      finish(caller.createTimeoutError(groupId, true), null);
-    } else {
-      triedPeers.clear();
-      caller.synchronizer.refresh(null);
-      setTimer(RETRY_DELAY_NANOS, this::continueAfterFailure);
+      return;
     }
+    if (nowNanos >= deadlineNanos) {
+      finish(caller.createTimeoutError(groupId, true), null);
+      return;
+    }
+    caller.synchronizer.refresh(null);
+    if (isWithheld && traffic.isRefusing(nowNanos)) {
+      String reason = " has more queries than it can serve; retry later";
+      finish(new ErrorReply(ErrorCode.OVERLOADED, Ids.formatGroup(groupId) + reason), null);
+      return;
+    }
+    triedPeers.clear();
+    long maxDelayNanos = isWithheld ? MAX_WITHHELD_DELAY_NANOS : RETRY_DELAY_NANOS;
+    setTimer(
+        Math.clamp((nowNanos - startNanos) / 4, RETRY_DELAY_NANOS, maxDelayNanos),
+        this::continueAfterFailure);
   }
 
   /** Returns whether the request needs a replica of the group, and the group has none any more. */
   private boolean isRetired() {
     return caller.isRetired(groupId)
-        && preference != ReplicaPreference.ANY_NODE
+        && !preference.allowsProxy()
         && preference != ReplicaPreference.RANDOM_NODE;
   }
 
@@ -206,10 +290,10 @@ final class ReplicaCall {
     if (preference == ReplicaPreference.RANDOM_NODE) {
       return caller.selector.chooseRandomNode(triedPeers);
     }
-    PeerState peer = caller.selector.choosePeer(groupId, preference, triedPeers, nowNanos);
-    return peer != null || preference != ReplicaPreference.ANY_NODE || outstandingCount > 0
+    PeerState peer = caller.selector.choosePeer(groupId, traffic, preference, triedPeers, nowNanos);
+    return peer != null || !preference.allowsProxy() || outstandingCount > 0
         ? peer
-        : caller.selector.chooseAnyNode(triedPeers, nowNanos);
+        : caller.selector.chooseAnyNode(groupId, traffic, triedPeers, nowNanos);
   }
 
   private void setTimer(long delayNanos, Runnable task) {

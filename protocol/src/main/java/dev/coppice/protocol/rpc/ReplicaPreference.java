@@ -13,6 +13,13 @@ public enum ReplicaPreference {
   CACHE_AFFINITY,
   /** As {@code CACHE_AFFINITY}, but any node can serve the request if the replicas cannot. */
   ANY_NODE,
+  /** As {@code ANY_NODE}, and that node has a useful reply even if no replica answers it. */
+  ANY_NODE_FOR_PARTIAL_RESULT,
   /** A random node, for a long request that any node can serve. Slowness causes no hedge. */
-  RANDOM_NODE
+  RANDOM_NODE;
+
+  /** Returns whether a node without a replica can stand in for the replicas. */
+  boolean allowsProxy() {
+    return this == ANY_NODE || this == ANY_NODE_FOR_PARTIAL_RESULT;
+  }
 }

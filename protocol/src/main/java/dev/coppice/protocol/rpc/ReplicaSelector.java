@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import static dev.coppice.protocol.rpc.ReplicaCandidates.computeRank;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -16,22 +17,28 @@ import org.jspecify.annotations.Nullable;
  * opened in the background, at a bounded rate, when those are missing or loaded.
  */
 final class ReplicaSelector {
-  /** A process that has dialed fewer peers than this treats every peer as connected. */
-  static final int FREE_CONNECTION_COUNT = 32;
-
   private static final long CONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
   private static final int CONNECT_BURST_COUNT = 8;
 
   /** What a node reports at half of its capacity. Below it, more replicas would not help. */
   private static final double LIGHT_LOAD_MICROS = 300;
 
-  /** A peer that has been silent for this long, with no call left to end that, is pinged. */
-  private static final long PING_SILENCE_NANOS = MILLISECONDS.toNanos(10);
-
   /** A local replica saves two messages, which is worth this much more load. */
   private static final double LOCAL_LOAD_RATIO = 1.3;
 
   private static final double LOCAL_ALLOWANCE_MICROS = 150;
+
+  /**
+   * A caller uses a random subset of a group with read replicas: about this many, and one more per
+   * {@link #READ_RATE_PER_CONNECTION}. Otherwise every new replica would owe every client a
+   * handshake.
+   */
+  private static final double MIN_SUBSET_SIZE = 3;
+
+  private static final double READ_RATE_PER_CONNECTION = 50;
+
+  /** With this many read replicas, the voters have no time for the handshakes of new callers. */
+  private static final int VOTERS_UNDIALED_LEARNER_COUNT = 6;
 
   /** With this many read replicas, the leader needs its CPU to send them the log and leases. */
   private static final int VOTERS_IDLE_LEARNER_COUNT = 16;
@@ -47,6 +54,7 @@ final class ReplicaSelector {
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final RandomGenerator random;
+  private final long subsetSalt;
   private long nextConnectNanos;
 
   ReplicaSelector(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
@@ -54,31 +62,28 @@ final class ReplicaSelector {
     this.map = map;
     this.synchronizer = synchronizer;
     random = rpc.getScheduler().getRandom();
+    subsetSalt = random.nextLong();
   }
 
   /** Returns a replica of the group, or a proxy for one, that is not among {@code triedPeers}. */
   @Nullable PeerState choosePeer(
-      long groupId, ReplicaPreference preference, List<PeerState> triedPeers, long nowNanos) {
+      long groupId,
+      GroupTraffic traffic,
+      ReplicaPreference preference,
+      List<PeerState> triedPeers,
+      long nowNanos) {
     Placement placement = map.getPlacement(groupId);
     if (placement == null) {
       return null;
     }
-    var candidates = new Candidates(groupId);
-    for (long nodeId : placement.learnerNodeIds()) {
-      candidates.offer(nodeId, triedPeers, nowNanos);
-    }
-    if (placement.learnerNodeIds().length < VOTERS_IDLE_LEARNER_COUNT
-        || (candidates.local == null
-            && candidates.first == null
-            && candidates.unconnected == null)) {
-      for (long nodeId : placement.voterNodeIds()) {
-        candidates.offer(nodeId, triedPeers, nowNanos);
-      }
+    ReplicaCandidates candidates = collectCandidates(placement, traffic, triedPeers, nowNanos);
+    if (candidates.isGroupSilent()) {
+      traffic.recordSilence(nowNanos);
     }
     if (candidates.local != null && preference == ReplicaPreference.LOCAL) {
       return candidates.local;
     }
-    PeerState best = candidates.chooseRemote(nowNanos);
+    PeerState best = candidates.chooseRemote();
     double waitMicros = best == null ? Double.POSITIVE_INFINITY : best.estimateWaitMicros(nowNanos);
     if (candidates.local != null) {
       int localLoad = rpc.getLocalLoad();
@@ -90,28 +95,70 @@ final class ReplicaSelector {
         waitMicros = localLoad;
       }
     }
-    // A group with read replicas has more load than one node can take.
+    // A group with read replicas has more load than one node can take, as a replica or a proxy.
+    boolean isHot = placement.learnerNodeIds().length > 0;
     if (preference != ReplicaPreference.LEAST_LOADED
-        && placement.learnerNodeIds().length == 0
+        && !isHot
         && candidates.affine != null
         && isWithinAffinityLoad(candidates.affine, waitMicros, nowNanos)) {
       best = candidates.affine;
     }
     PeerState unconnected = candidates.unconnected;
-    if (unconnected == null || waitMicros <= LIGHT_LOAD_MICROS) {
-      return best;
+    if (unconnected == null) {
+      return best == null ? candidates.spare : best;
     }
-    // The queries of a cell with read replicas would overload a proxy that the clients share.
-    if (best == null
-        && preference == ReplicaPreference.ANY_NODE
-        && placement.learnerNodeIds().length == 0) {
+    if (best == null && preference.allowsProxy() && !isHot) {
       best = chooseProxy(groupId, triedPeers, nowNanos);
     }
     if (best == null) {
       return unconnected;
     }
-    connectInBackground(unconnected, nowNanos);
+    // Hedges open no connections: at the start of a hotspot, all clients would do so at once.
+    boolean isAdditional = candidates.hasConnectedSubset() || candidates.local != null;
+    boolean isConnectionDue =
+        isAdditional
+            ? waitMicros > LIGHT_LOAD_MICROS && traffic.hasEarnedConnection()
+            : triedPeers.isEmpty()
+                && (isHot || !traffic.isSilent(nowNanos) || traffic.hasRecentAnswers());
+    if (isConnectionDue) {
+      connectInBackground(unconnected, traffic, nowNanos);
+    }
     return best;
+  }
+
+  private ReplicaCandidates collectCandidates(
+      Placement placement, GroupTraffic traffic, List<PeerState> triedPeers, long nowNanos) {
+    var candidates = new ReplicaCandidates(rpc, placement.groupId(), triedPeers, nowNanos);
+    int learnerCount = placement.learnerNodeIds().length;
+    boolean areVotersIdle = learnerCount >= VOTERS_IDLE_LEARNER_COUNT;
+    double subsetShare =
+        (MIN_SUBSET_SIZE + traffic.getReadRate() / READ_RATE_PER_CONNECTION)
+            / (learnerCount + (areVotersIdle ? 0 : placement.voterNodeIds().length));
+    for (long nodeId : placement.learnerNodeIds()) {
+      PeerState peer = findPeer(nodeId);
+      if (peer != null) {
+        candidates.offer(peer, isInSubset(nodeId, subsetShare));
+      }
+    }
+    for (long nodeId : placement.voterNodeIds()) {
+      PeerState peer = findPeer(nodeId);
+      if (peer != null) {
+        candidates.offer(
+            peer,
+            learnerCount < VOTERS_UNDIALED_LEARNER_COUNT
+                || (!areVotersIdle && peer.isConnected && isInSubset(nodeId, subsetShare)));
+      }
+    }
+    return candidates;
+  }
+
+  private @Nullable PeerState findPeer(long nodeId) {
+    String address = map.getAddress(nodeId);
+    return address == null ? null : rpc.getPeer(address);
+  }
+
+  private boolean isInSubset(long nodeId, double subsetShare) {
+    return (HashCommon.murmurHash3(nodeId + subsetSalt) >>> 11) * 0x1p-53 < subsetShare;
   }
 
   /** Without a recent load, many callers would overload the peer before any of them noticed. */
@@ -123,9 +170,11 @@ final class ReplicaSelector {
   }
 
   /** Returns any node that is not among {@code triedPeers}, for a group without usable replicas. */
-  @Nullable PeerState chooseAnyNode(List<PeerState> triedPeers, long nowNanos) {
-    // A group that is too busy to answer must not send the queries of all clients to one proxy.
-    PeerState proxy = chooseProxy(random.nextLong(), triedPeers, nowNanos);
+  @Nullable PeerState chooseAnyNode(
+      long groupId, GroupTraffic traffic, List<PeerState> triedPeers, long nowNanos) {
+    // A few shared proxies can take the probes of a congested group, but not all of its queries.
+    boolean isProbe = traffic.isSilent(nowNanos) && traffic.hasToken(nowNanos);
+    PeerState proxy = chooseProxy(isProbe ? groupId : random.nextLong(), triedPeers, nowNanos);
     return proxy == null ? chooseRandomNode(triedPeers) : proxy;
   }
 
@@ -143,7 +192,7 @@ final class ReplicaSelector {
     for (PeerState peer : rpc.getConnectedPeers()) {
       if ((best == null || computeRank(groupId, peer) > computeRank(groupId, best))
           && peer.hasOpenConnection(nowNanos)
-          && peer.getSilenceNanos(nowNanos) < PING_SILENCE_NANOS
+          && peer.getSilenceNanos(nowNanos) < ReplicaCandidates.PING_SILENCE_NANOS
           && !triedPeers.contains(peer)) {
         best = peer;
       }
@@ -151,86 +200,13 @@ final class ReplicaSelector {
     return best;
   }
 
-  private static long computeRank(long groupId, PeerState peer) {
-    return HashCommon.murmurHash3(HashCommon.mix(groupId) + peer.address.hashCode());
-  }
-
-  private void connectInBackground(PeerState peer, long nowNanos) {
+  private void connectInBackground(PeerState peer, GroupTraffic traffic, long nowNanos) {
     if (!peer.isAwaited() && nowNanos >= nextConnectNanos) {
       nextConnectNanos =
           Math.max(nextConnectNanos, nowNanos - CONNECT_BURST_COUNT * CONNECT_INTERVAL_NANOS)
               + CONNECT_INTERVAL_NANOS;
+      traffic.recordConnection();
       rpc.ping(peer);
-    }
-  }
-
-  /** Reservoir samples of the usable replicas of one group. */
-  private final class Candidates {
-    final long groupId;
-
-    /** The connected replica with the highest rank. */
-    @Nullable PeerState affine;
-
-    @Nullable PeerState local;
-    @Nullable PeerState first;
-    @Nullable PeerState second;
-    int connectedCount;
-
-    /** A replica that is being connected to if there is one, and otherwise a random one. */
-    @Nullable PeerState unconnected;
-
-    int unconnectedCount;
-
-    Candidates(long groupId) {
-      this.groupId = groupId;
-    }
-
-    void offer(long nodeId, List<PeerState> triedPeers, long nowNanos) {
-      String address = map.getAddress(nodeId);
-      PeerState peer = address == null ? null : rpc.getPeer(address);
-      if (peer == null || triedPeers.contains(peer)) {
-        return;
-      }
-      if (rpc.isLocal(peer.address)) {
-        local = peer;
-        offerAffine(peer);
-        return;
-      }
-      if (peer.isUnresponsive(nowNanos)) {
-        rpc.ping(peer);
-        return;
-      }
-      if (peer.calls.isEmpty() && peer.getSilenceNanos(nowNanos) > PING_SILENCE_NANOS) {
-        rpc.ping(peer);
-      }
-      if (peer.hasOpenConnection(nowNanos) || rpc.getDialedPeerCount() < FREE_CONNECTION_COUNT) {
-        int slot = connectedCount < 2 ? connectedCount : random.nextInt(connectedCount + 1);
-        connectedCount++;
-        offerAffine(peer);
-        first = slot == 0 ? peer : first;
-        second = slot == 1 ? peer : second;
-      } else if (unconnected == null || !unconnected.isAwaited()) {
-        unconnectedCount++;
-        if (peer.isAwaited() || random.nextInt(unconnectedCount) == 0) {
-          unconnected = peer;
-        }
-      }
-    }
-
-    private void offerAffine(PeerState peer) {
-      if (affine == null || computeRank(groupId, peer) > computeRank(groupId, affine)) {
-        affine = peer;
-      }
-    }
-
-    @Nullable PeerState chooseRemote(long nowNanos) {
-      if (first == null || second == null) {
-        return first;
-      }
-      double difference = first.estimateWaitMicros(nowNanos) - second.estimateWaitMicros(nowNanos);
-      boolean isSecondBetter = difference > 0 || (difference == 0 && random.nextBoolean());
-      (isSecondBetter ? first : second).discountLoad(nowNanos);
-      return isSecondBetter ? second : first;
     }
   }
 }

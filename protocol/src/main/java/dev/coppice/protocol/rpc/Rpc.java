@@ -1,6 +1,7 @@
 package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Rpc implements Transport.Listener {
   private static final long WATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long MAX_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
   private static final long MIN_SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   /** The request id of pings, whose replies only refresh the peer's state. */
@@ -101,7 +103,7 @@ public final class Rpc implements Transport.Listener {
   }
 
   public int getLocalLoad() {
-    return loadSupplier.getAsInt();
+    return loadSupplier.getAsInt() + (int) NANOSECONDS.toMicros(transport.getInputDelayNanos());
   }
 
   /** Returns the reason for which a peer last refused this process's connection, if any. */
@@ -172,15 +174,26 @@ public final class Rpc implements Transport.Listener {
       scheduler.defer(() -> requestHandler.accept(new LocalRequest(request, onLocalReply)));
     } else {
       peer.silentSinceNanos = Math.min(peer.silentSinceNanos, nowNanos);
+      peer.lastCallNanos = nowNanos;
       peer.unreportedRequestCount++;
       transmit(peer, requestId, request);
     }
   }
 
-  /** Asks the peer for a sign of life, at a bounded rate. */
+  /**
+   * Asks the peer for a sign of life. The interval grows with its silence, because the pings of
+   * thousands of callers would keep a saturated node from recovering.
+   */
   public void ping(PeerState peer) {
     long nowNanos = scheduler.nanoTime();
-    if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= PING_INTERVAL_NANOS) {
+    long intervalNanos =
+        peer.isDisconnected
+            ? PING_INTERVAL_NANOS
+            : Math.clamp(
+                peer.getSilenceNanos(peer.lastPingNanos) * 2,
+                PING_INTERVAL_NANOS,
+                MAX_PING_INTERVAL_NANOS);
+    if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos) {
       peer.lastPingNanos = nowNanos;
       peer.silentSinceNanos = Math.min(peer.silentSinceNanos, nowNanos);
       transmit(peer, PING_REQUEST_ID, new PingRequest());
@@ -268,7 +281,13 @@ public final class Rpc implements Transport.Listener {
     }
     long nowNanos = scheduler.nanoTime();
     long silenceNanos = peer.getSilenceNanos(nowNanos);
-    if (!isLocal(peer.address) && nowNanos - peer.lastReceiveNanos >= WATCH_INTERVAL_NANOS) {
+    // A peer that has shown life since the last request is only slow, and is asked less often.
+    long quietNanos =
+        peer.isAwaited()
+            ? 0
+            : Math.min(peer.lastReceiveNanos - peer.lastCallNanos, MAX_PING_INTERVAL_NANOS);
+    if (!isLocal(peer.address)
+        && nowNanos - peer.lastReceiveNanos >= Math.max(quietNanos, WATCH_INTERVAL_NANOS)) {
       ping(peer);
     }
     watch(peer);

@@ -26,6 +26,11 @@ public interface Transport {
 
   void setListener(Listener listener);
 
+  /** Returns how long the requests of clients wait before they are read. */
+  default long getInputDelayNanos() {
+    return 0;
+  }
+
   /**
    * Returns the outbound connection to {@code address} ({@code host:port}): the same object on each
    * call. It opens on the first send, and again on a send after a disconnect.

@@ -1,0 +1,246 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.net.NettyTransport;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.InputPacer;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.message.NodeMessage.ChunkReply;
+import dev.coppice.server.runtime.Workers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A one-core machine on which messages, handshakes and scans take CPU time. The costs are those of
+ * virtual machines with a tunneled network (docs/capacity.md).
+ */
+final class MeteredHost implements Transport, Workers {
+  /** Paid once per turn for each connection that is read, and for each that is written. */
+  private static final long SOCKET_CALL_NANOS = MICROSECONDS.toNanos(90);
+
+  private static final long MESSAGE_NANOS = MICROSECONDS.toNanos(6);
+  private static final long HANDSHAKE_NANOS = MICROSECONDS.toNanos(2500);
+  private static final long CHUNK_NANOS = MICROSECONDS.toNanos(2500);
+  private static final long SCAN_TASK_NANOS = MICROSECONDS.toNanos(100);
+  private static final long SCANNED_VECTOR_NANOS = 50;
+  private static final long LATENCY_NANOS = MICROSECONDS.toNanos(1500);
+
+  /** What the hosts of one run share. */
+  static final class Network {
+    final Map<String, MeteredHost> hostsByAddress = new HashMap<>();
+
+    /** Multiplies every cost. With 0, a cluster is set up quickly. */
+    int costFactor;
+  }
+
+  final SimulatedProcess process;
+
+  /** The received messages by type, and the handshakes. */
+  final Map<String, Integer> receivedCounts = new TreeMap<>();
+
+  private final Network network;
+  private final EventQueue events;
+  private final SimulatedWorkers threads;
+  private final Role role;
+  private final Map<String, Socket> socketsByAddress = new HashMap<>();
+  private final List<Runnable> output = new ArrayList<>();
+  private final Queue<Socket> listenQueue = new ArrayDeque<>();
+  private final InputPacer inputPacer;
+  private Listener listener;
+  private long busyUntilNanos;
+  private long cpuNanos;
+
+  MeteredHost(Environment environment, Network network, String address, Role role) {
+    this.network = network;
+    this.role = role;
+    events = environment.events();
+    process = new SimulatedProcess(environment);
+    threads = new SimulatedWorkers(environment, process);
+    network.hostsByAddress.put(address, this);
+    inputPacer = new InputPacer(process, process::execute);
+    process.setTurnListener(this::flushOutput);
+  }
+
+  private void flushOutput() {
+    output.forEach(Runnable::run);
+    output.clear();
+  }
+
+  /** Clients have as much CPU as they need. */
+  private void charge(long costNanos) {
+    long nanos = role == Role.NODE ? costNanos * network.costFactor : 0;
+    cpuNanos += nanos;
+    busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos()) + nanos;
+    process.pause(getBusyNanos());
+  }
+
+  private long getBusyNanos() {
+    return Math.max(0, busyUntilNanos - events.getNowNanos());
+  }
+
+  private void count(String type) {
+    if (role == Role.NODE) {
+      receivedCounts.merge(type, 1, Integer::sum);
+    }
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  private void acceptConnections() {
+    for (int count = 0;
+        count < NettyTransport.MAX_ACCEPT_COUNT_PER_TURN && !listenQueue.isEmpty();
+        count++) {
+      charge(HANDSHAKE_NANOS);
+      count("Handshake");
+      Socket socket = listenQueue.remove();
+      socket.isAccepted = true;
+      socket.read();
+    }
+    if (!listenQueue.isEmpty()) {
+      process.execute(this::acceptConnections);
+    }
+  }
+
+  @Override
+  public long getInputDelayNanos() {
+    return inputPacer.getDelayNanos();
+  }
+
+  @Override
+  public Connection getConnection(String address) {
+    return socketsByAddress.computeIfAbsent(
+        address,
+        _ -> {
+          var socket = new Socket();
+          socket.peer = network.hostsByAddress.get(address).new Socket();
+          socket.peer.peer = socket;
+          socket.isAccepted = true;
+          socket.peer.isOpen = true;
+          return socket;
+        });
+  }
+
+  @Override
+  public <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone) {
+    if (lane != Lane.SCAN) {
+      threads.submit(lane, work, onDone);
+      return;
+    }
+    process.defer(
+        () -> {
+          T result = work.get();
+          process.execute(() -> onDone.accept(result));
+        });
+  }
+
+  @Override
+  public int getParallelism(Lane lane) {
+    return 1;
+  }
+
+  @Override
+  public int getCoreCount() {
+    return 1;
+  }
+
+  @Override
+  public long getProcessCpuNanos() {
+    return cpuNanos - getBusyNanos();
+  }
+
+  @Override
+  public long readWorkClockNanos(long vectorCount) {
+    charge(vectorCount == 0 ? 0 : SCAN_TASK_NANOS + vectorCount * SCANNED_VECTOR_NANOS);
+    return cpuNanos;
+  }
+
+  /** One end of an ordered connection, which opens with its first message. */
+  private final class Socket implements Connection, InputPacer.Source {
+    Socket peer;
+    final List<Envelope> input = new ArrayList<>();
+    boolean isOpen;
+    boolean isAccepted;
+    boolean isPaused;
+    long lastArrivalNanos;
+    long lastWriteNanos;
+
+    MeteredHost getHost() {
+      return MeteredHost.this;
+    }
+
+    @Override
+    public Role getRole() {
+      return peer.getHost().role;
+    }
+
+    @Override
+    public void send(Envelope envelope) {
+      long nowNanos = events.getNowNanos();
+      boolean isFirst = !isOpen;
+      isOpen = true;
+      charge(
+          getCostNanos(envelope.message())
+              + (lastWriteNanos == nowNanos ? 0 : SOCKET_CALL_NANOS)
+              + (isFirst ? HANDSHAKE_NANOS : 0));
+      lastWriteNanos = nowNanos;
+      output.add(() -> transmit(envelope, isFirst));
+    }
+
+    private void transmit(Envelope envelope, boolean isFirst) {
+      long nowNanos = events.getNowNanos();
+      // A handshake adds two round trips.
+      long delayNanos = getBusyNanos() + LATENCY_NANOS * (isFirst ? 5 : 1);
+      lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + delayNanos);
+      events.schedule(lastArrivalNanos - nowNanos, () -> peer.receive(envelope, isFirst));
+    }
+
+    void receive(Envelope envelope, boolean isFirst) {
+      input.add(envelope);
+      if (isFirst && listenQueue.add(this) && listenQueue.size() == 1) {
+        process.execute(MeteredHost.this::acceptConnections);
+      } else if (input.size() == 1) {
+        process.deliver(this::read);
+      }
+    }
+
+    void read() {
+      if (!isAccepted || isPaused || input.isEmpty()) {
+        return;
+      }
+      charge(SOCKET_CALL_NANOS);
+      for (Envelope envelope : input) {
+        charge(getCostNanos(envelope.message()));
+        count(envelope.message().getClass().getSimpleName());
+        listener.onEnvelope(this, envelope);
+      }
+      input.clear();
+      if (getRole() != Role.NODE) {
+        inputPacer.recordRead(this);
+      }
+    }
+
+    @Override
+    public void setPaused(boolean isPaused) {
+      this.isPaused = isPaused;
+      process.execute(this::read);
+    }
+  }
+
+  private static long getCostNanos(Message message) {
+    return message instanceof ChunkReply ? CHUNK_NANOS : MESSAGE_NANOS;
+  }
+}
