@@ -36,10 +36,16 @@ final class LoadModel {
   private static final double IGNORED_ERROR = 0.08;
 
   /**
-   * After a split most queries scan both halves, and the donor scans its deleted rows until it has
-   * compacted. The read replicas for that are added while the split runs.
+   * A split adds the work of copying and compacting, and most queries then visit both halves. The
+   * read replicas for that are added while the split runs.
    */
-  private static final double SPLIT_DEMAND_FACTOR = 1.7;
+  private static final double SPLIT_DEMAND_FACTOR = 1.4;
+
+  /** A cell with this share of the cluster's query load is hot. */
+  private static final double HOT_DEMAND_SHARE = 0.06;
+
+  /** More replicas cost a leader more than equalizing nodes below the usual floors gains. */
+  private static final int MAX_EQUALIZED_REPLICA_COUNT = 16;
 
   private static final double MIN_DEMAND_CORES = 1e-5;
 
@@ -47,7 +53,9 @@ final class LoadModel {
   private double costFactor = 1;
   private double evenShare = MIN_EVEN_SHARE;
   private double meanUtilization;
-  private LoadThresholds thresholds = LoadThresholds.fromMean(0);
+  private double totalDemandCores;
+  private LoadThresholds thresholds = LoadThresholds.FLOORS;
+  private LoadThresholds hotCellThresholds = LoadThresholds.HOT_CELL_FLOORS;
   private WaterFilling prediction;
 
   LoadModel(ClusterModel model) {
@@ -61,6 +69,20 @@ final class LoadModel {
 
   LoadThresholds getThresholds() {
     return thresholds;
+  }
+
+  LoadThresholds getThresholds(NodeModel node) {
+    return node.hasEqualizedCell ? hotCellThresholds : thresholds;
+  }
+
+  /** Returns the utilization of a voter above which {@code cell} keeps its read replicas. */
+  double getReleaseUtilization(GroupModel cell) {
+    return (hasDemandShare(cell, HOT_DEMAND_SHARE / 2) ? hotCellThresholds : thresholds).release();
+  }
+
+  /** Returns whether a cell with {@code replicaCount} replicas gets more under the lower floors. */
+  boolean isEqualized(GroupModel cell, int replicaCount) {
+    return replicaCount < MAX_EQUALIZED_REPLICA_COUNT && hasDemandShare(cell, HOT_DEMAND_SHARE);
   }
 
   double getMeanUtilization() {
@@ -86,9 +108,20 @@ final class LoadModel {
       capacity += node.getCapacity();
     }
     meanUtilization = capacity == 0 ? 0 : load / capacity;
-    thresholds = LoadThresholds.fromMean(meanUtilization);
-    prediction.solve(thresholds.target());
-    model.nodes.forEach(node -> node.utilization = prediction.getUtilization(node));
+    thresholds = LoadThresholds.fromMean(meanUtilization, LoadThresholds.FLOORS);
+    hotCellThresholds = LoadThresholds.fromMean(meanUtilization, LoadThresholds.HOT_CELL_FLOORS);
+    totalDemandCores = model.cells.stream().mapToDouble(cell -> cell.demand.getCores()).sum();
+    prediction.solve(hotCellThresholds.target());
+    for (NodeModel node : model.nodes) {
+      node.utilization = prediction.getUtilization(node);
+      node.hasEqualizedCell =
+          node.utilization > hotCellThresholds.target()
+              && prediction.getFlows(node).stream()
+                  .anyMatch(
+                      flow ->
+                          prediction.isDominant(flow, node)
+                              && isEqualized(flow.cell, flow.cell.target.getSize()));
+    }
     if (model.cells.stream().allMatch(cell -> cell.isIdle() || cell.target.learners().isEmpty())) {
       calibrateEvenShare(gain);
     }
@@ -97,8 +130,12 @@ final class LoadModel {
   /** Predicts the utilizations if there were no read replicas. */
   WaterFilling predictWithoutReadReplicas() {
     WaterFilling baseline = addCells(false);
-    baseline.solve(thresholds.target());
+    baseline.solve(hotCellThresholds.target());
     return baseline;
+  }
+
+  private boolean hasDemandShare(GroupModel cell, double share) {
+    return cell.demand.getCores() > share * totalDemandCores;
   }
 
   private WaterFilling addCells(boolean includesLearners) {

@@ -8,19 +8,24 @@ package dev.coppice.server.balancer;
  * @param release read replicas are kept while a node would be above this without them
  */
 record LoadThresholds(double trigger, double target, double release) {
+  /** The floors for most cells, which keep nodes far from saturation from being equalized. */
+  static final LoadThresholds FLOORS = new LoadThresholds(0.6, 0.45, 0.55);
+
+  /** The floors for the few cells that have a large share of all queries. */
+  static final LoadThresholds HOT_CELL_FLOORS = new LoadThresholds(0.25, 0.21, 0.23);
+
   /**
    * The trigger is 20% above the mean, or halfway to saturation if that is less; beyond saturation
-   * the margin widens again, because copies cannot help a cluster that is full. The floors keep the
-   * planner from equalizing nodes that are far from saturation.
+   * the margin widens again, because copies cannot help a cluster that is full.
    */
-  static LoadThresholds fromMean(double meanUtilization) {
+  static LoadThresholds fromMean(double meanUtilization, LoadThresholds floors) {
     double margin =
         Math.max(
             0.035 * meanUtilization,
             Math.min(0.2 * meanUtilization, 0.5 * Math.abs(1 - meanUtilization)));
     return new LoadThresholds(
-        Math.max(0.6, meanUtilization + margin),
-        Math.max(0.45, meanUtilization + 0.4 * margin),
-        Math.max(0.55, meanUtilization + 0.7 * margin));
+        Math.max(floors.trigger, meanUtilization + margin),
+        Math.max(floors.target, meanUtilization + 0.4 * margin),
+        Math.max(floors.release, meanUtilization + 0.7 * margin));
   }
 }

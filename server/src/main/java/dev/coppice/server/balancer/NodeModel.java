@@ -60,6 +60,9 @@ final class NodeModel {
   /** {@link #reportedUtilization}, averaged over about one second. */
   double smoothedUtilization;
 
+  /** Whether a major part of the load is that of a cell which {@link LoadModel#isEqualized}. */
+  boolean hasEqualizedCell;
+
   /** How fast the node scans, relative to the mean; see {@link SpeedEstimator}. */
   double speed = 1;
 

@@ -1,17 +1,13 @@
 package dev.coppice.server.balancer;
 
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,17 +31,6 @@ final class ReadReplicaPolicy {
   private static final int MIN_REPLICA_COUNT_LIMIT = 40;
 
   /**
-   * The integral of a node's utilization above the trigger at which the planner acts. An excess of
-   * 0.1 reaches it in 3 s, which outlasts a compilation or a segment merge.
-   */
-  private static final double MIN_EXCESS_SECONDS = 0.3;
-
-  private static final double MARGIN_SECONDS = 2.5;
-
-  /** A node this far above the trigger is relieved at once. */
-  private static final double SEVERE_EXCESS = 0.3;
-
-  /**
    * The least load, as a share of the overloaded node, that a replica must be able to take off it.
    */
   private static final double MIN_MOVABLE_UTILIZATION = 0.01;
@@ -54,13 +39,6 @@ final class ReadReplicaPolicy {
   private static final double CORES_PER_WRITE = 25e-6;
 
   private static final double MIN_UTILIZATION_GAIN = 0.002;
-  private static final double MIN_MEAN_CHANGE = 0.05;
-
-  /**
-   * While a cell that causes this share of a node's load is being copied, the node waits for it. A
-   * cell below this share is minor.
-   */
-  private static final double DOMINANT_SHARE = 0.25;
 
   /** A cell that needs this many nodes is a hotspot. */
   private static final double HOTSPOT_DEMAND = 1.5;
@@ -79,11 +57,8 @@ final class ReadReplicaPolicy {
   private final CopyBudget budget;
   private final NodeSelector selector;
   private final Map<GroupModel, Expansion> expansions = new LinkedHashMap<>();
-  private double[] excessSecondsByNode = new double[0];
-  private double meanUtilizationAtChange;
-  private long loadChangeNanos = ClusterModel.NEVER;
+  private final OverloadDetector detector;
   private long lastHotspotCopyNanos = ClusterModel.NEVER;
-  private long reliefEndNanos = ClusterModel.NEVER;
 
   ReadReplicaPolicy(
       ClusterModel model,
@@ -96,6 +71,7 @@ final class ReadReplicaPolicy {
     this.tracker = tracker;
     this.budget = budget;
     this.selector = selector;
+    detector = new OverloadDetector(model, loadModel);
   }
 
   /** Returns whether a hotspot has just been given replicas. Optional copies should wait then. */
@@ -105,13 +81,13 @@ final class ReadReplicaPolicy {
 
   void plan() {
     WaterFilling prediction = loadModel.getPrediction();
-    List<NodeModel> overloadedNodes = findOverloadedNodes();
+    List<NodeModel> overloadedNodes = detector.findOverloadedNodes();
     for (int step = 2 * selector.getSelectionLimit();
         step > 0 && !overloadedNodes.isEmpty();
         step--) {
       NodeModel node =
           Collections.max(overloadedNodes, Comparator.comparingDouble(prediction::getUtilization));
-      if (prediction.getUtilization(node) <= loadModel.getThresholds().target()
+      if (prediction.getUtilization(node) <= loadModel.getThresholds(node).target()
           || !tryRelieve(node)) {
         overloadedNodes.remove(node);
       }
@@ -120,57 +96,11 @@ final class ReadReplicaPolicy {
     expansions.clear();
   }
 
-  /**
-   * One node that passes the trigger starts a period in which all nodes above the target are
-   * relieved. Otherwise nodes just below the trigger would be pushed over it by noise, one by one,
-   * for minutes.
-   */
-  private List<NodeModel> findOverloadedNodes() {
-    LoadThresholds thresholds = loadModel.getThresholds();
-    // Near saturation the trigger is close to the mean, and a small excess already builds queues.
-    double minExcessSeconds =
-        Math.min(
-            MIN_EXCESS_SECONDS,
-            MARGIN_SECONDS * (thresholds.trigger() - loadModel.getMeanUtilization()));
-    excessSecondsByNode = Arrays.copyOf(excessSecondsByNode, model.nodes.size());
-    double trigger = isSoonAfterLoadChange() ? thresholds.release() : thresholds.trigger();
-    for (NodeModel node : model.nodes) {
-      double utilization = getConfirmedUtilization(node);
-      double increment = (utilization - trigger) * model.elapsedNanos / 1e9;
-      excessSecondsByNode[node.index] = Math.max(0, excessSecondsByNode[node.index] + increment);
-      if (excessSecondsByNode[node.index] >= minExcessSeconds
-          || utilization >= thresholds.trigger() + SEVERE_EXCESS) {
-        excessSecondsByNode[node.index] = 0;
-        reliefEndNanos = model.nowNanos + model.options.settleTimeNanos() / 4;
-      }
-    }
-    // No report can confirm the load that a split is about to cause.
-    Set<NodeModel> splittingNodes =
-        model.cells.stream()
-            .filter(GroupModel::isSplittingUnderLoad)
-            .flatMap(cell -> cell.target.streamMembers())
-            .map(member -> member.node)
-            .collect(Collectors.toSet());
-    return model.nodes.stream()
-        .filter(node -> node.utilization > thresholds.target())
-        .filter(
-            node ->
-                splittingNodes.contains(node)
-                    || (model.nowNanos <= reliefEndNanos
-                        && node.smoothedUtilization > loadModel.getMeanUtilization()))
-        .collect(Collectors.toCollection(ArrayList::new));
-  }
-
   private static double getMaxReplicaCount(GroupModel cell) {
     return Math.clamp(
         MAX_REPLICATED_WRITE_RATE / Math.max(1, cell.writeRate),
         MIN_REPLICA_COUNT_LIMIT,
         MAX_REPLICA_COUNT);
-  }
-
-  /** The prediction counts the copies in flight, and the report shows how well routers cope. */
-  private static double getConfirmedUtilization(NodeModel node) {
-    return Math.min(node.utilization, node.reportedUtilization);
   }
 
   /**
@@ -191,19 +121,23 @@ final class ReadReplicaPolicy {
     for (WaterFilling.Flow flow : flows) {
       GroupModel cell = flow.cell;
       Expansion expansion = expansions.getOrDefault(cell, new Expansion(cell.target, node));
-      boolean isDominant = flow.getCores(node) >= DOMINANT_SHARE * utilization * node.getCapacity();
+      boolean isDominant = prediction.isDominant(flow, node);
+      if (utilization <= loadModel.getThresholds().target()
+          && !(isDominant && loadModel.isEqualized(cell, expansion.target().getSize()))) {
+        continue;
+      }
       if (!isExpandable(cell, expansion.target()) || (!isDominant && areMinorCellsDeferred())) {
         continue;
       }
       if (!canCopyNow(cell, expansion.target())) {
         if (isDominant) {
-          return false;
+          return false; // The node waits for the copies of this cell.
         }
         continue;
       }
       NodeModel destination = selectDestination(expansion.target());
       if (destination != null
-          && hasHeadroom(destination, utilization)
+          && hasHeadroom(destination, node)
           && prediction.tryAddReplica(
               flow, node, destination, utilization - MIN_UTILIZATION_GAIN)) {
         expansions.put(
@@ -219,23 +153,6 @@ final class ReadReplicaPolicy {
       }
     }
     return false;
-  }
-
-  /**
-   * Returns whether the mean load has changed, or a node has been far above the trigger, in the
-   * last two settle times. The trigger is lower then, so that marginal cases are decided at once.
-   */
-  private boolean isSoonAfterLoadChange() {
-    double mean = loadModel.getMeanUtilization();
-    LoadThresholds thresholds = loadModel.getThresholds();
-    double severeUtilization = 2 * thresholds.trigger() - thresholds.target();
-    if (Math.abs(mean - meanUtilizationAtChange) > MIN_MEAN_CHANGE
-        || model.nodes.stream()
-            .anyMatch(node -> getConfirmedUtilization(node) > severeUtilization)) {
-      meanUtilizationAtChange = mean;
-      loadChangeNanos = model.nowNanos;
-    }
-    return model.nowNanos - loadChangeNanos < 2 * model.options.settleTimeNanos();
   }
 
   /**
@@ -268,10 +185,11 @@ final class ReadReplicaPolicy {
         && budget.canSend(CopyPriority.QUERY_LOAD, cell);
   }
 
-  private boolean hasHeadroom(NodeModel destination, double sourceUtilization) {
-    LoadThresholds thresholds = loadModel.getThresholds();
+  private boolean hasHeadroom(NodeModel destination, NodeModel source) {
+    WaterFilling prediction = loadModel.getPrediction();
+    LoadThresholds thresholds = loadModel.getThresholds(source);
     double minDifference = thresholds.trigger() - thresholds.release();
-    return sourceUtilization - loadModel.getPrediction().getUtilization(destination)
+    return prediction.getUtilization(source) - prediction.getUtilization(destination)
         >= minDifference;
   }
 

@@ -73,7 +73,9 @@ final class ReadReplicaRetention {
     boolean[] isContended = findContendedNodes(groups, elapsedNanos);
     for (GroupModel group : groups) {
       boolean hasContendedVoter =
-          group.members.voters().stream().anyMatch(voter -> isContended[voter.node.index]);
+          group.members.voters().stream()
+              .anyMatch(
+                  voter -> isContended[voter.node.index] || exceedsRelease(voter.node, group));
       update(group, group.isCell() && hasContendedVoter ? countNeededReplicas(group) : 0);
     }
   }
@@ -82,12 +84,13 @@ final class ReadReplicaRetention {
    * Marks the nodes that would be overloaded without read replicas, and those that relieve them.
    */
   private boolean[] findContendedNodes(List<GroupModel> groups, long elapsedNanos) {
+    baselineUtilizations = Arrays.copyOf(baselineUtilizations, model.nodes.size());
     boolean[] isContended = new boolean[model.nodes.size()];
     if (!model.settings.isBalancerEnabled()) {
       return isContended;
     }
     WaterFilling baseline = loadModel.predictWithoutReadReplicas();
-    baselineUtilizations = Arrays.copyOf(baselineUtilizations, model.nodes.size());
+
     double gain = DemandFilter.computeGain(elapsedNanos, SMOOTHING_TIME_CONSTANT_NANOS);
     Predicate<NodeModel> isOverloaded =
         node -> baselineUtilizations[node.index] > loadModel.getThresholds().release();
@@ -102,6 +105,10 @@ final class ReadReplicaRetention {
       }
     }
     return isContended;
+  }
+
+  private boolean exceedsRelease(NodeModel voterNode, GroupModel group) {
+    return baselineUtilizations[voterNode.index] > loadModel.getReleaseUtilization(group);
   }
 
   private int countNeededReplicas(GroupModel cell) {

@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
  * descent: one cell at a time is filled again, with the flows of the others fixed.
  */
 final class WaterFilling {
+  /** A cell that causes less than this share of a node's load is minor there. */
+  private static final double DOMINANT_SHARE = 0.25;
+
   private static final double TOLERANCE_CORES = 0.0005;
   private static final int MAX_FILLS_PER_SOLVE = 12_000;
   private static final int MIN_SWEEP_COUNT = 3;
@@ -102,6 +105,11 @@ final class WaterFilling {
 
   List<Flow> getFlows(NodeModel node) {
     return flowsByNode.get(node.index);
+  }
+
+  /** Returns whether the flow is a major part of the load of {@code node}. */
+  boolean isDominant(Flow flow, NodeModel node) {
+    return flow.getCores(node) >= DOMINANT_SHARE * loads[node.index];
   }
 
   /** Returns the most load that one more replica of the flow's cell could take off {@code node}. */

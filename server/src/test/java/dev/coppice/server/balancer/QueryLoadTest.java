@@ -58,6 +58,30 @@ final class QueryLoadTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 0.25, 1", "2, 0.35, 1", "3, 0.35, 3", "4, 0.45, 2"})
+  void equalizesRampFarFromSaturation(long seed, double meanUtilization, int hotCellCount) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, CLUSTER_SIZE, 60);
+    cluster.demandCores = meanUtilization * CLUSTER_SIZE;
+    cluster.runFor(60);
+    assertThat(cluster.events).isEmpty();
+
+    for (int second = 1; second <= 20; second++) {
+      cluster.setHotspot(10, hotCellCount, second / 100.0);
+      cluster.runFor(1);
+    }
+    cluster.runFor(10);
+    assertThat(cluster.runFor(90)).isLessThan(1.3 * meanUtilization);
+
+    cluster.clearHistory();
+    cluster.runFor(330);
+    assertThat(cluster.events).isEmpty();
+
+    cluster.hotspotShare = 0;
+    cluster.runFor(340);
+    assertThat(cluster.countReadReplicas()).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void stopsChangingUnderAlternatingHotspot(long seed) {
     SimulatedCluster cluster = createServing(seed, 80);
