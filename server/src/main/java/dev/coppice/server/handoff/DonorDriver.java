@@ -29,6 +29,7 @@ import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -187,37 +188,38 @@ final class DonorDriver {
     pipeline.whenPendingBelow(1, this::copyPoints);
   }
 
+  /**
+   * The copy of a queried donor is paced, so that it yields to the queries. Any other copy reads a
+   * whole window at a time, because a leader that is saturated by writes has few turns per second.
+   */
   private void copyPoints() {
     if (isStopped) {
       return;
     }
-    long readStartNanos = context.nanoTime();
+    boolean isPaced = warmUp != null && warmUp.isNeeded();
+    long nextReadNanos = context.nanoTime() + (isPaced ? computeChunkIntervalNanos() : 0);
+    Runnable continueCopy =
+        () ->
+            context
+                .scheduler()
+                .schedule(Math.max(0, nextReadNanos - context.nanoTime()), this::copyPoints);
     requireNonNull(stream)
-        .readChunk(
+        .readChunks(
+            isPaced ? 1 : MAX_PENDING_CHUNK_COUNT,
             maxChangeCount,
-            chunk -> {
-              if (chunk.getCount() > 0) {
-                sendChunk(chunk, MAX_PENDING_CHUNK_COUNT, () -> scheduleCopy(readStartNanos));
-              } else {
+            chunks -> {
+              if (chunks.isEmpty()) {
                 pipeline.whenPendingBelow(1, this::waitForWarmUp);
+              } else {
+                sendChunks(chunks, MAX_PENDING_CHUNK_COUNT, continueCopy);
               }
             });
   }
 
-  /** Paces the copy of a queried donor, so that it yields to the queries. */
-  private void scheduleCopy(long previousStartNanos) {
-    long intervalNanos =
-        warmUp == null || !warmUp.isNeeded()
-            ? 0
-            : Math.min(
-                PACED_CHUNK_INTERVAL_NANOS,
-                MAX_PACED_COPY_NANOS
-                    * maxChangeCount
-                    / Math.max(1, cell.getPoints().getRowCount()));
-    context
-        .scheduler()
-        .schedule(
-            Math.max(0, previousStartNanos + intervalNanos - context.nanoTime()), this::copyPoints);
+  private long computeChunkIntervalNanos() {
+    return Math.min(
+        PACED_CHUNK_INTERVAL_NANOS,
+        MAX_PACED_COPY_NANOS * maxChangeCount / Math.max(1, cell.getPoints().getRowCount()));
   }
 
   /** Keeps the recipient up to date until the warm-up has ended. */
@@ -233,16 +235,20 @@ final class DonorDriver {
       pollLater.run();
     } else {
       PointChanges chunk = tail.remove();
-      sendChunk(chunk, MAX_READY_LAG_CHUNK_COUNT, tail.isEmpty() ? pollLater : this::waitForWarmUp);
+      sendChunks(
+          List.of(chunk),
+          MAX_READY_LAG_CHUNK_COUNT,
+          tail.isEmpty() ? pollLater : this::waitForWarmUp);
     }
   }
 
   private void copyTail() {
     if (!isSealed && tail.size() <= 1) {
       // An empty chunk shows that the recipient can commit now, which keeps the pause short.
-      sendChunk(tail.isEmpty() ? PointChanges.createMutable() : tail.remove(), 1, this::seal);
+      sendChunks(
+          List.of(tail.isEmpty() ? PointChanges.createMutable() : tail.remove()), 1, this::seal);
     } else if (!tail.isEmpty()) {
-      sendChunk(tail.remove(), MAX_PENDING_CHUNK_COUNT, this::copyTail);
+      sendChunks(List.of(tail.remove()), MAX_PENDING_CHUNK_COUNT, this::copyTail);
     } else {
       LeafTransfer transfer = requireNonNull(requireNonNull(cell.getOutgoing()).transfer());
       pipeline.send(
@@ -275,15 +281,17 @@ final class DonorDriver {
         });
   }
 
-  /** Sends a chunk, and runs {@code next} once fewer than {@code limit} are unacknowledged. */
-  private void sendChunk(PointChanges changes, int limit, Runnable next) {
+  /**
+   * Sends {@code chunks}, and runs {@code next} once fewer than {@code limit} are unacknowledged.
+   */
+  private void sendChunks(List<PointChanges> chunks, int limit, Runnable next) {
     if (!isSealed
         && (context.nanoTime() - startNanos > MAX_COPY_NANOS
             || tail.size() > MAX_TAIL_CHUNK_COUNT)) {
       end(new Abort(handoff.handoffId()));
       return;
     }
-    pipeline.send(createChunkRequest(changes));
+    chunks.forEach(chunk -> pipeline.send(createChunkRequest(chunk)));
     pipeline.whenPendingBelow(limit, next);
   }
 

@@ -7,9 +7,11 @@ import dev.coppice.index.Snapshot;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Reads the moving points of a snapshot as chunks, off the owner thread. */
 final class PointStream {
@@ -36,10 +38,10 @@ final class PointStream {
   }
 
   /**
-   * Passes the next chunk to {@code onChunk}; it is empty at the end. One read runs at a time. A
-   * damaged row is reported to {@code onCorruptFile} instead.
+   * Passes up to {@code maxChunkCount} chunks to {@code onChunks}, and none at the end. One read
+   * runs at a time. A damaged row is reported to {@code onCorruptFile} instead.
    */
-  void readChunk(int maxCount, Consumer<PointChanges> onChunk) {
+  void readChunks(int maxChunkCount, int maxRowCount, Consumer<List<PointChanges>> onChunks) {
     isReading = true;
     context
         .workers()
@@ -47,8 +49,12 @@ final class PointStream {
             Workers.Lane.COPY,
             () -> {
               try {
-                PointChanges chunk = readRows(maxCount);
-                return () -> onChunk.accept(chunk);
+                List<PointChanges> chunks =
+                    Stream.generate(() -> readRows(maxRowCount))
+                        .limit(maxChunkCount)
+                        .takeWhile(chunk -> chunk.getCount() > 0)
+                        .toList();
+                return () -> onChunks.accept(chunks);
               } catch (CorruptSegmentException e) {
                 return () -> onCorruptFile.accept(e.getFileId());
               }
