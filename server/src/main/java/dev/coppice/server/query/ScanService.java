@@ -129,6 +129,11 @@ public final class ScanService {
 
   private void enqueue(
       Replica replica, ScanRequest message, Consumer<Message> onReply, long arrivalNanos) {
+    getCell(replica).runWhenActivated(() -> addToQueue(replica, message, onReply, arrivalNanos));
+  }
+
+  private void addToQueue(
+      Replica replica, ScanRequest message, Consumer<Message> onReply, long arrivalNanos) {
     double estimatedNanos =
         getCell(replica).getLoad().getMeanScanNanos() + LoadMeter.OVERHEAD_NANOS;
     var scan = new QueuedScan(message, onReply, arrivalNanos, context.nanoTime(), estimatedNanos);
