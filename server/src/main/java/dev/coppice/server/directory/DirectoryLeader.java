@@ -2,10 +2,8 @@ package dev.coppice.server.directory;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
@@ -16,10 +14,10 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.ClusterStatus;
-import dev.coppice.server.balancer.ClusterView;
 import dev.coppice.server.balancer.Decision;
 import dev.coppice.server.balancer.Planner;
 import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.balancer.PlannerRunner;
 import dev.coppice.server.message.NodeMessage.DirectoryRequest;
 import dev.coppice.server.message.NodeMessage.NodeReport;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
@@ -32,7 +30,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +54,7 @@ public final class DirectoryLeader implements LeaderRole {
   private final NodeContext context;
   private final Replica replica;
   private final Directory directory;
-  private final Planner planner;
+  private final PlannerRunner plannerRunner;
   private final FailureDetector failureDetector;
   private final Set<Long> completelyReportedNodeIds = new HashSet<>();
 
@@ -69,7 +67,6 @@ public final class DirectoryLeader implements LeaderRole {
   private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
 
   private final LongSet drainingNodeIds;
-  private long nextLabel;
   private boolean isProposing;
   private boolean isClosed;
 
@@ -77,11 +74,13 @@ public final class DirectoryLeader implements LeaderRole {
     this.context = context;
     this.replica = replica;
     directory = (Directory) replica.getMachine();
-    planner = new Planner(context.getSettings(), options, context.scheduler().getRandom());
+    var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
+    var planner = new Planner(context.getSettings(), options, random);
+    plannerRunner =
+        new PlannerRunner(context.workers(), planner, directory.map, directory.labelLimit);
     failureDetector = new FailureDetector(context.nanoTime());
     directory.map.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
     drainingNodeIds = new LongLinkedOpenHashSet(directory.drainingNodeIds);
-    nextLabel = directory.labelLimit;
     context.scheduler().defer(this::plan);
   }
 
@@ -91,10 +90,7 @@ public final class DirectoryLeader implements LeaderRole {
       case NodeReport report -> request.reply(recordReport(report));
       case DirectoryRequest(DrainRequest drain) -> drain(drain, request);
       case DirectoryRequest(StatusRequest _) ->
-          request.reply(
-              new StatusReply(
-                  StatusBuilder.build(
-                      directory.map, planner, List.copyOf(directory.events), directory.totals)));
+          plannerRunner.runBetweenRounds(planner -> request.reply(createStatusReply(planner)));
       default ->
           request.replyError(
               ErrorCode.INVALID_ARGUMENT, "the directory does not handle this request");
@@ -104,6 +100,12 @@ public final class DirectoryLeader implements LeaderRole {
   @Override
   public void close() {
     isClosed = true;
+  }
+
+  private Message createStatusReply(Planner planner) {
+    return new StatusReply(
+        StatusBuilder.build(
+            directory.map, planner, List.copyOf(directory.events), directory.totals));
   }
 
   private Message recordReport(NodeReport report) {
@@ -119,8 +121,11 @@ public final class DirectoryLeader implements LeaderRole {
     }
     register(report.node());
     failureDetector.recordReport(nodeId);
-    planner.recordReport(
-        nodeId, report.load(), report.replicas(), report.isComplete(), context.nanoTime());
+    long nowNanos = context.nanoTime();
+    plannerRunner.runBetweenRounds(
+        planner ->
+            planner.recordReport(
+                nodeId, report.load(), report.replicas(), report.isComplete(), nowNanos));
     if (report.isComplete()) {
       completelyReportedNodeIds.add(nodeId);
     }
@@ -128,7 +133,7 @@ public final class DirectoryLeader implements LeaderRole {
     return new ReportReply(
         directory.map.createDelta(report.mapVersion()),
         !completelyReportedNodeIds.contains(nodeId),
-        planner.findUrgentOrders(nodeId));
+        plannerRunner.findUrgentOrders(nodeId));
   }
 
   private void register(NodeRecord reported) {
@@ -221,17 +226,26 @@ public final class DirectoryLeader implements LeaderRole {
       }
     }
     if (directory.map.getVersion() > 0) {
-      for (Decision decision : planner.plan(new View(), nowNanos)) {
-        context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
-        if (decision.kind() != null) {
-          recordEvent(decision.kind(), decision.operation().groupId(), decision.reason());
-        }
+      plannerRunner.startRound(nowNanos, directory.labelLimit, this::sendDecisions);
+    }
+    proposePending();
+  }
+
+  private void sendDecisions(List<Decision> decisions) {
+    if (isClosed) {
+      return;
+    }
+    for (Decision decision : decisions) {
+      context.sendToNode(decision.targetNodeId(), new OperationOrder(decision.operation()));
+      if (decision.kind() != null) {
+        recordEvent(decision.kind(), decision.operation().groupId(), decision.reason());
       }
     }
     proposePending();
   }
 
   private void proposePending() {
+    long nextLabel = plannerRunner.getNextLabel();
     boolean needsLabels = directory.labelLimit - nextLabel < LABEL_BLOCK_SIZE / 2;
     if (isClosed
         || isProposing
@@ -255,27 +269,5 @@ public final class DirectoryLeader implements LeaderRole {
           context.map().merge(directory.map.createDelta(context.map().getVersion()));
           proposePending();
         });
-  }
-
-  private final class View implements ClusterView {
-    @Override
-    public Collection<NodeRecord> getNodes() {
-      return directory.map.getNodes();
-    }
-
-    @Override
-    public Collection<Placement> getPlacements() {
-      return directory.map.getActivePlacements();
-    }
-
-    @Override
-    public RoutingTree getTree() {
-      return directory.map.getTree();
-    }
-
-    @Override
-    public long allocateLabel() {
-      return nextLabel < directory.labelLimit ? nextLabel++ : 0;
-    }
   }
 }
