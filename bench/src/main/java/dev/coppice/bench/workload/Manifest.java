@@ -24,5 +24,6 @@ record Manifest(
       @Nullable Double writeRate,
       @Nullable String writeIds,
       @Nullable String writeVectors,
-      @Nullable String writeOps) {}
+      @Nullable String writeOps,
+      @Nullable Boolean moveWrittenCell) {}
 }

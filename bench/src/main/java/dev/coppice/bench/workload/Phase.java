@@ -5,6 +5,8 @@ import dev.coppice.bench.data.Rows;
 /**
  * A period of constant load. Queries go in row order and wrap around. Each write goes once, in row
  * order per id. Rates are per second.
+ *
+ * @param movesWrittenCell whether the benchmark makes the most written cell move, by a drain
  */
 public record Phase(
     String name,
@@ -12,7 +14,8 @@ public record Phase(
     double queryRate,
     Rows queries,
     double writeRate,
-    Writes writes) {
+    Writes writes,
+    boolean movesWrittenCell) {
   /** Returns {@code durationSeconds}, or the time that the writes need if that is longer. */
   public double getRunSeconds() {
     return writes.count() == 0

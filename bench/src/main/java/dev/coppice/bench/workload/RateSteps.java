@@ -36,6 +36,7 @@ public record RateSteps(WorkloadSource source, List<Double> queryRates) implemen
         queryRates.get(step),
         phase.queries(),
         phase.writeRate(),
-        new Writes(endRow - firstRow, row -> writes.getMutation(firstRow + row)));
+        new Writes(endRow - firstRow, row -> writes.getMutation(firstRow + row)),
+        phase.movesWrittenCell());
   }
 }

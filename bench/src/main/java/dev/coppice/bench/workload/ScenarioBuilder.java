@@ -151,6 +151,17 @@ final class ScenarioBuilder {
         queries,
         spec.writeRate(),
         patterns.createRegionUpdates(region));
+    Writes writes =
+        takeWrites(spec.durationSeconds() * spec.writeRate(), patterns.createRegionUpdates(region));
+    phases.add(
+        new Phase(
+            "move",
+            spec.durationSeconds(),
+            spec.queryRate(),
+            queries,
+            spec.writeRate(),
+            writes,
+            true));
   }
 
   private void addGrowthPhases() {
@@ -201,7 +212,13 @@ final class ScenarioBuilder {
   private void addSettledPhase() {
     phases.add(
         new Phase(
-            "settled", spec.durationSeconds(), spec.queryRate(), uniformQueries, 0, Writes.NONE));
+            "settled",
+            spec.durationSeconds(),
+            spec.queryRate(),
+            uniformQueries,
+            0,
+            Writes.NONE,
+            false));
   }
 
   private void addMixedPhase(String name, double seconds, Rows queries) {
@@ -228,17 +245,29 @@ final class ScenarioBuilder {
   /** Adds a phase that takes the next {@code seconds * writeRate} writes from {@code pattern}. */
   private void addPhase(
       String name, double seconds, Rows queries, double writeRate, LongFunction<Mutation> pattern) {
+    phases.add(
+        new Phase(
+            name,
+            seconds,
+            spec.queryRate(),
+            queries,
+            writeRate,
+            takeWrites(seconds * writeRate, pattern),
+            false));
+  }
+
+  private Writes takeWrites(double count, LongFunction<Mutation> pattern) {
     long firstIndex = writeCount;
-    var writes = new Writes((long) (seconds * writeRate), row -> pattern.apply(firstIndex + row));
-    writeCount += writes.count();
-    phases.add(new Phase(name, seconds, spec.queryRate(), queries, writeRate, writes));
+    writeCount += (long) count;
+    return new Writes((long) count, row -> pattern.apply(firstIndex + row));
   }
 
   /** Adds a phase that lasts as long as {@code writes} need. */
   private void addBatchPhase(String name, Rows queries, Writes writes) {
     Ranges.checkRange("write_rate", spec.writeRate(), 1, Ranges.MAX_RATE);
     double seconds = Math.max(Ranges.MIN_DURATION_SECONDS, writes.count() / spec.writeRate());
-    phases.add(new Phase(name, seconds, spec.queryRate(), queries, spec.writeRate(), writes));
+    phases.add(
+        new Phase(name, seconds, spec.queryRate(), queries, spec.writeRate(), writes, false));
   }
 
   private Rows findRegion(int index) {

@@ -111,7 +111,8 @@ public final class WorkloadReader {
             queryRate,
             queries,
             writeRate,
-            writes);
+            writes,
+            Objects.requireNonNullElse(entry.moveWrittenCell(), false));
     checkRange(
         prefix + "write_ids rows / write_rate",
         phase.getRunSeconds(),

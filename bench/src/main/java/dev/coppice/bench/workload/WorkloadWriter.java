@@ -81,6 +81,7 @@ public final class WorkloadWriter {
           null,
           null,
           null,
+          null,
           null);
     }
     float[] zeros = new float[phase.queries().dimension()];
@@ -111,7 +112,8 @@ public final class WorkloadWriter {
         phase.writeRate(),
         files.ids(),
         files.vectors(),
-        operationFile);
+        operationFile,
+        phase.movesWrittenCell() ? true : null);
   }
 
   private BaseEntry writePoints(Points points, String vectorFile, String idFile)

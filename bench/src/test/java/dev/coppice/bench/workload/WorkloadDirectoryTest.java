@@ -41,6 +41,7 @@ class WorkloadDirectoryTest {
               assertThat(phase.getRunSeconds()).isEqualTo(expectedPhase.getRunSeconds());
               assertThat(phase.queries().readRows(0, 100))
                   .isEqualTo(expectedPhase.queries().readRows(0, 100));
+              assertThat(phase.movesWrittenCell()).isEqualTo(expectedPhase.movesWrittenCell());
               assertThat(phase.writes().count()).isEqualTo(expectedPhase.writes().count());
               for (long row = 0; row < phase.writes().count(); row++) {
                 assertThat(phase.writes().getMutation(row).id())
