@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +27,9 @@ public final class BulkImporter {
   private static final Duration PARTITION_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
+  /** The import is correct without the planned cells, so it starts once no more of them appear. */
+  private static final int MAX_UNCHANGED_POLL_COUNT = 75;
+
   private final CoppiceClient client;
   private final int dimension;
   private final UploadWindow uploads;
@@ -38,7 +40,6 @@ public final class BulkImporter {
    */
   public BulkImporter(CoppiceClient client, LongConsumer onAcknowledged) {
     this.client = client;
-
     dimension = client.getSettings().dimension();
     String clientId = UUID.randomUUID().toString();
     uploads =
@@ -89,9 +90,7 @@ public final class BulkImporter {
     long deadlineNanos = System.nanoTime() + PARTITION_TIMEOUT.toNanos();
     int previousCellCount = 0;
     int unchangedPollCount = 0;
-    // The import is correct without these cells, so it also proceeds once their count stops
-    // growing.
-    while (System.nanoTime() < deadlineNanos && unchangedPollCount < 75) {
+    while (System.nanoTime() < deadlineNanos && unchangedPollCount < MAX_UNCHANGED_POLL_COUNT) {
       int cellCount =
           (int) client.getStatus().cells().stream().filter(cell -> cell.leafCount() > 0).count();
       if (cellCount >= plan.leafGroups().size()) {
@@ -99,7 +98,7 @@ public final class BulkImporter {
       }
       unchangedPollCount = cellCount == previousCellCount ? unchangedPollCount + 1 : 0;
       previousCellCount = cellCount;
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      sleepNanos(POLL_INTERVAL.toNanos());
     }
   }
 
@@ -122,6 +121,7 @@ public final class BulkImporter {
     return Math.max(MIN_BATCH_ROW_COUNT, ROWS_PER_TREE_NODE * client.getStats().treeNodeCount());
   }
 
+  /** Like every wait of the client, this one is not interruptible. */
   private static void sleepNanos(long nanos) {
     new CompletableFuture<Boolean>().completeOnTimeout(true, nanos, NANOSECONDS).join();
   }

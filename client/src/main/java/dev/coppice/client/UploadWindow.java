@@ -26,9 +26,7 @@ final class UploadWindow {
   private static final int MAX_SIZE = 64;
   private static final int MAX_ATTEMPT_COUNT = 8;
 
-  /**
-   * A shard repeats a refusal for some seconds. The delays double, and add up to about a minute.
-   */
+  /** The delays double, and add up to about a minute, which outlasts the restart of a node. */
   private static final long FIRST_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long TARGET_LATENCY_NANOS = SECONDS.toNanos(1);

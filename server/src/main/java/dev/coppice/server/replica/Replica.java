@@ -5,8 +5,6 @@ import static dev.coppice.server.runtime.Invariants.checkState;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage.OkReply;
-import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.Request;
@@ -19,10 +17,7 @@ import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.raft.RaftOptions;
 import dev.coppice.raft.SnapshotMetadata;
-import dev.coppice.server.message.NodeMessage.OperationOrder;
-import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
-import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -46,11 +41,9 @@ public final class Replica {
   private final RaftNode raft;
   private final ReadBarrier readBarrier;
   private final ProposalQueue proposals;
+  private final Leadership leadership;
   private final DeadlineTimer timer;
   private StateMachine machine;
-  private @Nullable LeaderRole leaderRole;
-  private long leaderRoleTerm;
-  private @Nullable Reconfigurer reconfigurer;
   private @Nullable SnapshotFetch snapshotFetch;
 
   private boolean isFlushScheduled;
@@ -74,6 +67,7 @@ public final class Replica {
             context.scheduler().getRandom());
     readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
     proposals = new ProposalQueue(context.scheduler(), raft);
+    leadership = new Leadership(owner, this, proposals, readBarrier);
     timer = new DeadlineTimer(context.scheduler(), this::scheduleFlush);
     publishPlacement(state.snapshot().configuration());
   }
@@ -91,7 +85,7 @@ public final class Replica {
   }
 
   public @Nullable LeaderRole getLeaderRole() {
-    return leaderRole;
+    return leadership.getRole();
   }
 
   public boolean isClosed() {
@@ -114,7 +108,7 @@ public final class Replica {
   }
 
   public boolean isReconfiguring() {
-    return reconfigurer != null;
+    return leadership.isReconfiguring();
   }
 
   public long getUncommittedBytes() {
@@ -126,7 +120,7 @@ public final class Replica {
    * may be acknowledged, or {@code OUTCOME_UNKNOWN} if the term ends first.
    */
   public void propose(byte[] command, Consumer<Message> onReply) {
-    checkState(leaderRole != null, "proposal without a leader role (groupId)", groupId);
+    checkState(getLeaderRole() != null, "proposal without a leader role (groupId)", groupId);
     proposals.add(command, onReply);
     scheduleFlush();
   }
@@ -170,24 +164,8 @@ public final class Replica {
     return isClosed ? owner.createRedirect(groupId) : GroupCaller.createUnavailableError(groupId);
   }
 
-  /** Passes a request to the leader role, or redirects it and makes sure that a leader exists. */
   void handleLeaderRequest(Request request) {
-    LeaderRole role = leaderRole;
-    Message message = request.getMessage();
-    if (role != null && message instanceof QuorumProbe && !proposals.isCommitStalled()) {
-      readBarrier.awaitReadIndex(
-          isReady -> request.reply(isReady ? new OkReply() : owner.createRedirect(groupId)));
-    } else if (role == null
-        || !raft.isReadyLeader()
-        || (proposals.isCommitStalled()
-            && (message instanceof QuorumProbe || message instanceof WriteRequest))) {
-      probeLeader();
-      request.reply(owner.createRedirect(groupId));
-    } else if (message instanceof OperationOrder(Reconfigure target)) {
-      reconfigure(target);
-    } else {
-      role.handle(request);
-    }
+    leadership.handleRequest(request);
   }
 
   RaftNode getRaft() {
@@ -213,6 +191,7 @@ public final class Replica {
   }
 
   void tick() {
+    LeaderRole leaderRole = getLeaderRole();
     if (leaderRole != null) {
       leaderRole.tick();
     } else if (raft.getLeaderId() == 0
@@ -259,25 +238,9 @@ public final class Replica {
   void close() {
     isClosed = true;
     timer.cancel();
-    closeLeaderRole();
+    leadership.close();
     readBarrier.failAll();
     machine.close();
-  }
-
-  private void reconfigure(Reconfigure target) {
-    if (reconfigurer != null) {
-      reconfigurer.cancel();
-    }
-    reconfigurer =
-        new Reconfigurer(
-            context,
-            this,
-            target,
-            () -> {
-              reconfigurer = null;
-              owner.onStructureChanged();
-            });
-    reconfigurer.start();
   }
 
   private void scheduleFlush() {
@@ -292,19 +255,12 @@ public final class Replica {
     if (isClosed) {
       return;
     }
-    closeOutdatedLeaderRole();
+    leadership.closeIfOutdated();
     proposals.submitWaiting();
     raft.flush();
     reportHalt();
-    closeOutdatedLeaderRole();
-    if (leaderRole == null && raft.isReadyLeader()) {
-      leaderRoleTerm = raft.getTerm();
-      leaderRole = owner.factory.createLeaderRole(this);
-      leaderRole.tick();
-      context.counters().increment(Counter.ELECTIONS_WON);
-      owner.onStructureChanged();
-    }
-    if (leaderRole != null) {
+    leadership.update();
+    if (getLeaderRole() != null) {
       proposals.completeUpTo(raft.getReportableIndex());
       if (proposals.canSubmit()) {
         scheduleFlush();
@@ -321,25 +277,6 @@ public final class Replica {
           "The replicas of {} have committed different entries, because a disk was rolled back. The"
               + " group is halted and keeps its data; restore an export into a new cluster.",
           Ids.formatGroup(groupId));
-    }
-  }
-
-  private void closeOutdatedLeaderRole() {
-    if (leaderRole != null && (!raft.isLeader() || raft.getTerm() != leaderRoleTerm)) {
-      closeLeaderRole();
-    }
-  }
-
-  private void closeLeaderRole() {
-    LeaderRole role = leaderRole;
-    leaderRole = null;
-    if (reconfigurer != null) {
-      reconfigurer.cancel();
-      reconfigurer = null;
-    }
-    if (role != null) {
-      role.close();
-      proposals.failAll();
     }
   }
 
@@ -409,7 +346,7 @@ public final class Replica {
 
     @Override
     public void onLeaderChange(long term, long leaderId) {
-      closeOutdatedLeaderRole();
+      leadership.closeIfOutdated();
       if (leaderId == 0 && leaderNodeId != 0) {
         owner.onLeaderLost(leaderNodeId);
       }

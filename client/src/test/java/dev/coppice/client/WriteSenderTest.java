@@ -1,0 +1,193 @@
+package dev.coppice.client;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.net.EventLoop;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The test plays the one node that leads both ID shards. Vectors have one component. */
+@Timeout(60)
+final class WriteSenderTest implements Transport, Connection {
+  private static final ClusterSettings SETTINGS = new ClusterSettings(1, 2, 1000, true, true);
+  private static final String ADDRESS = "node:1";
+  private static final long[] NO_IDS = {};
+  private static final WriteReply ACKNOWLEDGED = new WriteReply(NO_IDS, NO_IDS, "");
+  private static final long FIRST_ID = findIdOfShard(0);
+  private static final long SECOND_ID = findIdOfShard(1);
+
+  private final EventLoop loop = new EventLoop("client", Throwable::printStackTrace);
+  private final BlockingQueue<Envelope> requests = new LinkedBlockingQueue<>();
+  private @Nullable Listener listener;
+  private final WriteSender sender = loop.call(this::createSender);
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+  }
+
+  @Test
+  void sendsEachShardItsIdsWithTheirLastRows() throws InterruptedException {
+    var result = upsert(null, FIRST_ID, SECOND_ID, FIRST_ID);
+
+    for (int count = 0; count < 2; count++) {
+      WriteRequest request = answer(requests.take(), ACKNOWLEDGED);
+      boolean isFirstShard = request.shardIndex() == 0;
+      assertThat(request.ids()).containsExactly(isFirstShard ? FIRST_ID : SECOND_ID);
+      assertThat(request.vectors()).containsExactly(isFirstShard ? 2 : 1);
+    }
+    assertThat(result.join()).isNull();
+  }
+
+  @Test
+  void listsOnlyTheRefusedIds() throws InterruptedException {
+    var result = upsert(null, FIRST_ID, SECOND_ID);
+    for (int count = 0; count < 2; count++) {
+      Envelope envelope = requests.take();
+      boolean isFirstShard = ((WriteRequest) envelope.message()).shardIndex() == 0;
+      answer(envelope, isFirstShard ? createRefusal(FIRST_ID) : ACKNOWLEDGED);
+    }
+
+    WriteException failure = getFailure(result);
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(failure.getRefusedIds()).containsExactly(FIRST_ID);
+    assertThat(failure.getUnknownIds()).isEmpty();
+  }
+
+  @Test
+  void reportsRefusalAfterUnansweredAttemptAsUnknown() throws InterruptedException {
+    var result = upsert(null, FIRST_ID);
+    WriteRequest first = answer(requests.take(), new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, ""));
+    WriteRequest retry = answer(requests.take(), createRefusal(FIRST_ID));
+
+    assertThat(retry.clientId()).isEqualTo(first.clientId());
+    assertThat(retry.sequence()).isEqualTo(first.sequence());
+    WriteException failure = getFailure(result);
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(failure.getRefusedIds()).isEmpty();
+    assertThat(failure.getUnknownIds()).containsExactly(FIRST_ID);
+  }
+
+  @Test
+  void keepsSequenceOpenUntilItsWriteEnds() throws InterruptedException {
+    var slowResult = upsert(null, FIRST_ID);
+    Envelope slowEnvelope = requests.take();
+    var fastResult = upsert(null, SECOND_ID);
+    assertThat(answer(requests.take(), ACKNOWLEDGED).minOpenSequence()).isEqualTo(1);
+    answer(slowEnvelope, ACKNOWLEDGED);
+    CompletableFuture.allOf(slowResult, fastResult).join();
+
+    var _ = upsert(null, FIRST_ID);
+
+    assertThat(answer(requests.take(), ACKNOWLEDGED).minOpenSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void callerIdentityAbandonsItsEarlierSequences() throws InterruptedException {
+    var _ = upsert(new WriteIdentity("caller", 7), FIRST_ID);
+
+    WriteRequest request = answer(requests.take(), ACKNOWLEDGED);
+    assertThat(request.clientId()).isEqualTo("caller");
+    assertThat(request.minOpenSequence()).isEqualTo(7);
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public Connection getConnection(String address) {
+    return this;
+  }
+
+  @Override
+  public void send(Envelope envelope) {
+    if (envelope.message() instanceof WriteRequest) {
+      requests.add(envelope);
+    } else {
+      sendReply(envelope, new OkReply());
+    }
+  }
+
+  @Override
+  public Role getRole() {
+    return Role.NODE;
+  }
+
+  private WriteSender createSender() {
+    var map = new ClusterMap(1, SETTINGS);
+    map.publish(
+        List.of(
+            new NodeRecord(1, 1, ADDRESS, "", "", NodeState.UP),
+            new Placement(Ids.getShardGroupId(0), 1, new long[] {1}, NO_IDS),
+            new Placement(Ids.getShardGroupId(1), 1, new long[] {1}, NO_IDS)));
+    var rpc = new Rpc(loop, this, null);
+    return new WriteSender(
+        loop, SETTINGS, new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))));
+  }
+
+  /** Upserts the ids with their row indexes as vectors. */
+  private CompletableFuture<@Nullable Void> upsert(@Nullable WriteIdentity identity, long... ids) {
+    float[] vectors = new float[ids.length];
+    for (int row = 0; row < ids.length; row++) {
+      vectors[row] = row;
+    }
+    long deadlineNanos = loop.nanoTime() + Duration.ofMinutes(1).toNanos();
+    return loop.call(() -> sender.write(ids, vectors, identity, deadlineNanos));
+  }
+
+  private WriteRequest answer(Envelope request, Message reply) {
+    sendReply(request, reply);
+    return (WriteRequest) request.message();
+  }
+
+  private void sendReply(Envelope request, Message reply) {
+    var envelope = new Envelope(request.requestId(), true, 0, 0, reply);
+    loop.execute(() -> requireNonNull(listener).onEnvelope(this, envelope));
+  }
+
+  private static WriteException getFailure(CompletableFuture<@Nullable Void> result) {
+    return catchThrowableOfType(WriteException.class, () -> CoppiceClient.await(result));
+  }
+
+  private static WriteReply createRefusal(long id) {
+    return new WriteReply(new long[] {id}, NO_IDS, "a cell is unavailable");
+  }
+
+  private static long findIdOfShard(int shardIndex) {
+    return LongStream.iterate(0, id -> id + 1)
+        .filter(id -> Ids.findShardIndex(id, SETTINGS.shardCount()) == shardIndex)
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,113 @@
+package dev.coppice.server.replica;
+
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.runtime.Counters.Counter;
+import org.jspecify.annotations.Nullable;
+
+/** What a replica runs only while it leads: its role, and at most one membership change. */
+final class Leadership {
+  private final ReplicaSet owner;
+  private final Replica replica;
+  private final ProposalQueue proposals;
+  private final ReadBarrier readBarrier;
+  private @Nullable LeaderRole role;
+  private long roleTerm;
+  private @Nullable Reconfigurer reconfigurer;
+
+  Leadership(ReplicaSet owner, Replica replica, ProposalQueue proposals, ReadBarrier readBarrier) {
+    this.owner = owner;
+    this.replica = replica;
+    this.proposals = proposals;
+    this.readBarrier = readBarrier;
+  }
+
+  @Nullable LeaderRole getRole() {
+    return role;
+  }
+
+  boolean isReconfiguring() {
+    return reconfigurer != null;
+  }
+
+  /** Passes a request to the role, or redirects it and makes sure that a leader exists. */
+  void handleRequest(Request request) {
+    Message message = request.getMessage();
+    if (role == null || !canAccept(message)) {
+      replica.probeLeader();
+      request.reply(owner.createRedirect(replica.getGroupId()));
+    } else if (message instanceof QuorumProbe) {
+      readBarrier.awaitReadIndex(
+          isReady ->
+              request.reply(isReady ? new OkReply() : owner.createRedirect(replica.getGroupId())));
+    } else if (message instanceof OperationOrder(Reconfigure target)) {
+      reconfigure(target);
+    } else {
+      role.handle(request);
+    }
+  }
+
+  /**
+   * Ends the role of an earlier term, and starts one if the Raft node has become a ready leader.
+   */
+  void update() {
+    closeIfOutdated();
+    if (role == null && replica.getRaft().isReadyLeader()) {
+      roleTerm = replica.getTerm();
+      role = owner.factory.createLeaderRole(replica);
+      role.tick();
+      owner.context.counters().increment(Counter.ELECTIONS_WON);
+      owner.onStructureChanged();
+    }
+  }
+
+  void closeIfOutdated() {
+    if (role != null && (!replica.getRaft().isLeader() || replica.getTerm() != roleTerm)) {
+      close();
+    }
+  }
+
+  void close() {
+    LeaderRole closedRole = role;
+    role = null;
+    cancelReconfiguration();
+    if (closedRole != null) {
+      closedRole.close();
+      proposals.failAll();
+    }
+  }
+
+  /** A leader answers probes during a transfer, and takes no new write while it cannot commit. */
+  private boolean canAccept(Message message) {
+    return message instanceof QuorumProbe
+        ? !proposals.isCommitStalled()
+        : replica.getRaft().isReadyLeader()
+            && !(message instanceof WriteRequest && proposals.isCommitStalled());
+  }
+
+  private void reconfigure(Reconfigure target) {
+    cancelReconfiguration();
+    reconfigurer =
+        new Reconfigurer(
+            owner.context,
+            replica,
+            target,
+            () -> {
+              reconfigurer = null;
+              owner.onStructureChanged();
+            });
+    reconfigurer.start();
+  }
+
+  private void cancelReconfiguration() {
+    if (reconfigurer != null) {
+      reconfigurer.cancel();
+      reconfigurer = null;
+    }
+  }
+}
