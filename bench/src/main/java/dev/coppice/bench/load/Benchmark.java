@@ -14,6 +14,7 @@ import dev.coppice.client.CoppiceClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ public record Benchmark(
 
       restoreBaseState(verifier);
       var staleClients = new StaleClients(pool, generator.getShare(workload.staleClientCount()));
-      phaseRunner.runPhases(prepareStart(monitor, phaseRunner));
+      runPhases(phaseRunner, prepareStart(monitor, phaseRunner), adminClient);
 
       List<Answer> staleAnswers = new ArrayList<>();
       StaleClientResult staleResult =
@@ -103,6 +104,17 @@ public record Benchmark(
       throw new IllegalArgumentException(
           "the workload has dimension=%d, but the cluster has dimension=%d"
               .formatted(dimension, client.getSettings().dimension()));
+    }
+  }
+
+  private void runPhases(PhaseRunner phaseRunner, long startNanos, CoppiceClient adminClient) {
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      // A search for the highest rate does not follow the schedule of the phases.
+      if (options.generator().index() == 0 && options.p99LimitMillis() == null) {
+        var mover = new WrittenCellMover(adminClient, log);
+        executor.execute(() -> mover.followPhases(workload.phases(), startNanos));
+      }
+      phaseRunner.runPhases(startNanos);
     }
   }
 
