@@ -8,6 +8,6 @@ import java.util.List;
  *
  * @param refinements new versions of owned leaves and their new descendants, parents first; empty
  *     if the existing leaves suffice.
- * @param movedLeafIds the leaves to hand off after the refinement; never none or all of them
+ * @param movedLeafIds the leaves to hand off after the refinement
  */
 public record SplitPlan(List<TreeNode> refinements, long[] movedLeafIds) {}

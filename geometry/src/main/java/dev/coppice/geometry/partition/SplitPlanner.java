@@ -57,6 +57,7 @@ public final class SplitPlanner {
     double minShare = MIN_MOVED_SHARE * Math.min(1, (double) maxCellSize / sample.pointCount());
     double maxShare = sample.computeMaxMovedShare(points.size());
     return findBipartition(draft, probes, minShare, maxShare, MAX_UNDIVIDED_COST, random)
+        .map(sides -> keepRemainder(sides, minShare * probes.size()))
         .map(sides -> draft.buildSplit(sides.first(), sides.second(), label, firstFreeNodeId));
   }
 
@@ -101,8 +102,6 @@ public final class SplitPlanner {
    * visit this one. The leaves are empty, or hold data of which the other cell has more; at most
    * half of {@code maxCellSize} moves.
    *
-   * <p>First, however, it returns the balls of deleted clusters to the cell that can drop them.
-   *
    * @param tree the complete routing tree, which the calling thread must own
    * @return empty unless queries that the refinements were not fitted to show a gain
    */
@@ -113,10 +112,6 @@ public final class SplitPlanner {
       long firstFreeNodeId,
       int maxCellSize,
       RandomGenerator random) {
-    Optional<RepairPlan> ballReturn = UnusedBalls.planReturn(sample, tree, label);
-    if (ballReturn.isPresent()) {
-      return ballReturn;
-    }
     List<QueryRoute> routes =
         sample.queries().stream().map(query -> QueryRoute.find(tree, query)).toList();
     return FanOutRepair.plan(sample, routes, label, firstFreeNodeId, maxCellSize, random);
@@ -160,6 +155,19 @@ public final class SplitPlanner {
     return Stream.of(undivided, uncut, cut)
         .flatMap(Optional::stream)
         .min(Comparator.comparingDouble(Bipartition::cost));
+  }
+
+  /**
+   * Keeps the unbounded leaves in the donor if the split moves {@code minWeight} without them. The
+   * balls of deleted clusters gather at their owner, and would otherwise be left behind.
+   */
+  private static Bipartition keepRemainder(Bipartition sides, double minWeight) {
+    List<Region> moved = new ArrayList<>();
+    List<Region> kept = new ArrayList<>(sides.second());
+    sides.first().forEach(leaf -> (Double.isFinite(leaf.enclosingRadius) ? moved : kept).add(leaf));
+    return Region.computeWeight(moved) >= minWeight
+        ? new Bipartition(moved, kept, sides.cost())
+        : sides;
   }
 
   private static double computeStraddlingShare(Bipartition sides) {

@@ -8,63 +8,155 @@ import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * Returns the balls of deleted clusters to the owner of their chain's last remainder, the only cell
- * that can drop them (see {@link RebuildPlanner}). Merges would otherwise collect them for ever.
+ * Plans the handoffs that let {@link CollapsePlanner} drop the balls of deleted clusters. Only the
+ * owner of a chain's last remainder can drop a ball, and only while it owns the ball and each part
+ * of a later leaf that the ball overlaps. So other cells return their unused balls to it, and it
+ * borrows the {@link BallOverlap}s. Afterwards those are unused balls, which it returns in turn.
  */
-final class UnusedBalls {
-  private UnusedBalls() {}
+public final class UnusedBalls {
+  /** Borrowing costs two handoffs per cell, and must drop a ball for each this many cells. */
+  private static final int MAX_DONORS_PER_BALL = 2;
 
-  /** Plans to hand one cell the balls that hold no sampled point or query center. */
-  static Optional<RepairPlan> planReturn(CellSample sample, RoutingTree tree, long label) {
-    Long2LongMap unused = findRecipients(tree, sample.leafIds(), label);
-    // A wide query intersects every ball, so only its center marks one as used.
-    sample.queries().forEach(query -> unused.remove(tree.findLeaf(query.center()).id()));
-    float[] points = sample.points();
+  /** These bound the time of one operation and the nodes that it adds meanwhile. */
+  private static final int MAX_DONOR_COUNT = 128;
+
+  private static final int MAX_OVERLAP_COUNT = 4096;
+
+  private final RoutingTree tree;
+  private final long label;
+
+  /** For each of the cell's unused balls, the cell that can drop it. */
+  private final Long2LongMap recipientsByLeafId = new Long2LongLinkedOpenHashMap();
+
+  /**
+   * Finds the cell's balls without a sampled point, apart from those that save a sampled query its
+   * visit to the cell that would drop them.
+   *
+   * @param tree the complete routing tree, which the calling thread must own
+   */
+  public UnusedBalls(CellSample sample, RoutingTree tree, long label) {
+    this.tree = tree;
+    this.label = label;
+    findBalls(sample.leafIds());
     for (int offset = 0;
-        offset < points.length && !unused.isEmpty();
+        offset < sample.points().length && !recipientsByLeafId.isEmpty();
         offset += sample.dimension()) {
-      unused.remove(tree.findLeaf(points, offset).id());
+      recipientsByLeafId.remove(tree.findLeaf(sample.points(), offset).id());
     }
-    if (unused.isEmpty()) {
-      return Optional.empty();
+    for (QueryBall query : sample.queries()) {
+      LongSet visitedLabels = QueryRoute.find(tree, query).visitedLabels();
+      query.visitLeaves(
+          tree,
+          leaf -> {
+            if (!visitedLabels.contains(recipientsByLeafId.get(leaf.id()))) {
+              recipientsByLeafId.remove(leaf.id());
+            }
+          });
     }
-    long recipient = unused.values().iterator().nextLong();
-    long[] leafIds =
-        unused.keySet().longStream().filter(id -> unused.get(id) == recipient).toArray();
-    return leafIds.length == sample.leafIds().length
-        ? Optional.empty()
-        : Optional.of(new RepairPlan(new SplitPlan(List.of(), leafIds), recipient));
   }
 
-  /** Returns, for each of the leaves that is a ball, the other cell that could drop it. */
-  private static Long2LongMap findRecipients(RoutingTree tree, long[] leafIds, long label) {
-    Long2LongMap recipientsByLeafId = new Long2LongLinkedOpenHashMap();
-    Long2LongMap recipientsByParentId = new Long2LongOpenHashMap();
+  /** Returns one handoff for each other cell that can drop some of the balls. */
+  public List<RepairPlan> planReturns() {
+    SortedMap<Long, List<Long>> leafIdsByRecipient = new TreeMap<>();
+    recipientsByLeafId.forEach(
+        (leafId, recipient) ->
+            leafIdsByRecipient.computeIfAbsent(recipient, _ -> new ArrayList<>()).add(leafId));
+    leafIdsByRecipient.remove(label);
+    List<RepairPlan> plans = new ArrayList<>();
+    leafIdsByRecipient.forEach(
+        (recipient, leafIds) -> {
+          long[] movedLeafIds = leafIds.stream().mapToLong(Long::longValue).toArray();
+          plans.add(new RepairPlan(new SplitPlan(List.of(), movedLeafIds), recipient));
+        });
+    return plans;
+  }
+
+  /** Returns the overlaps to borrow from each cell; empty until they are worth the handoffs. */
+  public SortedMap<Long, List<BallOverlap>> planOverlaps() {
+    Map<Long, List<ChainBall>> ballsByLeafId = new TreeMap<>();
+    LongSet donorLabels = new LongOpenHashSet();
+    LongSet selectedIds = new LongOpenHashSet();
+    int overlapCount = 0;
+    for (long id : recipientsByLeafId.keySet().longStream().sorted().toArray()) {
+      TreeNode link = getNode(tree.getParentId(id));
+      // A node can lose only its first balls.
+      if (recipientsByLeafId.get(id) != label
+          || (id > link.firstChildId() && !selectedIds.contains(id - 1))) {
+        continue;
+      }
+      ChainBall ball = ChainBall.of(link, (int) (id - link.firstChildId()));
+      List<TreeNode> foreignLeaves =
+          ball.findSuccessors(tree::getNode)
+              .longStream()
+              .mapToObj(this::getNode)
+              .filter(leaf -> leaf.owner() != label)
+              .toList();
+      LongSet labels = new LongOpenHashSet(donorLabels);
+      foreignLeaves.forEach(leaf -> labels.add(leaf.owner()));
+      if (!labels.contains(TreeNode.NO_OWNER)
+          && labels.size() <= MAX_DONOR_COUNT
+          && overlapCount + foreignLeaves.size() <= MAX_OVERLAP_COUNT) {
+        selectedIds.add(id);
+        donorLabels = labels;
+        overlapCount += foreignLeaves.size();
+        foreignLeaves.forEach(
+            leaf -> ballsByLeafId.computeIfAbsent(leaf.id(), _ -> new ArrayList<>()).add(ball));
+      }
+    }
+    SortedMap<Long, List<BallOverlap>> overlapsByDonor = new TreeMap<>();
+    if (donorLabels.size() <= MAX_DONORS_PER_BALL * selectedIds.size()) {
+      ballsByLeafId.forEach(
+          (leafId, balls) ->
+              overlapsByDonor
+                  .computeIfAbsent(getNode(leafId).owner(), _ -> new ArrayList<>())
+                  .add(new BallOverlap(leafId, createDivision(balls))));
+    }
+    return overlapsByDonor;
+  }
+
+  private static Division.Balls createDivision(List<ChainBall> balls) {
+    List<ChainBall> sorted =
+        balls.stream().sorted(Comparator.comparingDouble(ChainBall::radius)).toList();
+    return new Division.Balls(
+        Vectors.concatenate(sorted.stream().map(ChainBall::center).toList()),
+        sorted.stream().mapToDouble(ChainBall::radius).toArray());
+  }
+
+  private void findBalls(long[] leafIds) {
+    Long2LongMap recipientsByLinkId = new Long2LongOpenHashMap();
     for (long id : leafIds) {
-      TreeNode parent = tree.getNode(id) == null ? null : tree.getNode(tree.getParentId(id));
-      if (parent != null
-          && parent.division() instanceof Division.Balls balls
-          && id != parent.firstChildId() + balls.centerCount()) {
+      TreeNode link = tree.getNode(id) == null ? null : getNode(tree.getParentId(id));
+      if (link != null
+          && link.division() instanceof Division.Balls balls
+          && id != link.firstChildId() + balls.centerCount()) {
         long recipient =
-            recipientsByParentId.computeIfAbsent(
-                parent.id(), (long _) -> findRemainderOwner(tree, parent));
-        if (recipient != label && recipient != TreeNode.NO_OWNER) {
+            recipientsByLinkId.computeIfAbsent(link.id(), (long _) -> findRemainderOwner(link));
+        if (recipient != TreeNode.NO_OWNER) {
           recipientsByLeafId.put(id, recipient);
         }
       }
     }
-    return recipientsByLeafId;
   }
 
-  private static long findRemainderOwner(RoutingTree tree, TreeNode link) {
+  private long findRemainderOwner(TreeNode link) {
     TreeNode node = link;
     while (node.division() instanceof Division.Balls balls) {
-      node = requireNonNull(tree.getNode(node.firstChildId() + balls.centerCount()));
+      node = getNode(node.firstChildId() + balls.centerCount());
     }
     return node.isLeaf() ? node.owner() : TreeNode.NO_OWNER;
+  }
+
+  private TreeNode getNode(long id) {
+    return requireNonNull(tree.getNode(id));
   }
 }

@@ -1,6 +1,6 @@
 /**
  * Planners that decide how the routing tree changes: {@link SplitPlanner}, {@link BulkPlanner},
- * {@link RebuildPlanner} and {@link MergePartners}. They are pure functions of their arguments,
+ * {@link CollapsePlanner} and {@link MergePartners}. They are pure functions of their arguments,
  * including the random generator. A plan affects only speed: answers are exact with any tree.
  */
 @NullMarked

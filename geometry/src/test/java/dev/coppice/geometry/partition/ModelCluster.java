@@ -303,8 +303,30 @@ final class ModelCluster {
     handOff(label, cells.get(label).leafIds.toLongArray(), partner);
     cells.remove(label);
     rebuildSubtrees(partner);
-    UnusedBalls.planReturn(sampleCell(partner, List.of()), tree, partner)
-        .ifPresent(repair -> applyRepair(partner, repair));
+  }
+
+  /** Lets each cell drop or return its unused balls. */
+  void dropUnusedBalls() {
+    for (long label : getLabels()) {
+      rebuildSubtrees(label);
+      findUnusedBalls(label)
+          .planOverlaps()
+          .forEach((donor, overlaps) -> lendOverlaps(donor, overlaps, label));
+      findUnusedBalls(label).planReturns().forEach(repair -> applyRepair(label, repair));
+      if (cells.get(label).leafIds.isEmpty()) {
+        cells.remove(label);
+      }
+    }
+  }
+
+  private UnusedBalls findUnusedBalls(long label) {
+    return new UnusedBalls(sampleCell(label, List.of()), tree, label);
+  }
+
+  private void lendOverlaps(long donor, List<BallOverlap> overlaps, long recipient) {
+    List<TreeNode> pathNodes = tree.getPathNodes(cells.get(donor).leafIds.toLongArray());
+    SplitPlan plan = BallOverlap.planTransfer(overlaps, pathNodes, donor, nextNodeId);
+    applyRepair(donor, new RepairPlan(plan, recipient));
   }
 
   private void applyRepair(long label, RepairPlan repair) {
@@ -318,7 +340,7 @@ final class ModelCluster {
     LongSortedSet leafIds = cells.get(label).leafIds;
     long[] ids = leafIds.toLongArray();
     tree.setRemovalListener(leafIds::remove);
-    tree.merge(RebuildPlanner.planCollapse(tree.getPathNodes(ids), ids, label)).stream()
+    tree.merge(CollapsePlanner.planCollapse(tree.getPathNodes(ids), ids, label)).stream()
         .filter(TreeNode::isLeaf)
         .forEach(leaf -> leafIds.add(leaf.id()));
   }

@@ -221,9 +221,9 @@ class PlannerTest {
     RoutingTree tree = new RoutingTree(1);
     tree.merge(nodes);
     long[] otherIds = {3, 7};
-    assertThat(RebuildPlanner.planCollapse(tree.getPathNodes(otherIds), otherIds, 2)).isEmpty();
+    assertThat(CollapsePlanner.planCollapse(tree.getPathNodes(otherIds), otherIds, 2)).isEmpty();
     long[] ids = {1, 5, 8};
-    tree.merge(RebuildPlanner.planCollapse(tree.getPathNodes(ids), ids, 1));
+    tree.merge(CollapsePlanner.planCollapse(tree.getPathNodes(ids), ids, 1));
     assertThat(tree.getNodes())
         .map(TreeNode::id)
         .containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 4L, 7L, 8L);
@@ -243,6 +243,7 @@ class PlannerTest {
       }
       cluster.deletePoints(0.5);
       cluster.mergeSmallCells();
+      cluster.dropUnusedBalls();
       assertThat(cluster.getLabels()).hasSizeLessThan(20);
       assertThat(cluster.getTree().getNodeCount()).as("epoch=%d", epoch).isLessThan(150);
     }
@@ -261,6 +262,7 @@ class PlannerTest {
       }
       cluster.deletePoints(0.5);
       cluster.mergeSmallCells();
+      cluster.dropUnusedBalls();
       assertThat(cluster.countMisplacedPoints()).isZero();
       assertThat(cluster.getLabels()).hasSizeLessThan(20);
       assertThat(cluster.getTree().getNodeCount()).as("epoch=%d", epoch).isLessThan(150);

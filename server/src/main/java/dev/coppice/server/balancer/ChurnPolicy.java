@@ -22,6 +22,7 @@ final class ChurnPolicy {
   private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
   private final RebuildPolicy rebuildPolicy;
+  private final UnusedBallPolicy unusedBallPolicy;
   private long lastOperationNanos;
 
   ChurnPolicy(
@@ -29,12 +30,14 @@ final class ChurnPolicy {
       OperationTracker tracker,
       SplitPolicy splitPolicy,
       MergePolicy mergePolicy,
-      RebuildPolicy rebuildPolicy) {
+      RebuildPolicy rebuildPolicy,
+      UnusedBallPolicy unusedBallPolicy) {
     this.model = model;
     this.tracker = tracker;
     this.splitPolicy = splitPolicy;
     this.mergePolicy = mergePolicy;
     this.rebuildPolicy = rebuildPolicy;
+    this.unusedBallPolicy = unusedBallPolicy;
   }
 
   void plan(ClusterView view) {
@@ -54,7 +57,7 @@ final class ChurnPolicy {
   }
 
   private boolean tryRandomOperation(GroupModel group, ClusterView view) {
-    return switch (model.random.nextInt(group.isCell() ? 6 : 2)) {
+    return switch (model.random.nextInt(group.isCell() ? 7 : 2)) {
       case 0 -> tryTransferLeader(group);
       case 1 -> tryAddMember(group, EventKind.MOVE);
       case 2 ->
@@ -65,7 +68,11 @@ final class ChurnPolicy {
               && splitPolicy.trySplit(
                   group, SplitCause.SIZE, CopyPriority.BACKGROUND, view, _ -> {}, () -> {}, REASON);
       case 4 -> tryMerge(group, view.getTree());
-      default -> tryRebuild(group, view.getTree());
+      case 5 -> tryRebuild(group, view.getTree());
+      default -> {
+        unusedBallPolicy.startCheck(group, REASON);
+        yield true;
+      }
     };
   }
 

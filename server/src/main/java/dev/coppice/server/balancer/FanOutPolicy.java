@@ -8,10 +8,9 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Orders fan-out repairs for cells that many queries visit in vain, and for cells to which a merge
- * may have given unused balls. A leader declines a repair that shows no gain on its query sample.
- * On some data no predicate helps, so that cell then waits until its leaves change or a long
- * backoff has elapsed.
+ * Orders fan-out repairs for cells that many queries visit in vain. A leader declines a repair that
+ * shows no gain on its query sample. On some data no predicate helps, so that cell then waits until
+ * its leaves change or a long backoff has elapsed.
  */
 final class FanOutPolicy {
   private static final double MIN_VAIN_SHARE = 1.0 / 3;
@@ -26,23 +25,11 @@ final class FanOutPolicy {
   /** One repair starts per retry interval for each this many cells. */
   private static final int CELLS_PER_REPAIR = 32;
 
-  /** Merges must have added this many leaves before a cell is checked for unused balls. */
-  private static final int MIN_UNCHECKED_LEAF_COUNT = 8;
-
   /** One cell's record of its repairs. */
   static final class History {
     private final ConditionTimer timer = new ConditionTimer();
     private final Backoff backoff = new Backoff();
     private int leafCountAtLastRepair;
-
-    /** The leaf count when the cell was last known to have no unused balls. */
-    private int checkedLeafCount;
-
-    private boolean hasAbsorbedCell;
-
-    void recordMerge() {
-      hasAbsorbedCell = true;
-    }
   }
 
   private final ClusterModel model;
@@ -73,9 +60,7 @@ final class FanOutPolicy {
       if (cell.leafCount != history.leafCountAtLastRepair) {
         history.backoff.reset(model.nowNanos);
       }
-      history.checkedLeafCount = Math.min(history.checkedLeafCount, cell.leafCount);
-      if (((isWasteful && history.backoff.isElapsed(model.nowNanos)) || mayHaveUnusedBalls(cell))
-          && cell.isReadyAndHealthy()) {
+      if (isWasteful && history.backoff.isElapsed(model.nowNanos) && cell.isReadyAndHealthy()) {
         candidates.add(cell);
       }
     }
@@ -95,27 +80,16 @@ final class FanOutPolicy {
     return cell.leaderReport == null ? 0 : cell.leaderReport.vainScanShare() * cell.scanRate;
   }
 
-  private static boolean mayHaveUnusedBalls(GroupModel cell) {
-    History history = cell.fanOutHistory;
-    return history.hasAbsorbedCell
-        && cell.leafCount >= history.checkedLeafCount + MIN_UNCHECKED_LEAF_COUNT;
-  }
-
   /** The backoff starts now, and ends early if the repair changes the cell's leaves. */
   private void startRepair(GroupModel cell) {
     String reason =
-        mayHaveUnusedBalls(cell)
-            ? "Merges left the cell with %d leaves, of which some may be unused."
-                .formatted(cell.leafCount)
-            : String.format(
-                Locale.ROOT,
-                "%.0f of the cell's %.0f scans/s find no neighbor.",
-                getVainRate(cell),
-                cell.scanRate);
+        String.format(
+            Locale.ROOT,
+            "%.0f of the cell's %.0f scans/s find no neighbor.",
+            getVainRate(cell),
+            cell.scanRate);
     lastRepairNanos = model.nowNanos;
     History history = cell.fanOutHistory;
-    history.hasAbsorbedCell = false;
-    history.checkedLeafCount = cell.leafCount;
     history.leafCountAtLastRepair = cell.leafCount;
     long cooldownNanos = model.options.cooldownNanos();
     history.backoff.recordFailure(model.nowNanos, 2 * cooldownNanos, 32 * cooldownNanos);

@@ -89,7 +89,6 @@ final class MergePolicy {
     PendingHandoff.Listener listener =
         isSuccess -> {
           if (isSuccess) {
-            recipient.fanOutHistory.recordMerge();
             // The recipient's reported size lags behind the retirement of the donor.
             recipient.mergeBackoff.reset(model.nowNanos + model.options.retryIntervalNanos());
           } else {

@@ -37,6 +37,7 @@ public final class Planner {
   private final LeaderPolicy leaderPolicy;
   private final FanOutPolicy fanOutPolicy;
   private final RebuildPolicy rebuildPolicy;
+  private final UnusedBallPolicy unusedBallPolicy;
   private final ChurnPolicy churnPolicy;
   private @Nullable Long originNanos;
   private boolean isWarm;
@@ -57,7 +58,9 @@ public final class Planner {
     leaderPolicy = new LeaderPolicy(model, tracker);
     fanOutPolicy = new FanOutPolicy(model, tracker, budget);
     rebuildPolicy = new RebuildPolicy(model, tracker, budget);
-    churnPolicy = new ChurnPolicy(model, tracker, splitPolicy, mergePolicy, rebuildPolicy);
+    unusedBallPolicy = new UnusedBallPolicy(model, tracker);
+    churnPolicy =
+        new ChurnPolicy(model, tracker, splitPolicy, mergePolicy, rebuildPolicy, unusedBallPolicy);
   }
 
   /**
@@ -150,6 +153,7 @@ public final class Planner {
       movePolicy.planCellMoves();
     }
     leaderPolicy.plan();
+    unusedBallPolicy.plan();
     rebuildPolicy.plan(view.getTree());
     fanOutPolicy.plan();
     churnPolicy.plan(view);

@@ -89,13 +89,16 @@ final class RebuildPolicy {
         reason);
   }
 
+  /** Returns whether a bulk import planned the cell and has yet to fill it. */
+  static boolean isBeingImported(ClusterModel model, GroupModel cell) {
+    return cell.isPlanned && (model.isImporting || model.getRelativeSize(cell) < MIN_IMPORTED_SIZE);
+  }
+
   /** The rows of a bulk import do not count: its plan was made for them. */
   private void recordWrites() {
     double seconds = model.elapsedNanos / 1e9;
     for (GroupModel cell : model.cells) {
-      boolean isImported =
-          cell.isPlanned && (model.isImporting || model.getRelativeSize(cell) < MIN_IMPORTED_SIZE);
-      if (cell.writeRate > 0 && !isImported) {
+      if (cell.writeRate > 0 && !isBeingImported(model, cell)) {
         writtenSizesByLabel.addTo(cell.id, cell.writeRate * seconds / model.settings.maxCellSize());
       }
     }

@@ -3,8 +3,10 @@ package dev.coppice.server.handoff;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.BallOverlap;
 import dev.coppice.geometry.partition.BulkPlan;
-import dev.coppice.geometry.partition.RebuildPlanner;
+import dev.coppice.geometry.partition.CollapsePlanner;
+import dev.coppice.geometry.partition.SplitPlan;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
@@ -30,6 +32,7 @@ import dev.coppice.server.message.NodeMessage.HandoffReply;
 import dev.coppice.server.message.NodeMessage.HandoffStage;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.NodeMessage.OverlapTransferRequest;
 import dev.coppice.server.message.NodeMessage.SubtreeSampleRequest;
 import dev.coppice.server.message.NodeMessage.SubtreeTransferRequest;
 import dev.coppice.server.message.Operation.Split;
@@ -99,13 +102,10 @@ public final class CellLeader implements LeaderRole {
       case PartitionRequest partition -> proposePartition(partition, request);
       case SubtreeSampleRequest sample ->
           SubtreeRebuilder.sendSample(context, cell, sample.subtreeId(), request);
-      case SubtreeTransferRequest transfer -> {
-        if (!isBusy()) {
-          newLearnerNodeIds = new long[0];
-          starter.startTransfer(transfer.subtreeId(), transfer.collectorLabel());
-        }
-        request.reply(new OkReply());
-      }
+      case SubtreeTransferRequest transfer ->
+          startTransfer(request, transfer.collectorLabel(), planTransfer(transfer));
+      case OverlapTransferRequest transfer ->
+          startTransfer(request, transfer.collectorLabel(), planTransfer(transfer));
       case OperationOrder order -> {
         if (!isBusy()) {
           newLearnerNodeIds =
@@ -136,6 +136,26 @@ public final class CellLeader implements LeaderRole {
     if (driver != null) {
       driver.stop();
     }
+  }
+
+  private SplitPlan planTransfer(SubtreeTransferRequest transfer) {
+    int dimension = context.getSettings().dimension();
+    return new SplitPlan(
+        List.of(), cell.getRegions().findLeavesBelow(dimension, transfer.subtreeId()));
+  }
+
+  private SplitPlan planTransfer(OverlapTransferRequest transfer) {
+    CellRegions regions = cell.getRegions();
+    return BallOverlap.planTransfer(
+        transfer.overlaps(), regions.pathNodes(), cell.getLabel(), regions.nextNodeId());
+  }
+
+  private void startTransfer(Request request, long collectorLabel, SplitPlan plan) {
+    if (!isBusy()) {
+      newLearnerNodeIds = new long[0];
+      starter.startTransfer(plan, collectorLabel);
+    }
+    request.reply(new OkReply());
   }
 
   private void proposeWrite(Write write, Request request) {
@@ -177,7 +197,7 @@ public final class CellLeader implements LeaderRole {
   private void collapseSubtrees() {
     CellRegions regions = cell.getRegions();
     List<TreeNode> nodes =
-        RebuildPlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
+        CollapsePlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
     if (!nodes.isEmpty()) {
       context.counters().increment(Counter.SUBTREES_REBUILT);
       byte[] command = new Reshape(regions.epoch(), nodes, List.of()).encode();
@@ -245,12 +265,18 @@ public final class CellLeader implements LeaderRole {
       driver = new DonorDriver(context, replica, outgoing, this::onHandoffEnded);
       driver.start(newLearnerNodeIds);
     } else {
-      onOperationEnded.run();
+      continueOperation();
     }
   }
 
   private void onHandoffEnded() {
     driver = null;
-    onOperationEnded.run();
+    continueOperation();
+  }
+
+  private void continueOperation() {
+    if (isClosed || !starter.startQueuedHandoff()) {
+      onOperationEnded.run();
+    }
   }
 }

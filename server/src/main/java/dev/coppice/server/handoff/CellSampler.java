@@ -1,5 +1,7 @@
 package dev.coppice.server.handoff;
 
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.CellSample;
 import dev.coppice.geometry.partition.QueryBall;
 import dev.coppice.index.CorruptSegmentException;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Runs a computation on a sample of a cell, off the owner thread. */
@@ -21,9 +24,20 @@ record CellSampler(NodeContext context, Cell cell) {
     Optional<T> compute(CellSample sample, Snapshot snapshot, RandomGenerator random);
   }
 
+  /** Returns a supplier, for any thread, of a copy of the node's current routing tree. */
+  Supplier<RoutingTree> captureTree() {
+    List<TreeNode> nodes = context.map().getTree().getNodes();
+    int dimension = context.getSettings().dimension();
+    return () -> {
+      var tree = new RoutingTree(dimension);
+      tree.merge(nodes);
+      return tree;
+    };
+  }
+
   /**
    * Samples up to {@code maxPointCount} points of the cell's current state. The result is empty if
-   * the task reads a damaged row; scrubbing repairs the replica later.
+   * the task reads a damaged row; the replica is then repaired.
    */
   <T> void submit(
       Workers.Lane lane, int maxPointCount, Task<T> task, Consumer<Optional<T>> onDone) {
@@ -34,7 +48,7 @@ record CellSampler(NodeContext context, Cell cell) {
     int dimension = context.getSettings().dimension();
     context
         .workers()
-        .<Optional<T>>submit(
+        .<Runnable>submit(
             lane,
             () -> {
               try {
@@ -46,14 +60,18 @@ record CellSampler(NodeContext context, Cell cell) {
                         snapshot.getRowCount(),
                         snapshot.sampleVectors(maxPointCount, random),
                         queries);
-                return task.compute(sample, snapshot, random);
-              } catch (CorruptSegmentException _) {
-                return Optional.empty();
+                Optional<T> result = task.compute(sample, snapshot, random);
+                return () -> onDone.accept(result);
+              } catch (CorruptSegmentException failure) {
+                return () -> {
+                  cell.reportCorruptFile(failure.getFileId());
+                  onDone.accept(Optional.empty());
+                };
               }
             },
-            result -> {
+            finish -> {
               snapshot.release();
-              onDone.accept(result);
+              finish.run();
             });
   }
 }

@@ -1,8 +1,8 @@
 package dev.coppice.server.handoff;
 
 import dev.coppice.geometry.RoutingTree;
-import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.CellSample;
+import dev.coppice.geometry.partition.RepairPlan;
 import dev.coppice.geometry.partition.SplitPlan;
 import dev.coppice.geometry.partition.SplitPlanner;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -12,6 +12,7 @@ import dev.coppice.server.cell.CellCommand.Begin;
 import dev.coppice.server.cell.CellCommand.Retire;
 import dev.coppice.server.cell.CellRegions;
 import dev.coppice.server.message.Operation;
+import dev.coppice.server.message.Operation.DropUnusedBalls;
 import dev.coppice.server.message.Operation.Merge;
 import dev.coppice.server.message.Operation.RebuildSubtree;
 import dev.coppice.server.message.Operation.Reconfigure;
@@ -21,12 +22,15 @@ import dev.coppice.server.message.Operation.SplitCause;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Turns an order of the planner into the {@code Begin} entry of a handoff, or declines it. */
@@ -39,6 +43,11 @@ final class OperationStarter {
   private final Cell cell;
   private final BooleanSupplier isClosed;
   private final Runnable onEnded;
+  private final LeafCollector collector;
+
+  /** The handoffs that the last order still has to make. */
+  private final Deque<RepairPlan> queuedPlans = new ArrayDeque<>();
+
   private boolean isBusy;
   private long unsplittablePointCount;
 
@@ -50,6 +59,7 @@ final class OperationStarter {
     this.cell = cell;
     this.isClosed = isClosed;
     this.onEnded = onEnded;
+    collector = new LeafCollector(context, replica, cell, isClosed);
   }
 
   boolean isBusy() {
@@ -77,19 +87,38 @@ final class OperationStarter {
           beginToExistingCell(
               regions, new SplitPlan(List.of(), regions.leafIds()), merge.recipientLabel());
       case RepairFanOut _ -> startFanOutRepair(regions);
-      case RebuildSubtree rebuild ->
-          new SubtreeRebuilder(context, replica, rebuild, isClosed, this::end).start();
+      case RebuildSubtree rebuild -> new SubtreeRebuilder(collector, rebuild, this::end).start();
+      case DropUnusedBalls _ ->
+          new BallDropper(
+                  collector,
+                  plans -> {
+                    queuedPlans.addAll(plans);
+                    end();
+                  })
+              .start();
       case Reconfigure _ -> end();
     }
   }
 
-  /** Hands the cell's leaves below {@code subtreeId} to the collector of a subtree rebuild. */
-  void startTransfer(long subtreeId, long collectorLabel) {
+  /** Starts the next handoff of the last order, and returns whether there was one. */
+  boolean startQueuedHandoff() {
+    RepairPlan next = queuedPlans.poll();
+    if (next != null) {
+      startTransfer(next.plan(), next.recipientLabel());
+    }
+    return next != null;
+  }
+
+  /** Starts a handoff to an existing cell, unless a collapse has removed one of its leaves. */
+  void startTransfer(SplitPlan plan, long recipientLabel) {
+    isBusy = true;
     CellRegions regions = cell.getRegions();
-    long[] leafIds = regions.findLeavesBelow(context.getSettings().dimension(), subtreeId);
-    if (leafIds.length > 0) {
-      isBusy = true;
-      beginToExistingCell(regions, new SplitPlan(List.of(), leafIds), collectorLabel);
+    boolean isCurrent =
+        !plan.refinements().isEmpty() || Arrays.stream(plan.movedLeafIds()).allMatch(regions::owns);
+    if (isCurrent && plan.movedLeafIds().length > 0) {
+      beginToExistingCell(regions, plan, recipientLabel);
+    } else {
+      end();
     }
   }
 
@@ -126,16 +155,18 @@ final class OperationStarter {
   }
 
   private void startFanOutRepair(CellRegions regions) {
-    List<TreeNode> treeNodes = context.map().getTree().getNodes();
+    Supplier<RoutingTree> createTree = new CellSampler(context, cell).captureTree();
     int maxCellSize = context.getSettings().maxCellSize();
     planInBackground(
         Workers.Lane.BACKGROUND,
-        (sample, random) -> {
-          var tree = new RoutingTree(sample.dimension());
-          tree.merge(treeNodes);
-          return SplitPlanner.planFanOutRepair(
-              sample, tree, cell.getLabel(), regions.nextNodeId(), maxCellSize, random);
-        },
+        (sample, random) ->
+            SplitPlanner.planFanOutRepair(
+                sample,
+                createTree.get(),
+                cell.getLabel(),
+                regions.nextNodeId(),
+                maxCellSize,
+                random),
         repair ->
             repair.ifPresentOrElse(
                 found -> beginToExistingCell(regions, found.plan(), found.recipientLabel()),

@@ -1,14 +1,9 @@
 package dev.coppice.server.handoff;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.coppice.geometry.RoutingTree;
-import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.geometry.partition.RebuildEstimate;
-import dev.coppice.geometry.partition.RebuildPlanner;
 import dev.coppice.geometry.partition.SubtreeSample;
 import dev.coppice.geometry.partition.SubtreeSampler;
 import dev.coppice.index.NeighborCollector;
@@ -21,12 +16,10 @@ import dev.coppice.server.cell.CellCommand.Reshape;
 import dev.coppice.server.cell.CellRegions;
 import dev.coppice.server.message.NodeMessage.HandoffReply;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
-import dev.coppice.server.message.NodeMessage.LeaderRequest;
 import dev.coppice.server.message.NodeMessage.SubtreeSampleReply;
 import dev.coppice.server.message.NodeMessage.SubtreeSampleRequest;
 import dev.coppice.server.message.NodeMessage.SubtreeTransferRequest;
 import dev.coppice.server.message.Operation.RebuildSubtree;
-import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
@@ -34,8 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,38 +42,24 @@ import org.slf4j.LoggerFactory;
  */
 final class SubtreeRebuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(SubtreeRebuilder.class);
-  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-
-  /**
-   * A request for leaves that has started no handoff after this many polls goes to another owner.
-   */
-  private static final int POLLS_PER_REQUEST = 10;
 
   /** The collection ends after this many requests more than there were owners. */
   private static final int MAX_EXTRA_REQUEST_COUNT = 24;
 
   private final NodeContext context;
-  private final Replica replica;
+  private final LeafCollector collector;
   private final Cell cell;
   private final CellSampler sampler;
   private final RebuildSubtree order;
-  private final BooleanSupplier isClosed;
   private final Runnable onEnded;
   private final List<SubtreeSample> samples = new ArrayList<>();
   private int remainingRequestCount = MAX_EXTRA_REQUEST_COUNT;
 
-  SubtreeRebuilder(
-      NodeContext context,
-      Replica replica,
-      RebuildSubtree order,
-      BooleanSupplier isClosed,
-      Runnable onEnded) {
-    this.context = context;
-    this.replica = replica;
-    this.cell = (Cell) replica.getMachine();
+  SubtreeRebuilder(LeafCollector collector, RebuildSubtree order, Runnable onEnded) {
+    this.context = collector.context();
+    this.collector = collector;
+    this.cell = collector.cell();
     this.order = order;
-    this.isClosed = isClosed;
     this.onEnded = onEnded;
     sampler = new CellSampler(context, cell);
   }
@@ -126,7 +104,7 @@ final class SubtreeRebuilder {
       estimateGain();
       return;
     }
-    call(
+    collector.call(
         new SubtreeSampleRequest(ownerLabels[samples.size()], order.subtreeId()),
         reply -> {
           if (reply instanceof SubtreeSampleReply(SubtreeSample sample)) {
@@ -143,26 +121,25 @@ final class SubtreeRebuilder {
       onEnded.run();
       return;
     }
-    List<TreeNode> treeNodes = context.map().getTree().getNodes();
-    var tree = new RoutingTree(context.getSettings().dimension());
+    Supplier<RoutingTree> createTree = sampler.captureTree();
     var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
     int maxCellSize = context.getSettings().maxCellSize();
     context
         .workers()
         .submit(
             Workers.Lane.COPY,
-            () -> {
-              tree.merge(treeNodes);
-              return RebuildEstimate.compute(
-                  tree, order.subtreeId(), cell.getLabel(), samples, maxCellSize, random);
-            },
-            this::decide);
+            () ->
+                RebuildEstimate.compute(
+                    createTree.get(),
+                    order.subtreeId(),
+                    cell.getLabel(),
+                    samples,
+                    maxCellSize,
+                    random),
+            estimate -> collector.runIfOpen(() -> decide(estimate)));
   }
 
   private void decide(RebuildEstimate estimate) {
-    if (isClosed.getAsBoolean()) {
-      return;
-    }
     boolean isAccepted = estimate.hasGain() || order.isForced();
     LOGGER.info(
         "Cell {} {} the rebuild of subtree {}: {}",
@@ -185,47 +162,14 @@ final class SubtreeRebuilder {
         || remainingRequestCount == 0
         || cell.getPoints().getRowCount()
             > RebuildEstimate.MAX_SIZE * context.getSettings().maxCellSize()) {
-      replica.whenReportable(this::collapseAndRepartition);
+      context.counters().increment(Counter.SUBTREE_COLLECTIONS);
+      repartition();
       return;
     }
     long donorLabel = donorLabels[--remainingRequestCount % donorLabels.length];
-    long epoch = cell.getRegions().epoch();
-    call(
+    collector.requestLeaves(
         new SubtreeTransferRequest(donorLabel, order.subtreeId(), cell.getLabel()),
-        _ -> waitForHandoff(epoch, POLLS_PER_REQUEST));
-  }
-
-  private void waitForHandoff(long startEpoch, int remainingPollCount) {
-    if (isClosed.getAsBoolean()) {
-      return;
-    }
-    if (cell.getIncoming() == null
-        && (remainingPollCount <= 0 || cell.getRegions().epoch() != startEpoch)) {
-      requestLeaves();
-    } else {
-      context
-          .scheduler()
-          .schedule(POLL_INTERVAL_NANOS, () -> waitForHandoff(startEpoch, remainingPollCount - 1));
-    }
-  }
-
-  /**
-   * The last activation has proposed the same collapse, perhaps not yet committed. One of the two
-   * takes effect, and the plan must start from the regions after it.
-   */
-  private void collapseAndRepartition() {
-    if (isClosed.getAsBoolean()) {
-      return;
-    }
-    context.counters().increment(Counter.SUBTREE_COLLECTIONS);
-    CellRegions regions = cell.getRegions();
-    List<TreeNode> nodes =
-        RebuildPlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
-    if (nodes.isEmpty()) {
-      repartition();
-    } else {
-      reshape(new Reshape(regions.epoch(), nodes, List.of()), this::repartition);
-    }
+        _ -> requestLeaves());
   }
 
   private void repartition() {
@@ -242,7 +186,8 @@ final class SubtreeRebuilder {
         result ->
             result.ifPresentOrElse(
                 plan ->
-                    reshape(new Reshape(regions.epoch(), plan.nodes(), plan.leafGroups()), onEnded),
+                    collector.reshape(
+                        new Reshape(regions.epoch(), plan.nodes(), plan.leafGroups()), onEnded),
                 onEnded));
   }
 
@@ -257,31 +202,5 @@ final class SubtreeRebuilder {
     NeighborCollector[] collectors = {new NeighborCollector(SubtreeSampler.NEIGHBOR_COUNT)};
     searcher.search(snapshot, new float[][] {query}, collectors, 1);
     return Math.sqrt(collectors[0].getSquaredRadius());
-  }
-
-  private void reshape(Reshape command, Runnable next) {
-    if (!isClosed.getAsBoolean()) {
-      replica.propose(
-          command.encode(),
-          _ -> {
-            if (!isClosed.getAsBoolean()) {
-              next.run();
-            }
-          });
-    }
-  }
-
-  private void call(LeaderRequest request, Consumer<Message> onReply) {
-    context
-        .caller()
-        .callLeader(
-            request.groupId(),
-            () -> request,
-            context.nanoTime() + CALL_TIMEOUT_NANOS,
-            outcome -> {
-              if (!isClosed.getAsBoolean()) {
-                onReply.accept(outcome.reply());
-              }
-            });
   }
 }

@@ -1,5 +1,6 @@
 package dev.coppice.server.message;
 
+import dev.coppice.geometry.partition.BallOverlap;
 import dev.coppice.geometry.partition.SubtreeSample;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -162,6 +163,10 @@ public sealed interface NodeMessage extends Message {
    * cell ignores it; the reply is the same.
    */
   record SubtreeTransferRequest(long groupId, long subtreeId, long collectorLabel)
+      implements LeaderRequest {}
+
+  /** The same for the parts of the cell's leaves that the collector needs to drop unused balls. */
+  record OverlapTransferRequest(long groupId, List<BallOverlap> overlaps, long collectorLabel)
       implements LeaderRequest {}
 
   /** Delivers a decision of the planner. It has no reply. */

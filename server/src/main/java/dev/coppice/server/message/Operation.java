@@ -42,6 +42,9 @@ public sealed interface Operation {
    */
   record RebuildSubtree(long groupId, long subtreeId, boolean isForced) implements Operation {}
 
+  /** Drops the cell's balls that hold no points, or hands them to the cells that can drop them. */
+  record DropUnusedBalls(long groupId) implements Operation {}
+
   /** Why a cell splits. */
   enum SplitCause {
     /** Too many points or writes: divide the points. */

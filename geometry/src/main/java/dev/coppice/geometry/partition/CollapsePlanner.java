@@ -2,7 +2,6 @@ package dev.coppice.geometry.partition;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -23,29 +22,12 @@ import java.util.stream.LongStream;
  *
  * <p>A subtree that one cell wholly owns becomes a leaf. That cannot remove a ball from a chain
  * whose later balls are in use, so the owner of a chain's last remainder also drops balls that it
- * owns and that intersect no later ball of another cell. Child ids are consecutive, so only the
- * first balls of a node can go; a node that loses all takes over the children of the next one.
+ * owns and whose space falls only to its own leaves. Child ids are consecutive, so only the first
+ * balls of a node can go; a node that loses all takes over the children of the next one.
  *
  * <p>Either change of a node needs the leaf at the end of its chain, so a node has one writer.
  */
-public final class RebuildPlanner {
-  /** Exceeds the relative rounding error of the predicates of two balls. */
-  private static final double SLACK = 1e-9;
-
-  private record Ball(float[] center, double radius) {
-    static Ball of(Division.Balls balls, int index) {
-      int dimension = balls.centers().length / balls.centerCount();
-      return new Ball(
-          Arrays.copyOfRange(balls.centers(), index * dimension, (index + 1) * dimension),
-          balls.radii()[index]);
-    }
-
-    boolean intersects(Ball other) {
-      return Math.sqrt(Distance.computeSquaredDistance(center, other.center))
-          <= (1 + SLACK) * (radius + other.radius);
-    }
-  }
-
+public final class CollapsePlanner {
   private final long label;
   private final Long2ObjectMap<TreeNode> nodesById = new Long2ObjectOpenHashMap<>();
 
@@ -54,7 +36,7 @@ public final class RebuildPlanner {
 
   private final List<TreeNode> changes = new ArrayList<>();
 
-  private RebuildPlanner(List<TreeNode> pathNodes, long[] leafIds, long label) {
+  private CollapsePlanner(List<TreeNode> pathNodes, long[] leafIds, long label) {
     this.label = label;
     ownedIds = new LongOpenHashSet(leafIds);
     for (TreeNode node : pathNodes.reversed()) {
@@ -71,7 +53,7 @@ public final class RebuildPlanner {
    * @param pathNodes the cell's leaves and their ancestors, parents first
    */
   public static List<TreeNode> planCollapse(List<TreeNode> pathNodes, long[] leafIds, long label) {
-    RebuildPlanner planner = new RebuildPlanner(pathNodes, leafIds, label);
+    CollapsePlanner planner = new CollapsePlanner(pathNodes, leafIds, label);
     Deque<TreeNode> pending = new ArrayDeque<>(pathNodes.stream().limit(1).toList());
     while (!pending.isEmpty()) {
       planner
@@ -125,26 +107,20 @@ public final class RebuildPlanner {
    */
   private int[] countDroppable(List<TreeNode> chain) {
     int[] counts = new int[chain.size()];
-    List<Ball> laterForeignBalls = new ArrayList<>();
-    for (int index = chain.size() - 1; index >= 0; index--) {
+    for (int index = 0; index < chain.size(); index++) {
       TreeNode link = chain.get(index);
-      Division.Balls balls = (Division.Balls) requireNonNull(link.division());
-      int prefixLength = 0;
-      while (prefixLength < balls.centerCount()
-          && ownedIds.contains(link.firstChildId() + prefixLength)) {
-        prefixLength++;
-      }
-      for (int ball = prefixLength; ball < balls.centerCount(); ball++) {
-        if (!ownedIds.contains(link.firstChildId() + ball)) {
-          laterForeignBalls.add(Ball.of(balls, ball));
-        }
-      }
-      while (counts[index] < prefixLength
-          && laterForeignBalls.stream().noneMatch(Ball.of(balls, counts[index])::intersects)) {
+      while (counts[index] < link.getChildCount() - 1 && canDrop(link, counts[index])) {
         counts[index]++;
       }
     }
     return counts;
+  }
+
+  private boolean canDrop(TreeNode link, int ballIndex) {
+    return ownedIds.contains(link.firstChildId() + ballIndex)
+        && ownedIds.containsAll(
+            ChainBall.of(link, ballIndex)
+                .findSuccessors(id -> ownedIds.contains(id) ? null : nodesById.get(id)));
   }
 
   /** Returns the next version of {@code target}, with the remaining children of {@code source}. */

@@ -1,0 +1,89 @@
+package dev.coppice.server.handoff;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.CollapsePlanner;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellCommand.Reshape;
+import dev.coppice.server.cell.CellRegions;
+import dev.coppice.server.message.NodeMessage.LeaderRequest;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * The steps with which a cell's leader gathers leaves from other cells and removes their divisions.
+ * No callback runs after the leader has closed.
+ */
+record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSupplier isClosed) {
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** A donor that has not started its handoff after this many polls was busy. */
+  private static final int MAX_POLL_COUNT = 25;
+
+  /**
+   * Asks a donor for a handoff to this cell, and reports whether the cell's leaves then changed.
+   */
+  void requestLeaves(LeaderRequest request, Consumer<Boolean> onDone) {
+    long epoch = cell.getRegions().epoch();
+    call(request, _ -> waitForHandoff(epoch, MAX_POLL_COUNT, onDone));
+  }
+
+  /**
+   * Runs {@code next} once the cell's subtrees are collapsed. The last activation has proposed the
+   * same change, perhaps not yet committed; one of the two takes effect.
+   */
+  void collapse(Runnable next) {
+    CellRegions regions = cell.getRegions();
+    List<TreeNode> nodes =
+        CollapsePlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
+    if (nodes.isEmpty()) {
+      next.run();
+    } else {
+      // The regions may include an activation that some lease holder has not applied yet.
+      replica.whenReportable(() -> reshape(new Reshape(regions.epoch(), nodes, List.of()), next));
+    }
+  }
+
+  /** Proposes {@code command}, and runs {@code next} whether or not it takes effect. */
+  void reshape(Reshape command, Runnable next) {
+    runIfOpen(() -> replica.propose(command.encode(), _ -> runIfOpen(next)));
+  }
+
+  /** Calls the leader of another cell. The reply is an error if that does not answer. */
+  void call(LeaderRequest request, Consumer<Message> onReply) {
+    context
+        .caller()
+        .callLeader(
+            request.groupId(),
+            () -> request,
+            context.nanoTime() + CALL_TIMEOUT_NANOS,
+            outcome -> runIfOpen(() -> onReply.accept(outcome.reply())));
+  }
+
+  void runIfOpen(Runnable task) {
+    if (!isClosed.getAsBoolean()) {
+      task.run();
+    }
+  }
+
+  private void waitForHandoff(long startEpoch, int remainingPollCount, Consumer<Boolean> onDone) {
+    boolean hasChanged = cell.getRegions().epoch() != startEpoch;
+    if (cell.getIncoming() == null && (hasChanged || remainingPollCount <= 0)) {
+      // An activation is followed by a collapse, which must not pass for the next handoff.
+      collapse(() -> onDone.accept(hasChanged));
+    } else {
+      context
+          .scheduler()
+          .schedule(
+              POLL_INTERVAL_NANOS,
+              () -> runIfOpen(() -> waitForHandoff(startEpoch, remainingPollCount - 1, onDone)));
+    }
+  }
+}
