@@ -5,6 +5,7 @@ import static dev.coppice.index.kernel.ScoreKernels.INTS;
 import static dev.coppice.index.kernel.ScoreKernels.LANES;
 import static dev.coppice.index.kernel.ScoreKernels.SHORTS;
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
@@ -25,6 +26,25 @@ public final class ShortCodeKernel {
   private static final long BLOCK_BYTES = (1 + FEATURE_WORD_COUNT) * WORD_BYTES;
 
   private ShortCodeKernel() {}
+
+  /**
+   * Reads each cache line of {@code blocks[0..blockCount)}, since Java has no prefetch instruction.
+   * The caller must store the result, or the compiler removes the reads.
+   */
+  public static int prefetchBlocks(CheckedChunks stage, int[] blocks, int blockCount) {
+    MemorySegment codes = stage.data;
+    int sum = 0;
+    for (int position = 0; position < blockCount; position++) {
+      long start = blocks[position] * BLOCK_BYTES;
+      sum +=
+          codes.get(JAVA_BYTE, start)
+              + codes.get(JAVA_BYTE, start + WORD_BYTES)
+              + codes.get(JAVA_BYTE, start + 2 * WORD_BYTES)
+              + codes.get(JAVA_BYTE, start + 3 * WORD_BYTES)
+              + codes.get(JAVA_BYTE, start + 4 * WORD_BYTES);
+    }
+    return sum;
+  }
 
   /**
    * Does as {@link ScoreKernels#scoreBlocks} for {@code blocks[0..blockCount)}.

@@ -23,6 +23,7 @@ public final class RowScorer {
   private static final int USABLE_SCORE_RANGE = 65_500;
 
   private final PartQuery query;
+  private final BlockPrefetcher prefetcher;
   private final double[] realWeights;
   private final IntegerWeights[] weights = new IntegerWeights[Codebook.MAX_STAGE_COUNT];
   private final IntegerWeights fractionWeights;
@@ -49,7 +50,8 @@ public final class RowScorer {
   private double expectedSlack;
 
   /** Creates the buffers for queries of one dimension. */
-  public RowScorer(int dimension, PartQuery query) {
+  public RowScorer(int dimension, PartQuery query, BlockPrefetcher prefetcher) {
+    this.prefetcher = prefetcher;
     this.query = query;
     realWeights = new double[dimension + 1];
     Arrays.setAll(weights, _ -> new IntegerWeights(dimension + 1));
@@ -178,6 +180,9 @@ public final class RowScorer {
     for (int stage = 0; stage < model.codebook().stages().length && count > 0; stage++) {
       if (stage == preparedStageCount) {
         prepareStage(model);
+      }
+      if (model.codebook().stages()[stage].layout().isShort()) {
+        prefetcher.loadBlocks(stage, codes[stage], blocks, count);
       }
       boolean isIntact =
           fractionShift == 0

@@ -13,7 +13,9 @@ public final class SortKeys {
     return (int) key;
   }
 
-  /** Reorders the distinct {@code keys[from..to)} so that the smallest precede {@code split}. */
+  /**
+   * Reorders the distinct {@code keys[from..to)} so that the smallest values precede {@code split}.
+   */
   public static void partitionAt(long[] keys, int from, int to, int split) {
     int low = from;
     int high = to;
