@@ -38,11 +38,7 @@ costs a node about as much as answering it in a batch, so the three voters had n
 
 The changes of one row were not separated.
 
-**Not solved.** At 1,001 nodes and 2,000 clients, one hot cell was never relieved. The planner ordered replicas eleven times in
-15 s, the cell stayed at 12 to 16, and its replicas received 8,000 to 14,000 queries/s each, several times the demand. That
-suggests attempts that bypass the throttle: free hedges to silent nodes, scans from other coordinators, or a backlog in
-the sockets. It was not diagnosed. The next steps are to count attempts per query under this load, and to give Raft and copy
-traffic priority over reading client connections.
+At 1,001 nodes and 2,000 clients, one hot cell was still never relieved; see `journal/overload.md`.
 
 ## The map of a new client
 

@@ -59,10 +59,13 @@ final class SeedConnector {
     } else if (rejection != null) {
       future.completeExceptionally(rejection.toException());
     } else if (scheduler.nanoTime() >= deadlineNanos) {
-      String cause = reply instanceof ErrorReply error ? ": " + error.message() : "";
+      String cause =
+          reply instanceof ErrorReply error
+              ? error.message()
+              : "the last one tried refused the connection or sent no reply";
       future.completeExceptionally(
           new CoppiceException(
-              ErrorCode.UNAVAILABLE, "no node of seeds=" + seeds + " is serving" + cause));
+              ErrorCode.UNAVAILABLE, "no node of seeds=" + seeds + " is serving: " + cause));
     } else {
       scheduler.schedule(attemptCount % seeds.size() == 0 ? RETRY_DELAY_NANOS : 0, this::attempt);
     }

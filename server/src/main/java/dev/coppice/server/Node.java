@@ -40,12 +40,16 @@ import dev.coppice.server.storage.Disk;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A storage node without threads or sockets of its own. It starts in steps: replay the WAL, join a
  * cluster, check the disk against the peers, recover the replicas, serve.
  */
 public final class Node {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
   /** Exists on a disk whose earlier contents were set aside. Such a node never founds a cluster. */
   private static final String REJOIN_MARKER = "rejoin";
 
@@ -138,6 +142,10 @@ public final class Node {
   }
 
   private void recover(ClusterMap map) {
+    LOGGER.info("The cluster's settings are {}", map.getSettings());
+    if (map.getSettings().isLeaseEnabled() && !config.settings().isLeaseEnabled()) {
+      LOGGER.warn("--no-leases has no effect, because the cluster was created with leases");
+    }
     map.setLocalNode(self);
     var synchronizer = new MapSynchronizer(rpc, map, config.seeds());
     var newContext =

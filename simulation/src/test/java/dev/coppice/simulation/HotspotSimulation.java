@@ -34,7 +34,7 @@ import org.HdrHistogram.Histogram;
  * and saves events. {@code main COST_FACTOR SEED} prints one line per second.
  */
 final class HotspotSimulation {
-  private static final int NODE_COUNT = 128;
+  private static final int SERVER_COUNT = 128;
   private static final int FULL_CLIENT_COUNT = 2000;
   private static final double HOT_QUERIES_PER_CLIENT = 50;
   private static final double HOT_WRITES_PER_CLIENT = 2.5;
@@ -75,7 +75,7 @@ final class HotspotSimulation {
         new Environment(
             createParameters(), events, new SimulatedNetwork(events), new Coverage(), _ -> {});
     List<String> seeds = List.of("server0:1", "server1:1", "server2:1");
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < SERVER_COUNT; index++) {
       startNode(environment, "server" + index + ":1", seeds);
     }
     events.runFor(SECONDS.toNanos(15));
@@ -151,7 +151,7 @@ final class HotspotSimulation {
   private static RunParameters createParameters() {
     NodeTuning defaults = NodeTuning.createDefault();
     return new RunParameters(
-        NODE_COUNT,
+        SERVER_COUNT,
         0,
         CLUSTER_COUNT * CLUSTER_SIZE,
         VectorDistribution.DRIFTING,

@@ -50,33 +50,10 @@ final class QueryExecution {
   private static final double MAX_CLOCK_RATE_RATIO = 1.05;
 
   /**
-   * Each wave costs a round trip, so up to this many cells are scanned at once. A query that needs
-   * more, even after a probing wave, is <em>wide</em>. Its scans have a low priority.
-   */
-  private static final int MAX_NARROW_CELL_COUNT = 32;
-
-  /** The nearest few cells usually give a radius that excludes most of the others. */
-  private static final int PROBE_CELL_COUNT = 4;
-
-  /**
-   * With more nodes than this, a wide query costs a message per cell. Such queries share few home
-   * cells, so the client takes them to a random node.
-   */
-  private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 32;
-
-  private static final int LARGE_CLUSTER_WINDOW_SIZE = 16;
-  private static final int SMALL_CLUSTER_WINDOW_SIZE = 256;
-
-  /**
    * A result that will be partial anyway stops growing after this many scans. Otherwise every query
    * of an unavailable cell, which has no neighbor elsewhere, would scan the whole cluster.
    */
-  private static final int MAX_PARTIAL_SCAN_COUNT = MAX_NARROW_CELL_COUNT;
-
-  /**
-   * A smaller wave prefers local replicas: its messages would cost more than shared passes save.
-   */
-  private static final int MIN_AFFINITY_WAVE_SIZE = 4;
+  private static final int MAX_PARTIAL_SCAN_COUNT = WavePlanner.MAX_NARROW_CELL_COUNT;
 
   /** Queues a scan on a local replica that holds a read lease, or returns false. */
   interface LocalScanner {
@@ -93,10 +70,8 @@ final class QueryExecution {
   private final long slackNanos;
   private final NeighborMerger neighbors;
   private final LeafCoverage coverage;
+  private final WavePlanner waves;
   private long homeLabel;
-  private @Nullable ScanWindow window;
-  private boolean hasProbed;
-  private boolean isWide;
   private int inFlightCount;
   private int staleRoundCount;
   private int pendingSyncCount;
@@ -127,6 +102,7 @@ final class QueryExecution {
     startBallChangeCount = context.map().getTree().getBallChangeCount();
     neighbors = new NeighborMerger(message.k());
     coverage = new LeafCoverage(context.map(), message.vector());
+    waves = new WavePlanner(context.map(), neighbors, this::scanCell);
   }
 
   static void start(
@@ -182,9 +158,9 @@ final class QueryExecution {
         message.k(),
         neighbors.getSquaredRadius(),
         (long) ((nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO)
-            + (isWide ? Math.max(slackNanos, WIDE_SLACK_NANOS) : slackNanos),
+            + (waves.isWide() ? Math.max(slackNanos, WIDE_SLACK_NANOS) : slackNanos),
         deadlineNanos - nowNanos,
-        isWide);
+        waves.isWide());
   }
 
   private void finishRead(CellRead read, Message outcome, @Nullable String address) {
@@ -206,11 +182,11 @@ final class QueryExecution {
       reply.departures().forEach(coverage::recordDeparture);
     } else if (outcome instanceof ErrorReply error) {
       read.failure = error;
-      window = null;
+      waves.cancelWave();
     } else {
       recordRedirect(read);
     }
-    fillWindow();
+    waves.continueWave(inFlightCount);
     // Finishing early matters only when a last slow cell may no longer be needed.
     if (inFlightCount <= 2) {
       advance();
@@ -255,8 +231,10 @@ final class QueryExecution {
     }
     if (labelsToScan.isEmpty() || context.nanoTime() >= deadlineNanos) {
       finish(neededCells);
-    } else if (!repairRoutes(labelsToScan)) {
-      scanWave(labelsToScan, neededCells);
+    } else if (!repairRoutes(labelsToScan)
+        && !waves.tryStartWave(labelsToScan, neededCells, inFlightCount, message.isWide())) {
+      isDone = true;
+      onReply.accept(new WideQueryReply());
     }
   }
 
@@ -300,48 +278,6 @@ final class QueryExecution {
   private void resume() {
     isWaiting = false;
     advance();
-  }
-
-  private void scanWave(LongList labels, Long2DoubleMap lowerBounds) {
-    int count = labels.size();
-    if (!hasProbed && (count > MAX_NARROW_CELL_COUNT || neighbors.isIncomplete())) {
-      hasProbed = true;
-      count = Math.min(count, PROBE_CELL_COUNT);
-    }
-    if (count <= MAX_NARROW_CELL_COUNT) {
-      ReplicaPreference preference =
-          count >= MIN_AFFINITY_WAVE_SIZE
-              ? ReplicaPreference.CACHE_AFFINITY
-              : ReplicaPreference.LEAST_LOADED;
-      labels.subList(0, count).forEach((long label) -> scanCell(label, preference));
-    } else if (isClusterLarge() && !message.isWide()) {
-      isDone = true;
-      onReply.accept(new WideQueryReply());
-    } else {
-      isWide = true;
-      var newWindow = new ScanWindow();
-      labels.forEach((long label) -> newWindow.add(label, lowerBounds.get(label)));
-      window = newWindow;
-      fillWindow();
-    }
-  }
-
-  /** Without a radius the window is small, because each scan would read its whole cell. */
-  private void fillWindow() {
-    if (window != null) {
-      int size =
-          isClusterLarge() || neighbors.isIncomplete()
-              ? LARGE_CLUSTER_WINDOW_SIZE
-              : SMALL_CLUSTER_WINDOW_SIZE;
-      window.startScans(
-          size - inFlightCount,
-          neighbors.getSquaredRadius(),
-          label -> scanCell(label, ReplicaPreference.CACHE_AFFINITY));
-    }
-  }
-
-  private boolean isClusterLarge() {
-    return context.map().getNodes().size() > MAX_SMALL_CLUSTER_NODE_COUNT;
   }
 
   private void scanCell(long label, ReplicaPreference preference) {
