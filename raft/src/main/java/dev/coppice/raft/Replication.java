@@ -81,10 +81,14 @@ final class Replication {
             ? learnerCount * replica.options.intervalPerLearnerNanos()
             : 0;
     for (Progress progress : progressByMemberId.values()) {
-      progress.poll(
-          nowNanos,
-          configuration.isVoter(progress.memberId) ? 0 : learnerIntervalNanos,
-          leases.isHolder(progress.memberId, nowNanos));
+      boolean isVoter = configuration.isVoter(progress.memberId);
+      // The first message creates a learner, which nothing would remove if its addition were lost.
+      if (isVoter || replica.getCommittedConfiguration().contains(progress.memberId)) {
+        progress.poll(
+            nowNanos,
+            isVoter ? 0 : learnerIntervalNanos,
+            leases.isHolder(progress.memberId, nowNanos));
+      }
     }
   }
 

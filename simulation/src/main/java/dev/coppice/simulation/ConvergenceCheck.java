@@ -79,12 +79,16 @@ final class ConvergenceCheck {
           pendingReadCount--;
           if (isCurrent) {
             checkPoints(machine, replica);
+          } else if (!replica.isClosed()) {
+            throw new AssertionError(describe(machine, replica) + " cannot read");
           }
         });
   }
 
   private void checkPoints(SimulatedMachine machine, Replica replica) {
-    // The node's map may already hold a refinement that this replica has not applied.
+    // The node's map may already hold a refinement that this replica has not applied, so it only
+    // shows which points the replica must hold. The cell's own paths also show which it must not.
+    RoutingTree nodeTree = machine.getNode().getContext().map().getTree();
     var tree = new RoutingTree(environment.parameters().settings().dimension());
     if (replica.getMachine() instanceof Cell cell) {
       tree.merge(cell.getRegions().pathNodes());
@@ -95,6 +99,7 @@ final class ConvergenceCheck {
       boolean isExpected =
           replica.getMachine() instanceof Cell cell
               ? cell.getRegions().owns(tree.findLeaf(point.getValue()).id())
+                  || cell.getRegions().owns(nodeTree.findLeaf(point.getValue()).id())
               : workload.getShardGroupId(point.getKey()) == replica.getGroupId();
       Row row = store.find(point.getKey());
       float[] vector = row == null ? null : row.vector();
@@ -129,9 +134,6 @@ final class ConvergenceCheck {
     var ownersByLeafId = new TreeMap<Long, Long>();
     for (SimulatedMachine machine : cluster.getMachines()) {
       for (Replica replica : machine.getReplicas()) {
-        if (isNeverAdded(machine, replica, placements)) {
-          continue;
-        }
         String defect = findReplicaDefect(machine, replica, placements, ownersByLeafId);
         if (defect != null) {
           return describe(machine, replica) + " " + defect;
@@ -151,16 +153,6 @@ final class ConvergenceCheck {
       }
     }
     return findTreeDefect(ownersByLeafId);
-  }
-
-  /**
-   * Returns whether the entry that added this learner was lost with its leader. Such a replica
-   * never serves, and stays until the group's next membership change.
-   */
-  private static boolean isNeverAdded(
-      SimulatedMachine machine, Replica replica, Map<Long, Placement> placements) {
-    Placement placement = placements.get(replica.getGroupId());
-    return placement != null && !placement.hasNode(machine.getNodeId()) && !replica.isServing();
   }
 
   private int getExpectedVoterCount(long groupId) {

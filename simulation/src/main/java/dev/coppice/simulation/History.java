@@ -2,9 +2,12 @@ package dev.coppice.simulation;
 
 import dev.coppice.bench.history.HistoryChecker;
 import dev.coppice.bench.history.HistoryEvent;
+import dev.coppice.bench.history.HistoryEvent.Get;
+import dev.coppice.bench.history.HistoryEvent.Search;
 import dev.coppice.bench.history.HistoryEvent.WriteRequest;
 import dev.coppice.bench.history.HistoryReport;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** What the clients sent and received, on the global virtual clock. */
@@ -28,6 +31,35 @@ final class History {
             write.ids(),
             new long[0],
             write.error()));
+  }
+
+  /** Bounds the latency of each request, except writes that queued with another to the same id. */
+  void checkLatency(long maxLatencyNanos) {
+    for (HistoryEvent event : events) {
+      boolean isSlow =
+          switch (event) {
+            case Search search -> search.endNanos() - search.startNanos() > maxLatencyNanos;
+            case Get get -> get.endNanos() - get.startNanos() > maxLatencyNanos;
+            case WriteRequest write ->
+                write.endNanos() - write.startNanos() > maxLatencyNanos && !isContended(write);
+            default -> false;
+          };
+      if (isSlow) {
+        throw new AssertionError("%s exceeds maxLatencyNanos=%d".formatted(event, maxLatencyNanos));
+      }
+    }
+  }
+
+  private boolean isContended(WriteRequest write) {
+    return events.stream()
+        .anyMatch(
+            event ->
+                event instanceof WriteRequest other
+                    && !other.equals(write)
+                    && other.startNanos() < write.endNanos()
+                    && write.startNanos() < other.endNanos()
+                    && Arrays.stream(other.ids())
+                        .anyMatch(id -> Arrays.stream(write.ids()).anyMatch(each -> each == id)));
   }
 
   /**

@@ -168,8 +168,7 @@ final class RebalancingScripts {
     for (int round = 0; splitLabels.size() < BURST_SPLIT_COUNT && round < 2000; round++) {
       long durationNanos = MILLISECONDS.toNanos(50);
       simulation.faults.addRule(
-          (_, destination, type) ->
-              destination.equals(slowAddress) && type.equals("RaftBatch") ? 2 * durationNanos : 0,
+          (_, destination, _) -> destination.equals(slowAddress) ? 2 * durationNanos : 0,
           durationNanos);
       simulation.operator.sendOrder(Order.SPLIT);
       simulation.events.runFor(durationNanos);

@@ -55,10 +55,7 @@ enum Scenario {
   enum Requirement {
     /** No request may fail, except those whose failure the script has taken. */
     AVAILABILITY,
-    /**
-     * No node fails, so no query may wait for a timeout. Writes may queue behind those to their
-     * ids.
-     */
+    /** No node fails, so no request may wait for a timeout. */
     LOW_LATENCY,
     /** The planner issues no random operations. */
     NO_PLANNER_CHURN,

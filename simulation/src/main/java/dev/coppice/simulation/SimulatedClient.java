@@ -27,7 +27,6 @@ final class SimulatedClient {
   private final SimulatedProcess process;
   private CompletableFuture<ClientCore> core = new CompletableFuture<>();
   private int pendingCount;
-  private long maxSearchLatencyNanos;
   private @Nullable String firstFailure;
 
   /**
@@ -62,10 +61,6 @@ final class SimulatedClient {
 
   SimulatedProcess getProcess() {
     return process;
-  }
-
-  long getMaxSearchLatencyNanos() {
-    return maxSearchLatencyNanos;
   }
 
   boolean isIdle() {
@@ -122,8 +117,6 @@ final class SimulatedClient {
           if (result instanceof SearchResult.Partial partial) {
             recordFailure(startNanos, "partial result, missingCells=" + partial.missingCells());
           }
-          maxSearchLatencyNanos =
-              Math.max(maxSearchLatencyNanos, events.getNowNanos() - startNanos);
           history.add(Search.create(startNanos, events.getNowNanos(), query, result));
           onDone.accept(result);
         });
@@ -137,7 +130,6 @@ final class SimulatedClient {
     BiConsumer<T, @Nullable Throwable> complete =
         (result, failure) -> {
           pendingCount--;
-
           if (failure instanceof CoppiceException) {
             coverage.increment("client_requests_failed");
             recordFailure(startNanos, failure.toString());

@@ -14,7 +14,7 @@ final class Simulation {
   private static final long RECOVERY_NANOS = SECONDS.toNanos(15);
 
   /** Below the 3 s after which a query stops waiting for a cell. */
-  private static final long MAX_SEARCH_LATENCY_NANOS = MILLISECONDS.toNanos(2900);
+  private static final long MAX_LATENCY_NANOS = MILLISECONDS.toNanos(2900);
 
   private static final DurationRange FOUNDING_DELAY = new DurationRange(1, 300);
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
@@ -89,10 +89,8 @@ final class Simulation {
       workload.requireSuccess("although every group had a majority");
     }
     workload.takeFailure();
-    if (scenario.has(Scenario.Requirement.LOW_LATENCY)
-        && workload.getMaxSearchLatencyNanos() > MAX_SEARCH_LATENCY_NANOS) {
-      throw new AssertionError(
-          "without a failed node, a query had latencyNanos=" + workload.getMaxSearchLatencyNanos());
+    if (scenario.has(Scenario.Requirement.LOW_LATENCY)) {
+      workload.getHistory().checkLatency(MAX_LATENCY_NANOS);
     }
   }
 

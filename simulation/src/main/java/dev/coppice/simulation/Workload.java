@@ -202,13 +202,6 @@ final class Workload {
     }
   }
 
-  long getMaxSearchLatencyNanos() {
-    return clients.stream()
-        .mapToLong(SimulatedClient::getMaxSearchLatencyNanos)
-        .max()
-        .orElseThrow();
-  }
-
   private void scheduleBurst(DurationRange interval) {
     events.schedule(
         events.draw(interval),
