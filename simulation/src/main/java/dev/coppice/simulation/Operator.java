@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
@@ -28,7 +29,8 @@ final class Operator {
     MOVE,
     TRANSFER_LEADER,
     ADD_READ_REPLICA,
-    REPAIR_FAN_OUT
+    REPAIR_FAN_OUT,
+    REBUILD_SUBTREE
   }
 
   private static final int CELL_VOTER_COUNT = 3;
@@ -94,7 +96,7 @@ final class Operator {
   /** Sends {@code order} to the group's leader. Does nothing if the order is impossible now. */
   void sendOrder(Order order, Placement placement) {
     SimulatedMachine leader = cluster.findLeader(placement.groupId());
-    Operation operation = leader == null ? null : createOperation(order, placement);
+    Operation operation = leader == null ? null : createOperation(order, placement, leader);
     if (leader != null && operation != null) {
       environment.trace(
           order + " " + Ids.formatGroup(placement.groupId()) + " leader=" + leader.getAddress());
@@ -113,7 +115,8 @@ final class Operator {
         });
   }
 
-  private @Nullable Operation createOperation(Order order, Placement placement) {
+  private @Nullable Operation createOperation(
+      Order order, Placement placement, SimulatedMachine leader) {
     long groupId = placement.groupId();
     long[] voters = placement.voterNodeIds();
     long[] learners = placement.learnerNodeIds();
@@ -159,6 +162,18 @@ final class Operator {
         yield unusedNodeId == 0 ? null : new Operation.Reconfigure(groupId, voters, newLearners, 0);
       }
       case REPAIR_FAN_OUT -> new Operation.RepairFanOut(groupId);
+      case REBUILD_SUBTREE ->
+          new Operation.RebuildSubtree(groupId, chooseInnerNodeId(leader), true);
     };
+  }
+
+  /** Returns an inner node of the leader's routing tree, or the root if there is none. */
+  private long chooseInnerNodeId(SimulatedMachine leader) {
+    List<Long> ids =
+        leader.getNode().getContext().map().getTree().getNodes().stream()
+            .filter(node -> !node.isLeaf())
+            .map(TreeNode::id)
+            .toList();
+    return ids.isEmpty() ? TreeNode.ROOT_ID : events.choose(ids);
   }
 }

@@ -79,7 +79,8 @@ final class RebalancingScripts {
           }
         });
     simulation.workload.start(LONG_INTERVAL);
-    simulation.operator.start(List.of(Order.SPLIT, Order.MERGE, Order.MOVE), SHORT_INTERVAL);
+    simulation.operator.start(
+        List.of(Order.SPLIT, Order.MERGE, Order.MOVE, Order.REBUILD_SUBTREE), SHORT_INTERVAL);
     events.runFor(SECONDS.toNanos(2));
   }
 
@@ -111,7 +112,8 @@ final class RebalancingScripts {
     EventQueue events = simulation.events;
     simulation.workload.start(SHORT_INTERVAL);
     simulation.operator.start(
-        List.of(Order.SPLIT, Order.MERGE, Order.REPAIR_FAN_OUT), SHORT_INTERVAL);
+        List.of(Order.SPLIT, Order.MERGE, Order.REPAIR_FAN_OUT, Order.REBUILD_SUBTREE),
+        SHORT_INTERVAL);
     for (int round = 0; round < 8; round++) {
       simulation.workload.upsertAll();
       if (events.getRandom().nextInt(3) == 0) {

@@ -17,6 +17,10 @@ enum Step {
   MERGE_ACTIVATED(Order.MERGE),
   REBUILD_PROPOSED(Order.MERGE),
   REBUILD_APPLIED(Order.MERGE),
+  /** The collector of a subtree rebuild has stopped asking for leaves. */
+  SUBTREE_COLLECTED(Order.REBUILD_SUBTREE),
+  /** It has applied the plan for the cells that it splits into. */
+  SUBTREE_PLANNED(Order.REBUILD_SUBTREE),
   /** The first replica of a new cell, or the empty replica at the destination of a move. */
   REPLICA_CREATED(Order.MOVE),
   LEARNER_ADDED(Order.MOVE),

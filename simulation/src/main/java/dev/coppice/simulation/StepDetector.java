@@ -28,18 +28,21 @@ final class StepDetector {
       int learnerCount,
       long epoch,
       int leafCount,
+      int plannedCellCount,
       @Nullable OutgoingHandoff outgoing,
       Cell.@Nullable IncomingHandoff incoming) {}
 
   private final Node node;
   private final Map<Replica, ReplicaState> states = new LinkedHashMap<>();
   private long rebuildCount;
+  private long collectionCount;
   private long lastRecipientLabel;
 
   StepDetector(Node node) {
     this.node = node;
     node.getReplicas().forEach(replica -> states.put(replica, readState(replica)));
     rebuildCount = readRebuildCount();
+    collectionCount = readCollectionCount();
   }
 
   /** Returns the steps since the previous call. */
@@ -57,6 +60,10 @@ final class StepDetector {
     if (readRebuildCount() > rebuildCount) {
       rebuildCount = readRebuildCount();
       occurrences.add(new Occurrence(Step.REBUILD_PROPOSED, lastRecipientLabel));
+    }
+    if (readCollectionCount() > collectionCount) {
+      collectionCount = readCollectionCount();
+      occurrences.add(new Occurrence(Step.SUBTREE_COLLECTED, lastRecipientLabel));
     }
     if (states.size() > replicas.size()) {
       states.keySet().stream()
@@ -121,7 +128,7 @@ final class StepDetector {
       return null;
     }
     if (previous.incoming() == null) {
-      return Step.REBUILD_APPLIED;
+      return state.plannedCellCount() > 1 ? Step.SUBTREE_PLANNED : Step.REBUILD_APPLIED;
     }
     return isMerge ? Step.MERGE_ACTIVATED : Step.SPLIT_ACTIVATED;
   }
@@ -136,8 +143,13 @@ final class StepDetector {
         placement == null ? 0 : placement.learnerNodeIds().length,
         cell == null ? 0 : cell.getRegions().epoch(),
         cell == null ? 0 : cell.getRegions().leafIds().length,
+        cell == null ? 0 : cell.getRegions().plannedGroups().size(),
         cell == null ? null : cell.getOutgoing(),
         cell == null ? null : cell.getIncoming());
+  }
+
+  private long readCollectionCount() {
+    return node.getContext().counters().get(Counter.SUBTREE_COLLECTIONS);
   }
 
   private long readRebuildCount() {

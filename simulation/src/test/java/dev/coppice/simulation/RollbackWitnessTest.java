@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,6 +176,36 @@ final class RollbackWitnessTest {
     simulation.events.runFor(SECONDS.toNanos(30));
     simulation.faults.inject(Fault.KILL, witness, SECONDS.toNanos(600));
     assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(33))).isTrue();
+  }
+
+  /** The case that the guarantees exclude: nothing tells the snapshot from a restart. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void witnessThatReturnsTooLateHaltsTheDivergedGroupsAndKeepsRunning(int seed) {
+    startCluster(seed);
+    ReplicaScripts.Voters voters = ReplicaScripts.writeWhileVoterLags(simulation);
+    simulation.faults.inject(Fault.PAUSE, voters.witness(), SECONDS.toNanos(8));
+    simulation.faults.inject(Fault.OLD_SNAPSHOT, voters.target(), DOWNTIME_NANOS);
+    simulation.events.runFor(SECONDS.toNanos(15));
+    List<Long> haltedGroupIds = getHaltedGroupIds(voters.witness());
+    assertThat(haltedGroupIds).isNotEmpty();
+    assertThat(getHaltedGroupIds(voters.lagging())).isEqualTo(haltedGroupIds);
+
+    simulation.faults.inject(Fault.CLUSTER_POWER_LOSS, voters.witness(), DOWNTIME_NANOS);
+    simulation.events.runFor(SECONDS.toNanos(5));
+    assertThat(getHaltedGroupIds(voters.witness())).isEqualTo(haltedGroupIds);
+    simulation.workload.takeFailure();
+    simulation.workload.readAll();
+    assertThat(simulation.workload.takeFailure()).containsAnyOf("partial result", "is unavailable");
+    simulation.workload.getHistory().check(simulation.environment.coverage());
+  }
+
+  private static List<Long> getHaltedGroupIds(SimulatedMachine machine) {
+    return machine.getReplicas().stream()
+        .filter(Replica::isHalted)
+        .map(Replica::getGroupId)
+        .sorted()
+        .toList();
   }
 
   /** Uses the first seed from {@code 100 * seed} on that gives three nodes. */
