@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 
 /** Configuration changes in a simulated group. */
 final class MembershipTest {
-
   @Test
   void twoOfFourVotersDoNotCommit() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 4, 1);
@@ -98,6 +97,19 @@ final class MembershipTest {
     group.getMember(1).restart();
     group.writeUntilReported(1, 2, 3);
     assertThat(group.getNode(4).hasReadLease()).isFalse();
+  }
+
+  @Test
+  void learnerIsNotContactedBeforeItsAdditionIsCommitted() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    RaftNode learner = group.addMember(PersistentState.createEmpty()).node;
+    group.partition(2, 3);
+    proposeConfiguration(group, new long[] {1, 2, 3}, new long[] {4});
+    group.scheduler.runFor(200 * MILLISECOND);
+    assertThat(learner.getTerm()).isZero();
+    group.network.healLinks();
+    group.waitUntilIdle();
+    assertThat(learner.getAppliedConfiguration().isLearner(4)).isTrue();
   }
 
   private static void proposeConfiguration(SimulatedGroup group, long[] voters, long[] learners) {

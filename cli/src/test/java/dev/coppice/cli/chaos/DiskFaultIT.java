@@ -3,18 +3,31 @@ package dev.coppice.cli.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.bench.history.HistoryEvent.Export;
+import dev.coppice.bench.history.HistoryEvent.FailedRead;
 import dev.coppice.bench.history.HistoryEvent.Search;
 import dev.coppice.cli.chaos.FaultInjector.Repair;
 import dev.coppice.cli.cluster.LocalNode;
 import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.server.persistence.WalRecord;
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.persistence.WalRecord.ReplicaRemoval;
+import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.server.runtime.ThreadWorkers;
+import dev.coppice.server.storage.FileDisk;
+import dev.coppice.server.storage.WriteAheadLog;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,6 +84,46 @@ class DiskFaultIT {
     injectAndRecover(FaultKind.OLD_DISK);
     assertThat(getStats().nodeId()).isNotEqualTo(nodeId);
     assertServesWithoutAnotherNode();
+  }
+
+  /** As its old self, the node would elect the lagging one, which lacks the last writes. */
+  @Test
+  void oldCopyWaitsForItsOnlyWitness() throws Exception {
+    long nodeId = getStats().nodeId();
+    Repair restartLaggingNode = fixture.injector.startFault(FaultKind.KILL, List.of(1));
+    Path copy = copyDamagedDirectory();
+    assertServes();
+    damagedNode.kill();
+    Repair resumeWitness = fixture.injector.startFault(FaultKind.PAUSE, List.of(2));
+    try {
+      PathUtils.deleteDirectory(damagedNode.getDataDirectory());
+      Files.move(copy, damagedNode.getDataDirectory());
+      fixture.cluster.startNode(0);
+      restartLaggingNode.run();
+      awaitReady(fixture.cluster.getNode(1));
+      assertThat(fixture.recorder.search(Query.create(new float[DIMENSION], 2 * POINT_COUNT)))
+          .isInstanceOf(FailedRead.class);
+      assertThat(isReady(damagedNode)).isFalse();
+    } finally {
+      resumeWitness.run();
+    }
+    fixture.awaitStableStatus(_ -> true);
+    assertThat(getStats().nodeId()).isNotEqualTo(nodeId);
+    assertServesWithoutAnotherNode();
+  }
+
+  @Test
+  void killedNodeServesAgainWhileAnotherIsPaused() throws Exception {
+    damagedNode.kill();
+    Repair resume = fixture.injector.startFault(FaultKind.PAUSE, List.of(1));
+    try {
+      fixture.cluster.startNode(0);
+      awaitReady(damagedNode);
+      assertThat(fixture.recorder.exportPoints()).isInstanceOf(Export.class);
+    } finally {
+      resume.run();
+    }
+    fixture.awaitStableStatus(_ -> true);
   }
 
   @Test
@@ -160,13 +213,63 @@ class DiskFaultIT {
 
   /**
    * A replica that caught up from the log has no segment at first, and a restart reads one only if
-   * a checkpoint names it, which happens 2 s after the flush.
+   * a checkpoint names it.
    */
   private static void awaitCheckpointedSegment() throws Exception {
-    while (DiskDamage.listStoreFiles(damagedNode.getDataDirectory(), ".seg").isEmpty()) {
+    while (true) {
+      Path copy = copyDamagedDirectory();
+      boolean hasSegment = hasCheckpointedSegment(copy);
+      PathUtils.deleteDirectory(copy);
+      if (hasSegment) {
+        return;
+      }
+      Thread.sleep(500);
+    }
+  }
+
+  private static boolean hasCheckpointedSegment(Path dataDirectory) {
+    var fileCounts = new HashMap<Long, Integer>();
+    try (var disk = new FileDisk(dataDirectory);
+        var loop = new EventLoop("recovery", Throwable::printStackTrace);
+        var workers = new ThreadWorkers(loop)) {
+      WriteAheadLog.open(
+          disk,
+          loop,
+          workers,
+          NodeTuning.createDefault().walFileBytes(),
+          walRecord -> {
+            switch (RecordCodec.of(WalRecord.class).decode(walRecord.payload())) {
+              case ReplicaCheckpoint checkpoint ->
+                  fileCounts.put(checkpoint.groupId(), checkpoint.image().getFileIds().length);
+              case ReplicaRemoval removal -> fileCounts.remove(removal.groupId());
+              default -> {}
+            }
+          });
+    }
+    return fileCounts.values().stream().anyMatch(count -> count > 0);
+  }
+
+  private static Path copyDamagedDirectory() throws Exception {
+    Path copy = directory.resolve("copy");
+    damagedNode.pause();
+    PathUtils.copyDirectory(damagedNode.getDataDirectory(), copy);
+    damagedNode.resume();
+    return copy;
+  }
+
+  private static void awaitReady(LocalNode node) throws InterruptedException {
+    while (!isReady(node)) {
       Thread.sleep(100);
     }
-    Thread.sleep(5000);
+  }
+
+  private static boolean isReady(LocalNode node) {
+    return fixture
+        .recorder
+        .client()
+        .getNodeStatsAsync(node.getAddress())
+        .handle((_, failure) -> failure == null)
+        .join();
   }
 
   private static NodeStats getStats() {
