@@ -13,8 +13,8 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
 /**
- * Performance hints that the JDK does not offer. They do nothing on other systems, and a hint that
- * the kernel declines is ignored.
+ * A clock and performance hints that the JDK does not offer. The hints do nothing on other systems,
+ * and one that the kernel declines is ignored.
  */
 public final class Linux {
   static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
@@ -26,6 +26,11 @@ public final class Linux {
   private static final int MADV_HUGEPAGE = 14;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int O_RDONLY = 0;
+  private static final int CLOCK_BOOTTIME = 7;
+
+  /** Seconds and nanoseconds. It is reused because a node reads the clock many times per query. */
+  private static final ThreadLocal<MemorySegment> TIMESPEC =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
 
   /** A holder class, so that the functions are linked only on Linux. */
   private static final class Libc {
@@ -35,16 +40,46 @@ public final class Linux {
     static final MethodHandle POSIX_FADVISE =
         link("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     static final MethodHandle CLOSE = link("close", JAVA_INT);
+    static final MethodHandle CLOCK_GETTIME =
+        link(
+            "clock_gettime",
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
+            Linker.Option.critical(/* allowHeapAccess= */ false));
+
+    private static MethodHandle link(String name, MemoryLayout... parameters) {
+      return link(name, FunctionDescriptor.of(JAVA_INT, parameters));
+    }
 
     @SuppressWarnings("restricted") // The launcher passes --enable-native-access.
-    private static MethodHandle link(String name, MemoryLayout... parameters) {
+    private static MethodHandle link(
+        String name, FunctionDescriptor descriptor, Linker.Option... options) {
       Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(
-          linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
   }
 
   private Linux() {}
+
+  /**
+   * Returns a monotonic time that, unlike {@link System#nanoTime}, keeps running while the machine
+   * is suspended, so that a lease expires meanwhile. On other systems it is {@code nanoTime}.
+   */
+  public static long readBootTimeNanos() {
+    if (!IS_LINUX) {
+      return System.nanoTime();
+    }
+    MemorySegment timespec = TIMESPEC.get();
+    int status;
+    try {
+      status = (int) Libc.CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, timespec);
+    } catch (Throwable cause) {
+      throw new IllegalStateException("the native call clock_gettime failed", cause);
+    }
+    if (status != 0) {
+      throw new IllegalStateException("clock_gettime returned status=" + status);
+    }
+    return timespec.getAtIndex(JAVA_LONG, 0) * 1_000_000_000L + timespec.getAtIndex(JAVA_LONG, 1);
+  }
 
   /** Asks for huge pages in a file mapping, which saves TLB misses in scans. */
   public static void adviseHugePages(MemorySegment mapping) {
