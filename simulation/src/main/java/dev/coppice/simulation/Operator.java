@@ -30,7 +30,8 @@ final class Operator {
     TRANSFER_LEADER,
     ADD_READ_REPLICA,
     REPAIR_FAN_OUT,
-    REBUILD_SUBTREE
+    REBUILD_SUBTREE,
+    DROP_UNUSED_BALLS
   }
 
   private static final int CELL_VOTER_COUNT = 3;
@@ -162,6 +163,7 @@ final class Operator {
         yield unusedNodeId == 0 ? null : new Operation.Reconfigure(groupId, voters, newLearners, 0);
       }
       case REPAIR_FAN_OUT -> new Operation.RepairFanOut(groupId);
+      case DROP_UNUSED_BALLS -> new Operation.DropUnusedBalls(groupId);
       case REBUILD_SUBTREE ->
           new Operation.RebuildSubtree(groupId, chooseInnerNodeId(leader), true);
     };

@@ -112,7 +112,12 @@ final class RebalancingScripts {
     EventQueue events = simulation.events;
     simulation.workload.start(SHORT_INTERVAL);
     simulation.operator.start(
-        List.of(Order.SPLIT, Order.MERGE, Order.REPAIR_FAN_OUT, Order.REBUILD_SUBTREE),
+        List.of(
+            Order.SPLIT,
+            Order.MERGE,
+            Order.REPAIR_FAN_OUT,
+            Order.REBUILD_SUBTREE,
+            Order.DROP_UNUSED_BALLS),
         SHORT_INTERVAL);
     for (int round = 0; round < 8; round++) {
       simulation.workload.upsertAll();

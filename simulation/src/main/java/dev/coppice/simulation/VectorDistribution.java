@@ -38,13 +38,16 @@ enum VectorDistribution {
     // A few vectors fall into clusters that have died, whose balls are being dropped.
     long clusterId =
         nowNanos / CLUSTER_INTERVAL_NANOS - random.nextInt(random.nextInt(30) == 0 ? 12 : 3);
-    var centerRandom = new SplittableRandom(clusterId);
+    var centerRandom = new SplittableRandom(clusterId / 6);
+    // The six clusters around one center are so close that their balls overlap.
+    float offset = 1.1f * (clusterId % 6);
     for (int axis = 0; axis < dimension; axis++) {
       vector[axis] =
           switch (this) {
             case UNIFORM -> random.nextFloat(-1, 1);
             case CLUSTERED -> 10 * ((clusterIndex + axis) % 4) + random.nextFloat(-0.5f, 0.5f);
-            case DRIFTING -> centerRandom.nextFloat(-1000, 1000) + random.nextFloat(-0.5f, 0.5f);
+            case DRIFTING ->
+                centerRandom.nextFloat(-1000, 1000) + offset + random.nextFloat(-0.5f, 0.5f);
             case GRID -> random.nextInt(12);
             case NEARLY_IDENTICAL -> random.nextInt(8 * dimension) == 0 ? Math.nextUp(1f) : 1;
             case EXTREME -> Math.scalb(random.nextFloat(-1, 1), random.nextInt(-149, 128));

@@ -51,7 +51,7 @@ public final class NodeStore {
   /**
    * Replays the WAL. An empty disk gets a new node id.
    *
-   * @throws CorruptLogException if synced data is damaged
+   * @throws dev.coppice.server.storage.CorruptLogException if synced data is damaged
    */
   public NodeStore(Disk disk, Scheduler scheduler, Workers workers, NodeTuning tuning) {
     wal =

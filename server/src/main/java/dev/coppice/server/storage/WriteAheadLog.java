@@ -30,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class WriteAheadLog {
   public static final int MAX_PAYLOAD_BYTES = 256 << 20;
-  public static final long DEFAULT_FILE_BYTES = 32 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
   private static final long LAZY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
@@ -114,16 +113,11 @@ public final class WriteAheadLog {
    * Passes every retained record to {@code replay}, in order, and returns the log, in which all of
    * them are durable. It blocks on the disk and schedules nothing, so any thread may call it.
    *
+   * @param maxFileBytes the size after which a new file starts
    * @throws CorruptLogException if durable records are lost; discard what {@code replay} has
    *     received
    * @throws UnsupportedFormatException if the log has an unknown format version
    */
-  public static WriteAheadLog open(
-      Disk disk, Scheduler scheduler, Workers workers, Consumer<Record> replay) {
-    return open(disk, scheduler, workers, DEFAULT_FILE_BYTES, replay);
-  }
-
-  /** Opens a log that starts a new file once the current one has {@code maxFileBytes}. */
   public static WriteAheadLog open(
       Disk disk, Scheduler scheduler, Workers workers, long maxFileBytes, Consumer<Record> replay) {
     return new WriteAheadLog(

@@ -1,5 +1,5 @@
 /**
- * A node's files: the write-ahead log, the segments and the identity. All go through {@link
+ * A node's files: the write-ahead log and the segments. Both go through {@link
  * dev.coppice.server.storage.Disk}, so that the simulator runs the same code.
  */
 @NullMarked

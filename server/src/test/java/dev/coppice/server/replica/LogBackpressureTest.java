@@ -17,7 +17,8 @@ final class LogBackpressureTest {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final InMemoryDisk disk = new InMemoryDisk();
-  private final WriteAheadLog wal = WriteAheadLog.open(disk, scheduler, scheduler, _ -> {});
+  private final WriteAheadLog wal =
+      WriteAheadLog.open(disk, scheduler, scheduler, 1 << 20, _ -> {});
   private final LogBackpressure backpressure = new LogBackpressure(wal, 1000);
 
   @Test

@@ -28,7 +28,7 @@ class FileDiskTest {
     try (var disk = new FileDisk(directory);
         var loop = new EventLoop("test", events::add);
         var workers = new ThreadWorkers(loop, coreCount)) {
-      var log = WriteAheadLog.open(disk, loop, workers, events::add);
+      var log = WriteAheadLog.open(disk, loop, workers, 1 << 20, events::add);
       loop.execute(
           () ->
               workers.submit(
@@ -46,7 +46,7 @@ class FileDiskTest {
                                     events.add("durable");
                                   }))));
       assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo("durable");
-      assertThat(WriteAheadLog.open(disk, loop, workers, events::add).getLastSequence())
+      assertThat(WriteAheadLog.open(disk, loop, workers, 1 << 20, events::add).getLastSequence())
           .isEqualTo(1);
     }
   }
