@@ -35,8 +35,7 @@ public final class LeafSelector {
    */
   public static Predicate<float[]> create(
       int dimension, List<TreeNode> pathNodes, long[] ownedLeafIds, long[] selectedLeafIds) {
-    RoutingTree tree = new RoutingTree(dimension);
-    tree.merge(pathNodes);
+    RoutingTree tree = RoutingTree.create(dimension, pathNodes);
     Long2ObjectOpenHashMap<Step> stepsById = new Long2ObjectOpenHashMap<>();
     for (long id : ownedLeafIds) {
       TreeNode leaf = tree.getNode(id);

@@ -41,6 +41,13 @@ public final class RoutingTree {
     entriesById.put(TreeNode.ROOT_ID, root);
   }
 
+  /** Returns a tree with the given records; see {@link #merge}. */
+  public static RoutingTree create(int dimension, Collection<TreeNode> nodes) {
+    RoutingTree tree = new RoutingTree(dimension);
+    tree.merge(nodes);
+    return tree;
+  }
+
   /**
    * Checks records from an untrusted source: they must be well formed and make up one subtree that
    * starts at {@code nodes.get(0)}, parents first. Children may be absent.

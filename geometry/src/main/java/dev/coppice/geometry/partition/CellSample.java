@@ -1,5 +1,6 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,11 @@ public record CellSample(
       throw new IllegalArgumentException(
           "points.length=%d is not a multiple of dimension=%d".formatted(points.length, dimension));
     }
+  }
+
+  /** Returns a tree of the path nodes, in which the leaves of other cells are placeholders. */
+  RoutingTree createTree() {
+    return RoutingTree.create(dimension, pathNodes);
   }
 
   /** Returns up to {@code maxCount} points in random order; fewer in high dimensions. */

@@ -20,8 +20,7 @@ final class DraftTree {
 
   /** Starts a draft from the given leaves and routes {@code probes} to them. */
   DraftTree(int dimension, List<TreeNode> pathNodes, long[] leafIds, List<Probe> probes) {
-    RoutingTree tree = new RoutingTree(dimension);
-    tree.merge(pathNodes);
+    RoutingTree tree = RoutingTree.create(dimension, pathNodes);
     Long2DoubleOpenHashMap radiiById = computeEnclosingRadii(tree);
     Long2ObjectOpenHashMap<Region> regionsById = new Long2ObjectOpenHashMap<>();
     for (long id : leafIds) {

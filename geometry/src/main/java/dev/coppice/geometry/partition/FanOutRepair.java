@@ -11,22 +11,32 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Implements {@link SplitPlanner#planFanOutRepair}. It hands off existing leaves if that gains
- * anything. Otherwise it fits refinements to half of the queries and measures the gain on the other
- * half: a plan that only fits its own sample would never stop recurring.
+ * Plans how one cell ends the visits of queries that find little in it. It hands off existing
+ * leaves if that gains anything. Otherwise it fits refinements to half of the queries and measures
+ * the gain on the other half: a plan that only fits its own sample would never stop recurring.
  */
-final class FanOutRepair {
+public final class FanOutRepair {
   private static final int POINT_COUNT = 4096;
 
   private FanOutRepair() {}
 
-  static Optional<RepairPlan> plan(
+  /**
+   * Plans to hand leaves to a cell that their visitors need anyway, so that those queries no longer
+   * visit this one. The leaves are empty, or hold data of which the other cell has more; at most
+   * half of {@code maxCellSize} moves.
+   *
+   * @param tree the complete routing tree, which the calling thread must own
+   * @return empty unless queries that the refinements were not fitted to show a gain
+   */
+  public static Optional<RepairPlan> plan(
       CellSample sample,
-      List<QueryRoute> routes,
+      RoutingTree tree,
       long label,
       long firstFreeNodeId,
       int maxCellSize,
       RandomGenerator random) {
+    List<QueryRoute> routes =
+        sample.queries().stream().map(query -> QueryRoute.find(tree, query)).toList();
     List<float[]> points = sample.selectPoints(POINT_COUNT, random);
     Optional<RepairPlan> unrefined =
         new FragmentRepair(sample, points, routes, label, maxCellSize).findBestPlan();
@@ -65,8 +75,7 @@ final class FanOutRepair {
 
   private static CellSample refine(
       CellSample sample, List<TreeNode> refinements, List<QueryBall> queries) {
-    RoutingTree tree = new RoutingTree(sample.dimension());
-    tree.merge(sample.pathNodes());
+    RoutingTree tree = sample.createTree();
     LongSet leafIds = new LongLinkedOpenHashSet(sample.leafIds());
     for (TreeNode node : tree.merge(refinements)) {
       if (node.isLeaf()) {

@@ -21,7 +21,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Plans the collection step of a subtree rebuild. Overlapping clusters that arrive one after
+ * Plans to unite data that the same queries need. Overlapping clusters that arrive one after
  * another are spread over many cells, each of which holds a <em>fragment</em>: leaves that the same
  * queries visit. A fragment goes to a cell that holds more of those queries' data, so the leaves
  * gather in the largest holder, which collapses them and is split afresh if it is then too large.
@@ -80,8 +80,7 @@ final class FragmentRepair {
       int maxCellSize) {
     this.routes = routes;
     this.label = label;
-    RoutingTree tree = new RoutingTree(sample.dimension());
-    tree.merge(sample.pathNodes());
+    RoutingTree tree = sample.createTree();
     Long2IntOpenHashMap pointCounts = new Long2IntOpenHashMap();
     points.forEach(point -> pointCounts.addTo(tree.findLeaf(point).id(), 1));
     double pointSize = (double) sample.pointCount() / Math.max(1, points.size()) / maxCellSize;
@@ -92,10 +91,9 @@ final class FragmentRepair {
     for (int index = 0; index < routes.size(); index++) {
       int queryIndex = index;
       QueryBall query = sample.queries().get(index);
-      tree.findLeaves(
-          query.center(),
-          query.radius() * query.radius(),
-          (leaf, _) -> {
+      query.visitLeaves(
+          tree,
+          leaf -> {
             Part part = partsByLeafId.get(leaf.id());
             if (part != null) {
               part.visitors().set(queryIndex);

@@ -13,8 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 record QueryRoute(long homeLabel, LongSet visitedLabels) {
   static QueryRoute find(RoutingTree tree, QueryBall query) {
     LongSet labels = new LongOpenHashSet();
-    tree.findLeaves(
-        query.center(), query.radius() * query.radius(), (leaf, _) -> labels.add(leaf.owner()));
+    query.visitLeaves(tree, leaf -> labels.add(leaf.owner()));
     return new QueryRoute(tree.findLeaf(query.center()).owner(), labels);
   }
 }

@@ -61,8 +61,7 @@ public record RebuildEstimate(
     }
 
     long[] leafIds = {subtreeId};
-    RoutingTree trialTree = new RoutingTree(tree.getDimension());
-    trialTree.merge(tree.getPathNodes(leafIds));
+    RoutingTree trialTree = RoutingTree.create(tree.getDimension(), tree.getPathNodes(leafIds));
     trialTree.merge(
         List.of(
             new TreeNode(

@@ -1,6 +1,5 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.AffinityGraph.Bipartition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,18 +61,13 @@ public final class SplitPlanner {
   }
 
   /**
-   * Plans a split that divides the useful queries whose centers are in the cell. {@code
-   * maxCellSize} does not affect it.
+   * Plans a split that divides the useful queries whose centers are in the cell.
    *
    * @return empty unless each side gets a quarter of those queries and at most a fifth of them
    *     visit both sides
    */
   public static Optional<SplitPlan> planLoadSplit(
-      CellSample sample,
-      long label,
-      long firstFreeNodeId,
-      int maxCellSize,
-      RandomGenerator random) {
+      CellSample sample, long label, long firstFreeNodeId, RandomGenerator random) {
     List<Probe> queries =
         sample.queries().stream()
             .filter(query -> query.isUseful() && Double.isFinite(query.radius()))
@@ -95,26 +89,6 @@ public final class SplitPlanner {
         .map(sides -> countPoints(sides.first()) <= maxMovedCount ? sides : sides.swap())
         .filter(sides -> countPoints(sides.first()) <= maxMovedCount)
         .map(sides -> draft.buildSplit(sides.first(), sides.second(), label, firstFreeNodeId));
-  }
-
-  /**
-   * Plans to hand leaves to a cell that their visitors need anyway, so that those queries no longer
-   * visit this one. The leaves are empty, or hold data of which the other cell has more; at most
-   * half of {@code maxCellSize} moves.
-   *
-   * @param tree the complete routing tree, which the calling thread must own
-   * @return empty unless queries that the refinements were not fitted to show a gain
-   */
-  public static Optional<RepairPlan> planFanOutRepair(
-      CellSample sample,
-      RoutingTree tree,
-      long label,
-      long firstFreeNodeId,
-      int maxCellSize,
-      RandomGenerator random) {
-    List<QueryRoute> routes =
-        sample.queries().stream().map(query -> QueryRoute.find(tree, query)).toList();
-    return FanOutRepair.plan(sample, routes, label, firstFreeNodeId, maxCellSize, random);
   }
 
   /**

@@ -42,8 +42,7 @@ public final class SubtreeSampler {
       int maxCellSize,
       ToDoubleFunction<float[]> findRadius,
       RandomGenerator random) {
-    RoutingTree tree = new RoutingTree(cell.dimension());
-    tree.merge(cell.pathNodes());
+    RoutingTree tree = cell.createTree();
     LongSet subtreeIds = new LongOpenHashSet();
     tree.getSubtreeNodes(subtreeId).stream().mapToLong(TreeNode::id).forEach(subtreeIds::add);
     List<float[]> rows =

@@ -1,7 +1,8 @@
 /**
  * Planners that decide how the routing tree changes: {@link SplitPlanner}, {@link BulkPlanner},
- * {@link CollapsePlanner} and {@link MergePartners}. They are pure functions of their arguments,
- * including the random generator. A plan affects only speed: answers are exact with any tree.
+ * {@link FanOutRepair}, {@link RebuildEstimate}, {@link UnusedBalls}, {@link CollapsePlanner} and
+ * {@link MergePartners}. They are pure functions of their arguments, including the random
+ * generator. A plan affects only speed: answers are exact with any tree.
  */
 @NullMarked
 package dev.coppice.geometry.partition;

@@ -48,7 +48,7 @@ final class BulkBenchmark {
 
   /** Builds the tree with the labels 1 to n, and returns n. */
   private int planTree(int maxCellSize) {
-    int targetCellSize = (int) (ModelCluster.PLANNED_FILL * maxCellSize);
+    int targetCellSize = (int) (BulkPlanner.PLANNED_FILL * maxCellSize);
     int sampleSize = BulkPlanner.getSampleSize(pointCount, targetCellSize);
     float[] sample =
         Vectors.concatenate(

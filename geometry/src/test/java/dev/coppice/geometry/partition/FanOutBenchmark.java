@@ -79,7 +79,7 @@ final class FanOutBenchmark {
         new ModelCluster(SyntheticData.DIMENSION, maxCellSize, random.nextLong());
     long startNanos = System.nanoTime();
     switch (mode) {
-      case "bulk" -> cluster.importPoints(points, maxCellSize);
+      case "bulk" -> cluster.importPoints(points, (int) (BulkPlanner.PLANNED_FILL * maxCellSize));
       case "random" -> grow(cluster, shufflePoints());
       case "drifting" -> grow(cluster, points);
       default -> throw new IllegalArgumentException("unknown mode=" + mode);

@@ -23,9 +23,6 @@ final class ModelCluster {
   /** A query with its exact neighbors and the distance to the farthest of them. */
   record Query(float[] center, double radius, List<float[]> neighbors) {}
 
-  /** The share of the maximum size that the client plans for a cell in a bulk import. */
-  static final double PLANNED_FILL = 0.7;
-
   private static final class Cell {
     final LongSortedSet leafIds = new LongRBTreeSet();
     final List<float[]> points = new ArrayList<>();
@@ -139,8 +136,7 @@ final class ModelCluster {
   }
 
   Optional<SplitPlan> planLoadSplit(long label, List<QueryBall> queries) {
-    return SplitPlanner.planLoadSplit(
-        sampleCell(label, queries), label, nextNodeId, maxCellSize, random);
+    return SplitPlanner.planLoadSplit(sampleCell(label, queries), label, nextNodeId, random);
   }
 
   /** Lets each cell make one fan-out repair, and returns the number of repairs. */
@@ -163,7 +159,7 @@ final class ModelCluster {
       CellSample sample = sampleCell(label, balls);
       long startNanos = System.nanoTime();
       Optional<RepairPlan> repair =
-          SplitPlanner.planFanOutRepair(sample, tree, label, nextNodeId, maxCellSize, random);
+          FanOutRepair.plan(sample, tree, label, nextNodeId, maxCellSize, random);
       repairNanos += System.nanoTime() - startNanos;
       if (repair.isPresent()) {
         applyRepair(label, repair.get());
@@ -244,7 +240,7 @@ final class ModelCluster {
       }
     }
     cells.values().removeIf(cell -> cell.leafIds.isEmpty());
-    rebuildSubtrees(collector);
+    collapseSubtrees(collector);
     applyBulkPlan(
         collector,
         BulkPlanner.planRepartition(
@@ -265,10 +261,14 @@ final class ModelCluster {
 
   /** Deletes each point with the given probability. */
   void deletePoints(double probability) {
+    deletePoints(_ -> random.nextDouble() < probability);
+  }
+
+  void deletePoints(Predicate<float[]> isDeleted) {
     cells.forEach(
         (label, cell) -> {
           int size = cell.points.size();
-          cell.points.removeIf(_ -> random.nextDouble() < probability);
+          cell.points.removeIf(isDeleted);
           writeCounts.addTo(label, size - cell.points.size());
         });
   }
@@ -302,13 +302,13 @@ final class ModelCluster {
   private void merge(long label, long partner) {
     handOff(label, cells.get(label).leafIds.toLongArray(), partner);
     cells.remove(label);
-    rebuildSubtrees(partner);
+    collapseSubtrees(partner);
   }
 
   /** Lets each cell drop or return its unused balls. */
   void dropUnusedBalls() {
     for (long label : getLabels()) {
-      rebuildSubtrees(label);
+      collapseSubtrees(label);
       findUnusedBalls(label)
           .planOverlaps()
           .forEach((donor, overlaps) -> lendOverlaps(donor, overlaps, label));
@@ -332,11 +332,11 @@ final class ModelCluster {
   private void applyRepair(long label, RepairPlan repair) {
     refine(label, repair.plan().refinements());
     handOff(label, repair.plan().movedLeafIds(), repair.recipientLabel());
-    rebuildSubtrees(repair.recipientLabel());
+    collapseSubtrees(repair.recipientLabel());
     splitIfTooLarge(repair.recipientLabel());
   }
 
-  private void rebuildSubtrees(long label) {
+  private void collapseSubtrees(long label) {
     LongSortedSet leafIds = cells.get(label).leafIds;
     long[] ids = leafIds.toLongArray();
     tree.setRemovalListener(leafIds::remove);

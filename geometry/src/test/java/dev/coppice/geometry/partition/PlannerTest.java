@@ -317,7 +317,7 @@ class PlannerTest {
     return points;
   }
 
-  private static float[] createGaussian(float[] center, double sigma, SplittableRandom random) {
+  static float[] createGaussian(float[] center, double sigma, SplittableRandom random) {
     float[] point = new float[center.length];
     for (int axis = 0; axis < point.length; axis++) {
       point[axis] = (float) random.nextGaussian(center[axis], sigma);
@@ -325,7 +325,7 @@ class PlannerTest {
     return point;
   }
 
-  private static <T> List<T> generate(int count, Supplier<T> supplier) {
+  static <T> List<T> generate(int count, Supplier<T> supplier) {
     return Stream.generate(supplier).limit(count).toList();
   }
 }

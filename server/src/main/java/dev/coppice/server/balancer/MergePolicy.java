@@ -23,7 +23,7 @@ final class MergePolicy {
    */
   private static final double MAX_MERGED_UTILIZATION = 0.2;
 
-  private static final double MAX_MERGED_WRITE_RATE = SplitPolicy.MAX_WRITE_RATE / 4;
+  private static final double MAX_MERGED_WRITE_RATE = 0.6 * SplitPolicy.MAX_WRITE_RATE;
 
   /**
    * Finding the neighbors of a cell reads the whole tree, so the searches per round are limited.

@@ -13,7 +13,8 @@ import java.util.List;
  * @param pathNodes the owned leaves and their ancestors
  * @param leafIds the owned leaves, sorted
  * @param nextNodeId the first tree node id that the cell has not used; ids start with the label
- * @param plannedGroups the leaves of each cell that a bulk import expects this cell to split into
+ * @param plannedGroups the leaves of each cell that a bulk import or a subtree rebuild expects this
+ *     cell to split into
  */
 public record CellRegions(
     long epoch,
@@ -40,7 +41,7 @@ public record CellRegions(
 
   /** Returns the owned leaves at or below the node {@code subtreeId}. */
   public long[] findLeavesBelow(int dimension, long subtreeId) {
-    return createTree(dimension).getSubtreeNodes(subtreeId).stream()
+    return RoutingTree.create(dimension, pathNodes).getSubtreeNodes(subtreeId).stream()
         .mapToLong(TreeNode::id)
         .filter(this::owns)
         .toArray();
@@ -50,7 +51,7 @@ public record CellRegions(
    * Returns the regions after {@code nodes} are merged, with the planned groups that remain whole.
    */
   CellRegions merge(int dimension, long label, List<TreeNode> nodes, List<long[]> groups) {
-    RoutingTree tree = createTree(dimension);
+    RoutingTree tree = RoutingTree.create(dimension, pathNodes);
     tree.merge(nodes);
     long[] newLeafIds =
         tree.getNodes().stream()
@@ -79,14 +80,8 @@ public record CellRegions(
    * recipientLabel}.
    */
   List<TreeNode> createTransferredPaths(int dimension, long[] movedLeafIds, long recipientLabel) {
-    return createTree(dimension).getPathNodes(movedLeafIds).stream()
+    return RoutingTree.create(dimension, pathNodes).getPathNodes(movedLeafIds).stream()
         .map(node -> node.isLeaf() ? node.withOwner(recipientLabel) : node)
         .toList();
-  }
-
-  private RoutingTree createTree(int dimension) {
-    var tree = new RoutingTree(dimension);
-    tree.merge(pathNodes);
-    return tree;
   }
 }

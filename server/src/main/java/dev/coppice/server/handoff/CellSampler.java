@@ -28,11 +28,7 @@ record CellSampler(NodeContext context, Cell cell) {
   Supplier<RoutingTree> captureTree() {
     List<TreeNode> nodes = context.map().getTree().getNodes();
     int dimension = context.getSettings().dimension();
-    return () -> {
-      var tree = new RoutingTree(dimension);
-      tree.merge(nodes);
-      return tree;
-    };
+    return () -> RoutingTree.create(dimension, nodes);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.coppice.server.handoff;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.partition.CellSample;
+import dev.coppice.geometry.partition.FanOutRepair;
 import dev.coppice.geometry.partition.RepairPlan;
 import dev.coppice.geometry.partition.SplitPlan;
 import dev.coppice.geometry.partition.SplitPlanner;
@@ -142,7 +143,7 @@ final class OperationStarter {
           (sample, random) ->
               isByLoad
                   ? SplitPlanner.planLoadSplit(
-                      sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random)
+                      sample, cell.getLabel(), regions.nextNodeId(), random)
                   : SplitPlanner.planSizeSplit(
                       sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
           plan -> {
@@ -160,7 +161,7 @@ final class OperationStarter {
     planInBackground(
         Workers.Lane.BACKGROUND,
         (sample, random) ->
-            SplitPlanner.planFanOutRepair(
+            FanOutRepair.plan(
                 sample,
                 createTree.get(),
                 cell.getLabel(),

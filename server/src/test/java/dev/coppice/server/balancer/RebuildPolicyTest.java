@@ -1,0 +1,60 @@
+package dev.coppice.server.balancer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.server.message.Operation;
+import dev.coppice.server.message.Operation.DropUnusedBalls;
+import dev.coppice.server.message.Operation.RebuildSubtree;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** When the planner orders subtree rebuilds and checks for unused balls. */
+final class RebuildPolicyTest {
+  @Test
+  void ordersRebuildsOnlyAfterWrites() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 6, 6);
+    cluster.runFor(60);
+    assertThat(cluster.countEvents(EventKind.REBUILD)).isZero();
+
+    setWriteRate(cluster, 1000);
+    cluster.runFor(40);
+    setWriteRate(cluster, 0);
+    cluster.runFor(60);
+    assertThat(countOrders(cluster, RebuildSubtree.class)).isBetween(1L, 5L);
+
+    cluster.clearHistory();
+    cluster.runFor(600);
+    assertThat(cluster.countEvents(EventKind.REBUILD)).isZero();
+  }
+
+  @Test
+  void doesNotCollectMoreWritesThanOneCellBears() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 6, 2);
+    setWriteRate(cluster, 0.45 * SplitPolicy.MAX_WRITE_RATE);
+    cluster.runFor(60);
+    assertThat(countOrders(cluster, RebuildSubtree.class)).isZero();
+
+    setWriteRate(cluster, 0);
+    cluster.runFor(30);
+    assertThat(countOrders(cluster, RebuildSubtree.class)).isEqualTo(1);
+  }
+
+  @Test
+  void checksACellThatGainedLeavesALimitedNumberOfTimes() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 6, 2);
+    LongStream.range(1000, 1010).forEach(cluster.getCells().getFirst().leafIds::add);
+    cluster.runFor(600);
+    assertThat(countOrders(cluster, DropUnusedBalls.class)).isEqualTo(3);
+  }
+
+  private static void setWriteRate(SimulatedCluster cluster, double writeRate) {
+    cluster.getCells().forEach(cell -> cell.writeRate = writeRate);
+  }
+
+  private static long countOrders(SimulatedCluster cluster, Class<? extends Operation> type) {
+    return cluster.events.stream()
+        .filter(event -> type.isInstance(event.decision().operation()))
+        .count();
+  }
+}
