@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * If an id repeats, its last row wins.
  */
 public final class BulkImporter {
-  /** The share of {@code maxCellSize} that a planned cell gets, which leaves it room to grow. */
-  private static final double PLANNED_FILL = 0.7;
-
   private static final int MIN_BATCH_ROW_COUNT = 2048;
   private static final int ROWS_PER_TREE_NODE = 16;
   private static final Duration PARTITION_TIMEOUT = Duration.ofMinutes(3);
@@ -127,6 +124,6 @@ public final class BulkImporter {
   }
 
   private int getTargetCellSize() {
-    return (int) Math.max(1, PLANNED_FILL * client.getSettings().maxCellSize());
+    return (int) Math.max(1, BulkPlanner.PLANNED_FILL * client.getSettings().maxCellSize());
   }
 }

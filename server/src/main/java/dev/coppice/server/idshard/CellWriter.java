@@ -184,7 +184,7 @@ public final class CellWriter {
 
     @Override
     public boolean lacksResponsiveMajority(long label) {
-      return contacts.lacksResponsiveMajority(label);
+      return contacts.lacksResponsiveMajority(label, CellMonitor.AVAILABLE_NANOS);
     }
   }
 }

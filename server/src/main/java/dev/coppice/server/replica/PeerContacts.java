@@ -32,10 +32,12 @@ public final class PeerContacts {
     return placement != null && hasMajority(placement, nodeId -> isActive(nodeId, intervalNanos));
   }
 
-  /** Returns whether so many of the group's voters ignore this node that the rest is a minority. */
-  public boolean lacksResponsiveMajority(long groupId) {
+  /** Returns whether the group's voters that are active or answer requests are a minority. */
+  public boolean lacksResponsiveMajority(long groupId, long intervalNanos) {
     Placement placement = context.map().getPlacement(groupId);
-    return placement != null && !hasMajority(placement, this::isResponsive);
+    return placement != null
+        && !hasMajority(
+            placement, nodeId -> isActive(nodeId, intervalNanos) || isResponsive(nodeId));
   }
 
   private boolean isResponsive(long nodeId) {

@@ -23,6 +23,9 @@ final class WritePacer {
   /** Longer than the skew of the nodes' ticks, so that one sync covers a step of all writes. */
   private static final long SYNC_PERIOD_MILLIS = 4;
 
+  /** At the shortest write period, the writes of several ticks overlap and fill each sync. */
+  private static final long SHORT_SYNC_PERIOD_MILLIS = 2;
+
   /** The period grows until the whole cluster starts about this many writes per tick. */
   private static final double TARGET_WRITES_PER_TICK = 32;
 
@@ -65,7 +68,7 @@ final class WritePacer {
     this.shardCount = shardCount;
     this.scanClock = scanClock;
     writeTick = new ClockTick(scheduler, () -> periodMillis);
-    syncTick = new ClockTick(scheduler, () -> SYNC_PERIOD_MILLIS);
+    syncTick = new ClockTick(scheduler, this::getSyncPeriodMillis);
     measurementStartNanos = scheduler.nanoTime();
   }
 
@@ -92,6 +95,10 @@ final class WritePacer {
     } else {
       syncTick.add(commit);
     }
+  }
+
+  private long getSyncPeriodMillis() {
+    return periodMillis == MIN_WRITE_PERIOD_MILLIS ? SHORT_SYNC_PERIOD_MILLIS : SYNC_PERIOD_MILLIS;
   }
 
   private void updatePeriod() {

@@ -39,17 +39,18 @@ final class WritePacerTest {
     assertThat(measureDelays(7, 1, 50)).containsOnly(0L);
   }
 
-  @Test
-  void commitsOnTheSyncTickOnlyWhileWritesArePaced() {
+  @ParameterizedTest
+  @CsvSource({"7, 3", "1, 1"})
+  void commitsOnTheSyncTickOnlyWhileWritesArePaced(int intervalMillis, long expectedDelayMillis) {
     scanCores = 0.5;
-    measureDelays(7, 1, 10_000);
+    measureDelays(intervalMillis, 1, 10_000);
     scheduler.advanceMillis(5 - scheduler.currentTimeMillis() % 4);
     List<Long> delays = new ArrayList<>();
     pacer.scheduleCommit(recordDelay(delays));
     scheduler.advanceMillis(60_000);
     pacer.scheduleCommit(recordDelay(delays));
     scheduler.advanceMillis(0);
-    assertThat(delays).containsExactly(3L, 0L);
+    assertThat(delays).containsExactly(expectedDelayMillis, 0L);
   }
 
   private NavigableSet<Long> measureDelays(int intervalMillis, int rowCount, int timeoutMillis) {
