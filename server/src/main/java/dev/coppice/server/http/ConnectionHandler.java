@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state of one HTTP/1.1 connection, owned by the I/O thread.
+ * The state of one HTTP/1.1 connection, owned by its I/O thread.
  *
  * <p>Requests run one at a time, so pipelined requests take effect and are answered in order. While
  * one runs, the messages of later ones wait in a queue, and the socket is not read further.

@@ -28,20 +28,29 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * A node's HTTP server. One I/O thread serves all connections; worker threads, which exist only
- * while there is work, decode and encode large bodies.
+ * A node's HTTP server. Each connection belongs to one of the I/O threads, which start with their
+ * first connection. Worker threads, which exist only while there is work, decode and encode large
+ * bodies.
  */
 public final class HttpServer implements AutoCloseable {
   /** Longer than the routing client's default timeout, so that a write in flight is answered. */
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
 
+  /**
+   * A single search takes about five times as long on an I/O thread as on the one thread of the
+   * routing client, so more I/O threads would wait for that (journal/http-gateway.md).
+   */
+  private static final int MAX_IO_THREAD_COUNT = 6;
+
   private static final int MAX_WORKER_COUNT = 4;
   private static final int WORKER_IDLE_SECONDS = 30;
 
-  private final EventLoopGroup ioThread =
+  private final EventLoopGroup ioThreads =
       new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("http-io"), NioIoHandler.newFactory());
-  private final ChannelGroup connections = new DefaultChannelGroup(ioThread.next());
+          Math.min(Runtime.getRuntime().availableProcessors(), MAX_IO_THREAD_COUNT),
+          new DefaultThreadFactory("http-io"),
+          NioIoHandler.newFactory());
+  private final ChannelGroup connections = new DefaultChannelGroup(ioThreads.next());
   private final ThreadPoolExecutor workers = createWorkers();
   private final TransportSecurity security;
   private final HttpLimits limits;
@@ -67,7 +76,7 @@ public final class HttpServer implements AutoCloseable {
     endpoints = new Endpoints(node, connector, metrics, workers);
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(ioThread)
+            .group(ioThreads)
             .channel(NioServerSocketChannel.class)
             .childHandler(new ConnectionInitializer())
             .bind(address)
@@ -129,20 +138,15 @@ public final class HttpServer implements AutoCloseable {
    */
   @Override
   public synchronized void close() {
-    if (ioThread.isShuttingDown()) {
+    if (ioThreads.isShuttingDown()) {
       return;
     }
     listener.close().awaitUninterruptibly();
-    // A task, so that it follows the registration of every accepted connection.
-    ioThread
-        .submit(
-            () ->
-                connections.forEach(
-                    connection ->
-                        connection
-                            .pipeline()
-                            .fireUserEventTriggered(ConnectionHandler.SHUTDOWN_EVENT)))
-        .awaitUninterruptibly();
+    // An empty task follows the registration of every connection that its thread has been given.
+    ioThreads.forEach(thread -> thread.submit(() -> {}).awaitUninterruptibly());
+    connections.forEach(
+        connection ->
+            connection.pipeline().fireUserEventTriggered(ConnectionHandler.SHUTDOWN_EVENT));
     connections.newCloseFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT.toMillis());
     connections.close().awaitUninterruptibly();
     connector.close();
@@ -151,7 +155,7 @@ public final class HttpServer implements AutoCloseable {
 
   private void stopThreads() {
     workers.shutdown();
-    ioThread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
   /** The queue is bounded by the connections, because each has one request in flight. */
@@ -174,11 +178,10 @@ public final class HttpServer implements AutoCloseable {
   private final class ConnectionInitializer extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
-      if (connections.size() >= limits.maxConnectionCount()) {
+      if (!tryAddConnection(channel)) {
         var _ = channel.close();
         return;
       }
-      connections.add(channel);
       security
           .getHttpServerContext()
           .ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
@@ -190,6 +193,10 @@ public final class HttpServer implements AutoCloseable {
               new HttpRequestDecoder(),
               new HttpResponseEncoder(),
               handler);
+    }
+
+    private synchronized boolean tryAddConnection(Channel channel) {
+      return connections.size() < limits.maxConnectionCount() && connections.add(channel);
     }
   }
 }

@@ -12,7 +12,9 @@ import dev.coppice.server.http.TestConnection.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class HttpConnectionTest {
   private static final int MAX_BODY_BYTES = 7 << 17;
+  private static final int MAX_CONNECTION_COUNT = 16;
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
   private static final String DELETE = "POST /v1/points/delete";
   private static final String IDS = "{\"ids\":[1]}";
@@ -209,6 +212,24 @@ class HttpConnectionTest {
   }
 
   @Test
+  void closesConnectionsBeyondTheLimit() throws IOException {
+    List<TestConnection> connections = new ArrayList<>();
+    try (var server = startServer(LONG_TIMEOUT)) {
+      while (connections.size() < MAX_CONNECTION_COUNT) {
+        connections.add(new TestConnection(server));
+        assertThat(connections.getLast().call("GET /healthz", "").status()).isEqualTo(200);
+      }
+      connections.add(new TestConnection(server));
+      assertThat(connections.getLast().isClosedByServer()).isTrue();
+      assertThat(connections.getFirst().call("GET /healthz", "").status()).isEqualTo(200);
+    } finally {
+      for (TestConnection connection : connections) {
+        connection.close();
+      }
+    }
+  }
+
+  @Test
   void namesAddressThatIsInUse() {
     try (var server = startServer(LONG_TIMEOUT)) {
       String address = "127.0.0.1:" + server.getPort();
@@ -224,7 +245,9 @@ class HttpConnectionTest {
 
   private HttpServer startServer(
       String address, Duration progressTimeout, Supplier<Cluster> connect) {
-    var limits = new HttpLimits(1 << 20, MAX_BODY_BYTES, 16, progressTimeout, LONG_TIMEOUT);
+    var limits =
+        new HttpLimits(
+            1 << 20, MAX_BODY_BYTES, MAX_CONNECTION_COUNT, progressTimeout, LONG_TIMEOUT);
     return HttpServer.start(address, TransportSecurity.createPlaintext(), cluster, connect, limits);
   }
 
