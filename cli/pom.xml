@@ -68,6 +68,11 @@
                     <exclude>META-INF/*.RSA</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <!-- This variant of the float parser allocates per number under the node's inlining limits (journal/http-gateway.md). -->
+                  <artifact>tools.jackson.core:jackson-core</artifact>
+                  <excludes><exclude>META-INF/versions/23/**</exclude></excludes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
