@@ -1,9 +1,5 @@
 package dev.coppice.server.http;
 
-import java.util.List;
-
-import java.util.ArrayList;
-
 import static dev.coppice.server.http.TestConnection.formatHead;
 import static dev.coppice.server.http.TestConnection.formatRequest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,11 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpConnectionTest {
   private static final int MAX_BODY_BYTES = 7 << 17;
   private static final int MAX_CONNECTION_COUNT = 16;
-<<<<<<< Updated upstream
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
-=======
-private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
->>>>>>> Stashed changes
   private static final String DELETE = "POST /v1/points/delete";
   private static final String IDS = "{\"ids\":[1]}";
   private static final String LARGEST_BODY = IDS + " ".repeat(MAX_BODY_BYTES - IDS.length());
@@ -237,12 +229,8 @@ private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
     }
   }
 
-<<<<<<< Updated upstream
   @Test
   void namesAddressThatIsInUse() {
-=======
-  @Test void namesAddressThatIsInUse() {
->>>>>>> Stashed changes
     try (var server = startServer(LONG_TIMEOUT)) {
       String address = "127.0.0.1:" + server.getPort();
       assertThatThrownBy(() -> startServer(address, LONG_TIMEOUT, () -> cluster))
@@ -257,13 +245,9 @@ private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
 
   private HttpServer startServer(
       String address, Duration progressTimeout, Supplier<Cluster> connect) {
-<<<<<<< Updated upstream
     var limits =
         new HttpLimits(
             1 << 20, MAX_BODY_BYTES, MAX_CONNECTION_COUNT, progressTimeout, LONG_TIMEOUT);
-=======
-    var limits = new HttpLimits(1 << 20, MAX_BODY_BYTES, MAX_CONNECTION_COUNT, progressTimeout, LONG_TIMEOUT);
->>>>>>> Stashed changes
     return HttpServer.start(address, TransportSecurity.createPlaintext(), cluster, connect, limits);
   }
 
