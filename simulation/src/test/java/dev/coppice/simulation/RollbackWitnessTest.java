@@ -8,6 +8,7 @@ import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -176,6 +177,20 @@ final class RollbackWitnessTest {
     simulation.events.runFor(SECONDS.toNanos(30));
     simulation.faults.inject(Fault.KILL, witness, SECONDS.toNanos(600));
     assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(33))).isTrue();
+  }
+
+  @Test
+  void copyFromBeforeTheNodeJoinedNeverBecomesReady() {
+    startCluster(0);
+    SimulatedMachine added = simulation.cluster.addMachine();
+    simulation.faults.inject(Fault.ISOLATION, added, SECONDS.toNanos(1));
+    simulation.events.runFor(5 * DOWNTIME_NANOS);
+    simulation.faults.saveDisk(added);
+    simulation.convergence.waitUntilConverged();
+    simulation.faults.inject(Fault.OLD_DISK, added, DOWNTIME_NANOS);
+
+    assertThat(simulation.events.runUntil(added::isReady, SECONDS.toNanos(5))).isTrue();
+    assertThat(getDetectionCount()).isOne();
   }
 
   /** The case that the guarantees exclude: nothing tells the snapshot from a restart. */

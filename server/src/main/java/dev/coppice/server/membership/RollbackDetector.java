@@ -59,10 +59,10 @@ public final class RollbackDetector {
   public void checkDisk(long[] storedGroupIds, Runnable onPassed) {
     Runnable complete =
         () -> store.completeRollbackCheck(() -> context.scheduler().defer(onPassed));
-    if (store.getPosition().bootSequence() == 0) {
-      complete.run();
-    } else {
+    if (store.isRestart()) {
       askWitnesses(storedGroupIds, context.nanoTime() + SILENT_WITNESS_TIMEOUT_NANOS, complete);
+    } else {
+      complete.run();
     }
   }
 

@@ -42,6 +42,7 @@ public final class NodeStore {
   private final DiskSegmentStorage segments;
   private final CheckpointTracker checkpoints;
   private final RecoveredState state = new RecoveredState();
+  private final boolean isRestart;
   private final PendingCheck bootCheck;
   private final long bootId;
   private final Long2ObjectMap<DiskPosition> unsavedPositions =
@@ -62,6 +63,7 @@ public final class NodeStore {
             tuning.walFileBytes(),
             walRecord -> state.replay(walRecord.sequence(), CODEC.decode(walRecord.payload())));
     bootId = scheduler.getRandom().nextLong();
+    isRestart = wal.getLastSequence() > 0;
     bootCheck = createBootCheck(disk);
     BootMarker marker = BootMarker.create(disk, bootId);
     state.bootMarker = marker;
@@ -103,8 +105,7 @@ public final class NodeStore {
             || !state.bootMarker.isOriginal(disk)
             || wal.isTailReplaced();
     return new PendingCheck(
-        check.bootSequence(),
-        isCopy && check.bootSequence() > 0 && !disk.list().contains(ACCEPT_COPY_FILE));
+        check.bootSequence(), isRestart && isCopy && !disk.list().contains(ACCEPT_COPY_FILE));
   }
 
   public long getNodeId() {
@@ -126,6 +127,11 @@ public final class NodeStore {
   public DiskPosition getPosition() {
     return new DiskPosition(
         state.nodeId, bootId, bootCheck.bootSequence(), wal.getDurableSequence());
+  }
+
+  /** Returns whether the node got its identity in an earlier run. */
+  public boolean isRestart() {
+    return isRestart;
   }
 
   /** Returns whether the files may not be the ones that the node last wrote. */

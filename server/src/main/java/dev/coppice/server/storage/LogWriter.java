@@ -108,7 +108,7 @@ final class LogWriter {
     firstSequences.forEach(firstSequence -> disk.delete(LogFormat.getFileName(firstSequence)));
   }
 
-  void closeFile() {
+  private void closeFile() {
     if (file != null) {
       file.writer().close();
       disk.evictFromCache(LogFormat.getFileName(file.format().firstSequence()));

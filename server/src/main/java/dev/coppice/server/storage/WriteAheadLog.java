@@ -229,19 +229,10 @@ public final class WriteAheadLog {
     List<Long> firstSequences = List.copyOf(obsoleteFiles.keySet());
     obsoleteFiles.values().forEach(size -> totalBytes -= size);
     obsoleteFiles.clear();
-    runOnLogLane(() -> writer.deleteFiles(firstSequences, oldestFile));
-  }
-
-  /** Closes the current file. Call it last, when no record is pending. */
-  public void close() {
-    runOnLogLane(writer::closeFile);
-  }
-
-  private void runOnLogLane(Runnable action) {
     workers.submit(
         Lane.LOG,
         () -> {
-          action.run();
+          writer.deleteFiles(firstSequences, oldestFile);
           return true;
         },
         _ -> {});

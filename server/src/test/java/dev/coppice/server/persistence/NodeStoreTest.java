@@ -112,8 +112,6 @@ class NodeStoreTest {
     try (var disk = new FileDisk(directory.resolve(name))) {
       NodeStore store = openStore(disk);
       completeCheck(store);
-      store.getWal().close();
-      scheduler.advanceMillis(1);
       Thread.sleep(CLOCK_STEP_MILLIS);
       return store.isCopy();
     }

@@ -39,12 +39,7 @@ class FileDiskTest {
                           Workers.Lane.SCAN,
                           () -> new byte[size],
                           payload ->
-                              log.whenDurable(
-                                  log.append(payload),
-                                  () -> {
-                                    log.close();
-                                    events.add("durable");
-                                  }))));
+                              log.whenDurable(log.append(payload), () -> events.add("durable")))));
       assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo("durable");
       assertThat(WriteAheadLog.open(disk, loop, workers, 1 << 20, events::add).getLastSequence())
           .isEqualTo(1);

@@ -70,7 +70,6 @@ class LogRecoveryFuzzTest {
         format = new LogFormat(payloads.size() + 1, random.nextLong());
       }
     }
-    writer.closeFile();
     return payloads;
   }
 
