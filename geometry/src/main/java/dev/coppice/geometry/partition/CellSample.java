@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  * @param pathNodes the cell's leaves and their ancestors
  * @param leafIds the leaves that the cell owns
  * @param pointCount the number of points in the cell
- * @param points a uniform sample without replacement, row-major, in any order, of up to {@link
+ * @param points a uniform sample without replacement, row-major, in random order, of up to {@link
  *     #MAX_POINT_COUNT} rows
  * @param queries a uniform sample of up to {@link #MAX_QUERY_COUNT} recent queries
  */

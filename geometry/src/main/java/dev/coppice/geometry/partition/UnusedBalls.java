@@ -2,6 +2,7 @@ package dev.coppice.geometry.partition;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Plans the handoffs that let {@link CollapsePlanner} drop the balls of deleted clusters. Only the
@@ -32,6 +34,11 @@ public final class UnusedBalls {
 
   private static final int MAX_OVERLAP_COUNT = 4096;
 
+  /** Queries at a point that is within this multiple of a ball's radius probably visit the ball. */
+  private static final double NEAR_RADIUS_RATIO = 1.25;
+
+  private static final int NEAR_POINT_COUNT = 256;
+
   private final RoutingTree tree;
   private final long label;
 
@@ -39,8 +46,8 @@ public final class UnusedBalls {
   private final Long2LongMap recipientsByLeafId = new Long2LongLinkedOpenHashMap();
 
   /**
-   * Finds the cell's balls without a sampled point, apart from those that save a sampled query its
-   * visit to the cell that would drop them.
+   * Finds the cell's balls without a sampled point, apart from those that save queries their visit
+   * to the cell that would drop them.
    *
    * @param tree the complete routing tree, which the calling thread must own
    */
@@ -53,6 +60,7 @@ public final class UnusedBalls {
         offset += sample.dimension()) {
       recipientsByLeafId.remove(tree.findLeaf(sample.points(), offset).id());
     }
+    recipientsByLeafId.keySet().removeIf((long id) -> isNearPoints(getBall(id), sample));
     for (QueryBall query : sample.queries()) {
       LongSet visitedLabels = QueryRoute.find(tree, query).visitedLabels();
       query.visitLeaves(
@@ -94,7 +102,7 @@ public final class UnusedBalls {
           || (id > link.firstChildId() && !selectedIds.contains(id - 1))) {
         continue;
       }
-      ChainBall ball = ChainBall.of(link, (int) (id - link.firstChildId()));
+      ChainBall ball = getBall(id);
       List<TreeNode> foreignLeaves =
           ball.findSuccessors(tree::getNode)
               .longStream()
@@ -122,6 +130,26 @@ public final class UnusedBalls {
                   .add(new BallOverlap(leafId, createDivision(balls))));
     }
     return overlapsByDonor;
+  }
+
+  private ChainBall getBall(long id) {
+    TreeNode link = getNode(tree.getParentId(id));
+    return ChainBall.of(link, (int) (id - link.firstChildId()));
+  }
+
+  /** Keeps what a fan-out repair has handed to the cell while the query sample is still empty. */
+  private boolean isNearPoints(ChainBall ball, CellSample sample) {
+    if (recipientsByLeafId.get(ball.link().firstChildId() + ball.index()) == label) {
+      return false;
+    }
+    double reach = NEAR_RADIUS_RATIO * ball.radius();
+    return IntStream.range(
+            0, Math.min(NEAR_POINT_COUNT, sample.points().length / sample.dimension()))
+        .anyMatch(
+            row ->
+                Distance.computeSquaredDistance(
+                        ball.center(), sample.points(), row * sample.dimension())
+                    < reach * reach);
   }
 
   private static Division.Balls createDivision(List<ChainBall> balls) {

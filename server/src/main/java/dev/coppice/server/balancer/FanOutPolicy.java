@@ -1,5 +1,6 @@
 package dev.coppice.server.balancer;
 
+import dev.coppice.geometry.RoutingTree;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.message.Operation.RepairFanOut;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class FanOutPolicy {
   private static final double MIN_VAIN_SCANS_PER_SECOND = 5;
 
   /** One repair starts per retry interval for each this many cells. */
-  private static final int CELLS_PER_REPAIR = 32;
+  private static final int CELLS_PER_REPAIR = 16;
 
   /** One cell's record of its repairs. */
   static final class History {
@@ -44,7 +45,7 @@ final class FanOutPolicy {
   }
 
   /** Starts the repairs of the cells with the most vain scans, once per retry interval. */
-  void plan() {
+  void plan(RoutingTree tree) {
     double meanScanRate =
         model.cells.stream().mapToDouble(cell -> cell.scanRate).average().orElse(0);
     double minVainRate = Math.max(MIN_VAIN_SCANS_PER_SECOND, MIN_RELATIVE_VAIN_RATE * meanScanRate);
@@ -70,7 +71,7 @@ final class FanOutPolicy {
       for (GroupModel cell : candidates) {
         if (remainingCount > 0 && budget.canSend(CopyPriority.BACKGROUND, cell)) {
           remainingCount--;
-          startRepair(cell);
+          startRepair(cell, tree);
         }
       }
     }
@@ -80,8 +81,11 @@ final class FanOutPolicy {
     return cell.leaderReport == null ? 0 : cell.leaderReport.vainScanShare() * cell.scanRate;
   }
 
-  /** The backoff starts now, and ends early if the repair changes the cell's leaves. */
-  private void startRepair(GroupModel cell) {
+  /**
+   * The backoff starts now, and ends early if the cell's leaf count or the tree changes: a repair
+   * that divides a leaf and hands off one half leaves the count as it was.
+   */
+  private void startRepair(GroupModel cell, RoutingTree tree) {
     String reason =
         String.format(
             Locale.ROOT,
@@ -93,13 +97,21 @@ final class FanOutPolicy {
     history.leafCountAtLastRepair = cell.leafCount;
     long cooldownNanos = model.options.cooldownNanos();
     history.backoff.recordFailure(model.nowNanos, 2 * cooldownNanos, 32 * cooldownNanos);
+    int startNodeCount = tree.getNodeCount();
+    PendingHandoff.Listener listener =
+        _ -> {
+          history.timer.reset();
+          if (tree.getNodeCount() != startNodeCount) {
+            history.backoff.reset(model.nowNanos);
+          }
+        };
     tracker.handOff(
         new PendingHandoff(
             cell,
             new RepairFanOut(cell.id),
             null,
             CopyPriority.BACKGROUND,
-            _ -> history.timer.reset(),
+            listener,
             model.nowNanos),
         EventKind.FAN_OUT_REPAIR,
         reason);

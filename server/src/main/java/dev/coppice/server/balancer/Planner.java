@@ -155,7 +155,7 @@ public final class Planner {
     leaderPolicy.plan();
     unusedBallPolicy.plan();
     rebuildPolicy.plan(view.getTree());
-    fanOutPolicy.plan();
+    fanOutPolicy.plan(view.getTree());
     churnPolicy.plan(view);
   }
 
