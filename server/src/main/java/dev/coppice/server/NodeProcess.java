@@ -18,6 +18,7 @@ import dev.coppice.server.http.HttpServer;
 import dev.coppice.server.http.NodeAccess;
 import dev.coppice.server.message.NodeMessage;
 import dev.coppice.server.runtime.HeapTrimmer;
+import dev.coppice.server.runtime.Linux;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.runtime.ThreadWorkers;
 import dev.coppice.server.runtime.Workers;
@@ -99,7 +100,7 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private Run startRun() {
-    var loop = new EventLoop("coppice-node", NodeProcess::halt);
+    var loop = new EventLoop("coppice-node", NodeProcess::halt, Linux::readBootTimeNanos);
     var workers = new ThreadWorkers(loop);
     var transport =
         new NettyTransport(

@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * else only on the loop's own.
  */
 public final class EventLoop implements Scheduler, Executor, AutoCloseable {
-  private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - Duration.ofDays(1).toNanos();
   private static final int TICK_SHIFT = 20;
   private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 2;
 
@@ -44,6 +44,8 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private static final int MAX_POLLS_AFTER_PAUSE = 4;
   private static final int MAX_TASKS_PER_TURN = 4096;
 
+  private final LongSupplier clock;
+  private final long clockOriginNanos;
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private final Consumer<Throwable> onFailure;
@@ -75,6 +77,13 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
    *     loop continues unless it calls {@link #close}, after which nothing more runs or is sent.
    */
   public EventLoop(String threadName, Consumer<Throwable> onFailure) {
+    this(threadName, onFailure, System::nanoTime);
+  }
+
+  /** Starts a loop whose time comes from {@code clock}, in monotonic nanoseconds of any origin. */
+  public EventLoop(String threadName, Consumer<Throwable> onFailure, LongSupplier clock) {
+    this.clock = clock;
+    clockOriginNanos = clock.getAsLong() - Duration.ofDays(1).toNanos();
     this.onFailure = onFailure;
     thread = new FastThreadLocalThread(this::runUntilStopped, threadName);
     ioLoop =
@@ -89,7 +98,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public long nanoTime() {
-    return System.nanoTime() - CLOCK_ORIGIN_NANOS;
+    return clock.getAsLong() - clockOriginNanos;
   }
 
   @Override

@@ -45,7 +45,7 @@ class QueryRoutingTest {
       var _ = cluster.search(index % 10);
       cluster.scheduler.advanceMillis(10);
     }
-    assertThat(cluster.countSearchRequests()).isBetween(1000, 1080);
+    assertThat(cluster.countSearchRequests()).isBetween(1000, 1000 + 20 + 1000 / 20);
   }
 
   @Test
@@ -56,7 +56,7 @@ class QueryRoutingTest {
     var results = cluster.searchRepeatedly(0, 1000);
     cluster.scheduler.advanceMillis(5);
     assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
-    assertThat(cluster.countSearchRequests()).isBetween(2, 100);
+    assertThat(cluster.countSearchRequests()).isBetween(2, 25);
   }
 
   @Test
