@@ -39,3 +39,13 @@ errors and so on). Of these, 54 gave the expected points and 45 were rejected wi
 `import` without ids uses row indexes, so restoring `backup.npy` alone would silently renumber the points. Picking up any
 sibling ids file would change the meaning of ordinary imports, and would not notice a missing one. The export therefore ends
 with a trailer that marks it and has checksums of both files. The checksums also detect a crash between the two renames.
+
+## Named columns
+`--id-column` was ignored for every format but CSV, so `import items.jsonl --id-column sku` stored the rows under their indexes
+and could overwrite other points. It now applies to JSON Lines and is an error for the binary formats. With `--vector-column`,
+only a column named `id` is detected, since `owner_id` among arbitrary columns need not identify the row.
+
+## Ports of concurrent test clusters
+A free port is found by binding it, but the port of a killed node is free too. Fixed ranges per test process were rejected,
+because `demo` and `chaos` choose ports in processes of their own. A process instead listens on a second port for each one that
+it has chosen, which the kernel releases when the process exits.

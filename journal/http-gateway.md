@@ -29,15 +29,34 @@ probably because the JIT compiler shares the one core; that was not profiled. Th
 docs/http-api.md has the current figures. On a one-core node with 200,000 `drives` points, a search cost 42 us of CPU from the
 Java client, 65 us in a binary batch, 82 us in a JSON batch and 143 us alone. By thread, in other runs, JSON took 13-15 us per
 search, the gateway's routing client 8-12 us in a batch and 16-23 us alone, and the HTTP I/O thread 53-63 us alone, over a third
-of it in the kernel. Two changes aimed at single searches, the largest gap. Neither was kept.
+of it in the kernel. Two changes aimed at single searches, the largest gap. Neither was kept at first.
 
 | Change | Result |
 |---|---|
 | HTTP and the routing client on one epoll event loop, which saves two thread changes; a plain buffer for small bodies | 76 us on that thread, against 68-81 us on the two before. One run, which ended early: the plain buffer was released twice. |
-| One I/O thread per two cores | 31,800 searches/s (31,100-32,200) against 32,600 (31,900-32,900), and 244 us of CPU against 221 us; 3 nodes of 4 cores, 3 alternating runs. The Python generators may have been the limit. The TLS figures of docs/security.md come from this build. |
+| One I/O thread per two cores | 31,800 searches/s (31,100-32,200) against 32,600 (31,900-32,900), and 244 us of CPU against 221 us; 3 nodes of 4 cores, 3 alternating runs. The generators were the limit; see below. The TLS table of docs/security.md comes from this build. |
 
 The one-core figures predate the removal of the launcher's `dontinline` rules for the server's classes. Not tried: starting the
 searches of a JSON batch while the rest is parsed. A connection now waits for parsing, searching and encoding in turn.
+
+## Single searches
+Single searches seemed to reach 18% of the Java client's rate on 3 nodes of 4 cores. That run had 144 searches in flight against
+2,304, and each generator parsed responses with `http.client`. With equal concurrency and a minimal parser, the unchanged node
+reached 39% on 2 cores. The setups differ, so the two shares are not strictly comparable.
+
+To isolate the gateway, a 2-core node held 100 points and `wrk` sent one query on 256 connections. All other cores were busy. The
+I/O thread took 47-63 us per search and was saturated, while the routing client took 9-14 us. About 40% of the I/O thread was in
+the kernel, 17% parsed JSON and 8% wrote it.
+
+| Change, each by itself | Result | Kept |
+|---|---|---|
+| One I/O thread per core, up to 6 | 21,000, 18,400 and 23,100 searches/s against 16,500, 15,800 and 17,400, in alternating runs. Both cores are then busy. Larger nodes were not measured. | Yes |
+| Jackson's float parser without its Java 23 variant | Parsing a query takes 8-11 us against 15-19 us (3 alternating runs on one thread). That variant wraps each number in a `MemorySegment`, which the node's inlining limits leave as an allocation; with the JVM's default limits it takes 10 us. | Yes |
+| Netty's leak detection off | About 1.5% of the profile, and no measurable change | No |
+| The JVM's default inlining limits | 47-51 us on the I/O thread, but 28 us of compilation per search after 12 s; one run | No |
+
+With 1 million points on 2 cores the scans fill both cores, and neither kept change shows above the noise of 15%. A single
+search remains bound by its own read and write system calls, and by fewer queries per scan pass.
 
 ## Request memory
 At first only bodies and batch results counted against the budget. Twelve clients that sent 27 MB of JSON zeros each ended a

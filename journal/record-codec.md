@@ -16,3 +16,8 @@ record now gets a generated class that holds its handles as constants. In a hot 
 and a reply, encoded and decoded, took 715 to 1,028 ns before and 527 to 995 ns after, on a busy machine. In a node's profile
 the codec fell to about 3%, but the Raft traffic fell at the same time, so the gain of this change alone is unknown. It was
 kept because the JIT compiles two methods per record instead of one per component.
+
+## Detecting incompatible declarations
+A fixture contains only the record types that its short run wrote, and no messages. `SchemaTest` therefore compares declarations
+with a description that each release keeps. It ignores the names of components and of records without a tag, as the codec does,
+so it misses a swap of two components of the same type.
