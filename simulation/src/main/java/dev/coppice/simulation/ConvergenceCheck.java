@@ -56,14 +56,14 @@ final class ConvergenceCheck {
   /**
    * Checks that each replica holds exactly its share of the last {@link Workload#upsertAll}. This
    * finds what queries hide: an old version of a point, and damage to a replica that no query
-   * chose.
+   * chose. A read that starts after {@code deadlineNanos} must succeed.
    */
-  void checkReplicas() {
+  void checkReplicas(long deadlineNanos) {
     for (SimulatedMachine machine : cluster.getMachines()) {
       for (Replica replica : machine.getReplicas()) {
         if (replica.getGroupId() != Ids.DIRECTORY) {
           pendingReadCount++;
-          machine.getProcess().execute(() -> checkAfterRead(machine, replica));
+          machine.getProcess().execute(() -> checkAfterRead(machine, replica, deadlineNanos));
         }
       }
     }
@@ -73,12 +73,16 @@ final class ConvergenceCheck {
             () -> pendingReadCount == 0 ? null : "a replica's read has not ended", TIMEOUT_NANOS);
   }
 
-  private void checkAfterRead(SimulatedMachine machine, Replica replica) {
+  private void checkAfterRead(SimulatedMachine machine, Replica replica, long deadlineNanos) {
+    boolean mayRetry = environment.events().getNowNanos() < deadlineNanos;
     replica.read(
         isCurrent -> {
           pendingReadCount--;
           if (isCurrent) {
             checkPoints(machine, replica);
+          } else if (!replica.isClosed() && mayRetry) {
+            pendingReadCount++;
+            machine.getProcess().execute(() -> checkAfterRead(machine, replica, deadlineNanos));
           } else if (!replica.isClosed()) {
             throw new AssertionError(describe(machine, replica) + " cannot read");
           }

@@ -36,7 +36,7 @@ enum Fault {
   CORRUPT_LOG,
   /** A byte of a segment changes while the target is down. */
   CORRUPT_SEGMENT,
-  /** The header of an open segment changes. Scans do not read it, but verification does. */
+  /** A byte of a segment changes while the target runs. */
   CORRUPT_OPEN_SEGMENT;
 
   /** Returns whether the fault destroys synced data, which only one machine per run may lose. */

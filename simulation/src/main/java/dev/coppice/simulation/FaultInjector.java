@@ -241,13 +241,11 @@ final class FaultInjector {
       return false;
     }
     String name = events.choose(names);
-    if (fault == Fault.CORRUPT_OPEN_SEGMENT) {
-      target.corruptOpenSegment(name);
-      return true;
-    }
     int offset = random.nextInt((int) disk.getSize(name));
     environment.trace("file=" + name + " offset=" + offset);
-    if (fault == Fault.CORRUPT_LOG) {
+    if (fault == Fault.CORRUPT_OPEN_SEGMENT) {
+      target.allowExitForCorruptSegment();
+    } else if (fault == Fault.CORRUPT_LOG) {
       restartWithDisk(target, disk, downtimeNanos);
     } else {
       target.crash(downtimeNanos, /* isPowerLoss= */ false);

@@ -134,9 +134,8 @@ final class SimulatedMachine {
     isResetAllowed = true;
   }
 
-  /** Damages the header of a segment that the node may have open. */
-  void corruptOpenSegment(String name) {
-    disk.corruptByte(name, 0);
+  /** Lets the node exit once, for a segment that is damaged while the node may have it open. */
+  void allowExitForCorruptSegment() {
     hasCorruptOpenSegment = true;
   }
 

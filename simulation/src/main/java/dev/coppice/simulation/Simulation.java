@@ -106,7 +106,7 @@ final class Simulation {
     environment.trace("the cluster has converged");
     retryUntilSuccess("final read", workload::readAll, deadlineNanos);
     checkHistory();
-    convergence.checkReplicas();
+    convergence.checkReplicas(deadlineNanos);
   }
 
   private void retryUntilSuccess(String phase, Runnable sendRequests, long deadlineNanos) {
