@@ -1,5 +1,7 @@
 package dev.coppice.server.runtime;
 
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
@@ -9,10 +11,17 @@ import java.util.concurrent.locks.LockSupport;
  * <p>G1 shrinks the heap only in a marking cycle, and a large, mostly empty heap never starts one.
  * Its periodic cycles do not help, because they run only in a process without young collections.
  * The launcher makes {@link System#gc} start a concurrent cycle.
+ *
+ * <p>A busy node keeps a heap of moderate size. G1 would expand it again within seconds, and each
+ * such round costs several marking cycles (journal/jit-and-gc.md).
  */
 public final class HeapTrimmer {
   private static final Duration INTERVAL = Duration.ofSeconds(15);
-  private static final long MIN_TRIMMED_BYTES = 400L << 20;
+  private static final long MAX_IDLE_HEAP_BYTES = 400L << 20;
+  private static final long MAX_BUSY_HEAP_BYTES = 1L << 30;
+
+  /** A node is idle if it has at most this many collections per interval. */
+  private static final int MAX_IDLE_COLLECTION_COUNT = 1;
 
   private HeapTrimmer() {}
 
@@ -24,12 +33,21 @@ public final class HeapTrimmer {
   private static void trimRepeatedly() {
     long bytesBeforeLastCycle = 0;
     while (true) {
+      long earlierCollectionCount = getCollectionCount();
       LockSupport.parkNanos(INTERVAL.toNanos());
       long heapBytes = Runtime.getRuntime().totalMemory();
-      if (heapBytes > MIN_TRIMMED_BYTES && heapBytes != bytesBeforeLastCycle) {
+      boolean isIdle = getCollectionCount() - earlierCollectionCount <= MAX_IDLE_COLLECTION_COUNT;
+      long maxHeapBytes = isIdle ? MAX_IDLE_HEAP_BYTES : MAX_BUSY_HEAP_BYTES;
+      if (heapBytes > maxHeapBytes && heapBytes != bytesBeforeLastCycle) {
         bytesBeforeLastCycle = heapBytes;
         System.gc();
       }
     }
+  }
+
+  private static long getCollectionCount() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+        .sum();
   }
 }

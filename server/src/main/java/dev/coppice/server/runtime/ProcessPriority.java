@@ -2,8 +2,11 @@ package dev.coppice.server.runtime;
 
 /** Makes threads yield the CPU to queries. Only Linux is supported; elsewhere nothing changes. */
 public final class ProcessPriority {
-  /** Against a busy thread of normal priority this gets about 30% of a core. */
-  private static final int LOW_PRIORITY_NICE_VALUE = 4;
+  /**
+   * Against a busy thread of normal priority this gets about 10% of a core. A larger share lets two
+   * segment builds saturate a node at 70% load (journal/jit-and-gc.md).
+   */
+  private static final int LOW_PRIORITY_NICE_VALUE = 10;
 
   private ProcessPriority() {}
 
