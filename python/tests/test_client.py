@@ -77,6 +77,8 @@ def test_empty_arguments_do_nothing(client: coppice.Client) -> None:
         ([1, 2], [[0.0] * 8, [0.0]], "rectangular"),
         ([1, 2], np.zeros((2, 7)), "dimension=8"),
         ([1, 2], np.zeros((2, 8), dtype=complex), "complex128"),
+        ([1, 2], np.ma.masked_array(np.zeros((2, 8)), mask=np.eye(2, 8, dtype=bool)), "masked"),
+        ([1], [], "0 rows"),
         ([1], np.zeros((2, 8)), "2 rows"),
         (np.array([1, -1]), np.zeros((2, 8)), r"ids\[1\]=-1"),
         ([1, 2**64], np.zeros((2, 8)), r"ids\[1\]=18446744073709551616"),
@@ -87,6 +89,21 @@ def test_invalid_upsert_stores_nothing(client: coppice.Client, ids: Any, vectors
     with pytest.raises(coppice.InvalidArgumentError, match=expected_message):
         client.upsert(ids, vectors)
     assert client.get(1) is None
+
+
+def test_empty_lists_and_sets_of_ids_are_accepted(client: coppice.Client) -> None:
+    client.upsert([], [])
+    assert len(client.search([]).ids) == 0
+    client.upsert([1, 2], np.zeros((2, 8)))
+    client.delete({1, 2})
+    assert len(client.search(np.zeros(8)).ids) == 0
+
+
+def test_wrong_address_names_its_cause(cluster: LocalCluster) -> None:
+    with pytest.raises(coppice.InvalidArgumentError, match="port of the binary protocol"):
+        coppice.Client(cluster.get_nodes()[0]["address"])
+    with pytest.raises(coppice.InvalidArgumentError, match="as a list"):
+        coppice.Client(f"{cluster.get_url(0)},{cluster.get_url(1)}")
 
 
 def test_client_survives_one_failure_and_reports_two(tmp_path: Path) -> None:

@@ -19,6 +19,7 @@ def convert_integer(name: str, value: object, minimum: int, maximum: int) -> int
 
 def convert_ids(ids: ArrayLike) -> NDArray[np.uint64]:
     """Returns one id or a sequence of ids as an array with one axis."""
+    _check_unmasked("ids", ids)
     # NumPy would infer float64, and round, for a list with integers on both sides of 2**63.
     array = np.atleast_1d(np.asarray(ids, dtype=None if hasattr(ids, "__array__") else object))
     if array.ndim != 1:
@@ -34,10 +35,13 @@ def convert_vectors(name: str, vectors: ArrayLike, dimension: int) -> NDArray[An
 
     The array is checked in pieces and not copied, so a memory-mapped one may exceed memory.
     """
+    _check_unmasked(name, vectors)
     try:
         array = np.asarray(vectors)
     except ValueError as error:
         raise InvalidArgumentError(f"{name} is not a rectangular array: {error}") from None
+    if array.shape == (0,):
+        return np.empty((0, dimension), dtype=np.float32)
     if array.dtype.kind not in "fiu":
         raise InvalidArgumentError(f"{name} has dtype={array.dtype}; expected real numbers")
     if array.ndim not in (1, 2) or array.shape[-1] != dimension:
@@ -52,3 +56,9 @@ def convert_vectors(name: str, vectors: ArrayLike, dimension: int) -> NDArray[An
             row, column = np.argwhere(~is_finite)[0] + (start, 0)
             raise InvalidArgumentError(f"{name}[{row}, {column}]={matrix[row, column]} is not a finite float32")
     return array
+
+
+def _check_unmasked(name: str, values: ArrayLike) -> None:
+    """A conversion drops the mask, and would expose whatever the masked elements hold."""
+    if np.ma.is_masked(values):
+        raise InvalidArgumentError(f"{name} has masked elements")

@@ -3,11 +3,12 @@
 import json
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+import urllib3
 from numpy.typing import ArrayLike, NDArray
 
 from coppice import _binary, _searcher
@@ -109,13 +110,13 @@ class Client:
         self._prepare_transport()
         self._writer.write(Write("PUT", "/v1/points", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch))
 
-    def delete(self, ids: ArrayLike) -> None:
-        """Deletes one id or a sequence of ids. Deleting an absent id succeeds.
+    def delete(self, ids: ArrayLike | Set[int]) -> None:
+        """Deletes one id, or a sequence or set of ids. Deleting an absent id succeeds.
 
         Raises:
             WriteError: Some ids are not acknowledged. Repeating the call is safe.
         """
-        id_array = convert_ids(ids)
+        id_array = convert_ids(list(ids) if isinstance(ids, Set) else ids)
 
         def encode_batch(rows: NDArray[np.intp], client_id: str, sequence: int) -> bytes:
             fields = {"ids": id_array[rows].tolist(), "client_id": client_id, "sequence": sequence}
@@ -174,6 +175,10 @@ class Client:
         if not self._has_allowed_scheme(url):
             expected = "https://, as credentials require" if self._requires_tls else "http(s)://"
             raise InvalidArgumentError(f"url={url} does not start with {expected}")
+        try:
+            urllib3.util.parse_url(url)
+        except urllib3.exceptions.LocationParseError:
+            raise InvalidArgumentError(f"url={url} is not one valid URL; give several as a list") from None
         return url.rstrip("/")
 
     def _has_allowed_scheme(self, url: str) -> bool:

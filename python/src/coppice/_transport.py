@@ -8,11 +8,12 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
+from http.client import BadStatusLine
 from typing import Any, TypeVar
 
 import urllib3
 
-from coppice._errors import TRANSIENT_CODES, CoppiceError, create_error
+from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
 
 T = TypeVar("T")
 
@@ -25,6 +26,7 @@ _CONNECT_TIMEOUT_S = 2.0
 _FIRST_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 1.0
 _NODE_PENALTY_S = 30.0
+_BINARY_PROTOCOL_MAGIC = "CPPC"
 
 
 @dataclass(frozen=True)
@@ -122,6 +124,9 @@ class Transport:
             )
         except urllib3.exceptions.HTTPError as cause:
             self._record_failure(url)
+            if any(_is_binary_protocol_reply(argument) for argument in cause.args):
+                message = f"url={url} is the port of the binary protocol; HTTP is on the next port by default"
+                return Failure(InvalidArgumentError(message), is_transient=False, is_unanswered=False, fields={})
             # The subclass NewConnectionError covers refused connections and unknown hosts.
             is_unsent = isinstance(cause, urllib3.exceptions.ConnectTimeoutError)
             error = CoppiceError(f"no response from {url}: {cause}", "UNAVAILABLE")
@@ -171,6 +176,10 @@ class Transport:
     def _record_failure(self, url: str) -> None:
         with self._lock:
             self._failure_times[url] = time.monotonic()
+
+
+def _is_binary_protocol_reply(cause: object) -> bool:
+    return isinstance(cause, BadStatusLine) and _BINARY_PROTOCOL_MAGIC in str(cause)
 
 
 def _parse_failure(url: str, response: urllib3.BaseHTTPResponse) -> Failure:

@@ -24,6 +24,7 @@ const TOKEN_KEY = "coppice.token";
 const EVENT_COLORS = {
   SPLIT: "blue",
   MERGE: "blue",
+  REBUILD: "blue",
   ADD_READ_REPLICA: "orange",
   MOVE: "green",
   REPAIR: "red",
