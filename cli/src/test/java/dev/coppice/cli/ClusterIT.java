@@ -2,11 +2,13 @@ package dev.coppice.cli;
 
 import static dev.coppice.cli.Launcher.runCoppice;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.bench.npy.NpyType;
 import dev.coppice.bench.npy.NpyWriter;
 import dev.coppice.cli.format.Json;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult.Neighbor;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -105,6 +107,22 @@ class ClusterIT {
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.errorOutput()).contains("row 299999, column 3").doesNotContain("Exception");
     assertThat(cluster.run("query", "--id", 0).errorOutput()).contains("NOT_FOUND");
+  }
+
+  @Test
+  void blockingCallOnTheIoThreadFailsWithoutEffect() throws Exception {
+    long id = POINTS.keySet().iterator().next();
+    try (CoppiceClient client = cluster.connect()) {
+      var search =
+          client.searchByIdAsync(
+              id,
+              vector -> {
+                client.delete(id);
+                return Query.create(vector, K);
+              });
+      assertThatThrownBy(search::get).hasCauseInstanceOf(IllegalStateException.class);
+      assertThat(client.get(id)).isPresent();
+    }
   }
 
   @Test

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * <p>A failed request throws, or completes its future with, a {@link CoppiceException}; a failed
  * write uses the subclass {@link WriteException}. Ids are unsigned. Arrays are not copied: leave
  * them unchanged until the request completes. Futures complete on the client's I/O thread, so their
- * callbacks must not block. Writes that are in flight together are applied in any order.
+ * callbacks must not block; a blocking method of the client throws an {@link IllegalStateException}
+ * there. Writes that are in flight together are applied in any order.
  */
 public final class CoppiceClient implements AutoCloseable {
   private static final MessageCodec CODEC = MessageCodec.of(List.of(ClientMessage.class));
@@ -92,7 +93,7 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   public SearchResult search(Query query) {
-    return await(searchAsync(query));
+    return callBlocking(() -> searchAsync(query));
   }
 
   public CompletableFuture<SearchResult> searchAsync(Query query) {
@@ -101,7 +102,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   /** Searches around a stored point, which is then one of its own neighbors. */
   public List<SearchResult.Neighbor> searchById(long id, int k) {
-    return await(searchByIdAsync(id, vector -> Query.create(vector, k))).neighbors();
+    return callBlocking(() -> searchByIdAsync(id, vector -> Query.create(vector, k))).neighbors();
   }
 
   /** Searches with the query that {@code createQuery} makes from the vector of {@code id}. */
@@ -129,7 +130,7 @@ public final class CoppiceClient implements AutoCloseable {
    * @param vectors the rows, concatenated in the order of {@code ids}
    */
   public void upsert(long[] ids, float[] vectors) {
-    await(upsertAsync(ids, vectors));
+    this.<@Nullable Void>callBlocking(() -> upsertAsync(ids, vectors));
   }
 
   public CompletableFuture<@Nullable Void> upsertAsync(long[] ids, float[] vectors) {
@@ -143,7 +144,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   /** Deletes points. Deleting an absent id succeeds. */
   public void delete(long... ids) {
-    await(deleteAsync(ids));
+    this.<@Nullable Void>callBlocking(() -> deleteAsync(ids));
   }
 
   public CompletableFuture<@Nullable Void> deleteAsync(long[] ids) {
@@ -156,7 +157,7 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   public Optional<float[]> get(long id) {
-    return await(getAsync(id));
+    return callBlocking(() -> getAsync(id));
   }
 
   public CompletableFuture<Optional<float[]>> getAsync(long id) {
@@ -168,11 +169,12 @@ public final class CoppiceClient implements AutoCloseable {
    * order. The points reflect every write that was acknowledged before the call.
    */
   public void export(Consumer<PointBatch> consumer) {
+    checkCanBlock();
     new Exporter(this, consumer).exportAllShards();
   }
 
   public ClusterStatus getStatus() {
-    return await(getStatusAsync());
+    return callBlocking(() -> getStatusAsync());
   }
 
   public CompletableFuture<ClusterStatus> getStatusAsync() {
@@ -185,11 +187,12 @@ public final class CoppiceClient implements AutoCloseable {
 
   /** Starts or cancels moving all replicas off a node. {@link #getStatus} shows the progress. */
   public void setDraining(String address, boolean isDraining) {
-    await(this.<@Nullable Void>submitAdmin(admin -> admin.setDraining(address, isDraining)));
+    this.<@Nullable Void>callBlocking(
+        () -> submitAdmin(admin -> admin.setDraining(address, isDraining)));
   }
 
   public ClientStats getStats() {
-    return await(submit(() -> CompletableFuture.completedFuture(core.getStats())));
+    return callBlocking(() -> submit(() -> CompletableFuture.completedFuture(core.getStats())));
   }
 
   /** Closes the connections. Unfinished requests fail with an unknown outcome. */
@@ -209,6 +212,20 @@ public final class CoppiceClient implements AutoCloseable {
   <T extends @Nullable Object> CompletableFuture<T> submitAdmin(
       Function<AdminSender, CompletableFuture<T>> start) {
     return submit(() -> start.apply(core.getAdmin()));
+  }
+
+  private <T extends @Nullable Object> T callBlocking(Supplier<CompletableFuture<T>> start) {
+    checkCanBlock();
+    return await(start.get());
+  }
+
+  /** The I/O thread would wait for itself, and no request of the client would ever end. */
+  private void checkCanBlock() {
+    if (eventLoop.isOwnerThread()) {
+      throw new IllegalStateException(
+          "a blocking method was called on the client's I/O thread; in a callback, use the Async"
+              + " method or another executor");
+    }
   }
 
   /** Waits for {@code future} and rethrows its failure unwrapped. */
@@ -235,10 +252,7 @@ public final class CoppiceClient implements AutoCloseable {
           if (failure == null) {
             result.complete(value);
           } else {
-            result.completeExceptionally(
-                failure instanceof CompletionException && failure.getCause() != null
-                    ? failure.getCause()
-                    : failure);
+            result.completeExceptionally(CoppiceException.unwrapFailure(failure));
           }
         };
     eventLoop.execute(
