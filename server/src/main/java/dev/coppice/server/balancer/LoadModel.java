@@ -91,6 +91,7 @@ final class LoadModel {
 
   double getDemandCores(GroupModel cell) {
     return costFactor
+        * cell.costCorrection.getFactor()
         * cell.demand.getCores()
         * (cell.isSplittingUnderLoad() ? SPLIT_DEMAND_FACTOR : 1);
   }
@@ -99,6 +100,7 @@ final class LoadModel {
     double gain = DemandFilter.computeGain(model.elapsedNanos, CALIBRATION_TIME_CONSTANT_NANOS);
     SpeedEstimator.updateSpeeds(model);
     calibrateCosts(gain);
+    model.cells.forEach(cell -> cell.costCorrection.update(cell, costFactor, model.elapsedNanos));
     updateReportedUtilizations();
     prediction = addCells(true);
     double load = 0;
@@ -182,7 +184,7 @@ final class LoadModel {
         node.backgroundCores = 0;
         continue;
       }
-      double cpuCores = load.cpuUtilization() * load.coreCount();
+      double cpuCores = node.getCpuCores();
       isShedding |= load.shedRate() > 0;
       // The CPU time of a node that sheds is only a lower bound of what its scans need.
       if ((load.shedRate() == 0 || cpuCores > costFactor * node.scanCores)
@@ -209,8 +211,11 @@ final class LoadModel {
   private void updateReportedUtilizations() {
     double gain = DemandFilter.computeGain(model.elapsedNanos, SMOOTHING_TIME_CONSTANT_NANOS);
     for (NodeModel node : model.nodes) {
+      double cpuUtilization = node.getCpuCores() / node.getCores();
       node.reportedUtilization =
-          (costFactor * node.scanCores + node.backgroundCores) / node.getCores();
+          Math.max(
+              (costFactor * node.scanCores + node.backgroundCores) / node.getCores(),
+              cpuUtilization >= CostCorrection.SATURATED_UTILIZATION ? cpuUtilization : 0);
       node.smoothedUtilization += gain * (node.reportedUtilization - node.smoothedUtilization);
     }
   }

@@ -81,6 +81,11 @@ final class NodeModel {
     return load == null ? 1 : load.capacityCores();
   }
 
+  /** Returns the cores that the process used in its last report interval. */
+  double getCpuCores() {
+    return load == null ? 0 : load.cpuUtilization() * load.coreCount();
+  }
+
   /** Returns the node's capacity in cores of average speed, the unit of all demand. */
   double getCapacity() {
     return getCores() * speed;

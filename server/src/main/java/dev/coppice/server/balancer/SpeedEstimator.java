@@ -1,6 +1,5 @@
 package dev.coppice.server.balancer;
 
-import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.message.ReplicaReport;
 
 /**
@@ -14,9 +13,6 @@ final class SpeedEstimator {
   /** Fewer scans than this share of a node are too few to time. */
   private static final double MIN_SCAN_UTILIZATION = 0.05;
 
-  /** A saturated node scans queued queries together, and therefore seems faster than it is. */
-  private static final double MAX_CPU_UTILIZATION = 0.9;
-
   private SpeedEstimator() {}
 
   /** Moves each node's speed towards what its last report implies. The mean speed stays 1. */
@@ -24,9 +20,8 @@ final class SpeedEstimator {
     double[] expectedCores = computeExpectedCores(model);
     double gain = DemandFilter.computeGain(model.elapsedNanos, TIME_CONSTANT_NANOS);
     for (NodeModel node : model.eligibleNodes) {
-      NodeLoad load = node.load;
-      if (load != null
-          && load.cpuUtilization() * load.coreCount() <= MAX_CPU_UTILIZATION * node.getCores()
+      // A saturated node scans queued queries together, and therefore seems faster than it is.
+      if (node.getCpuCores() <= CostCorrection.SATURATED_UTILIZATION * node.getCores()
           && node.scanCores >= MIN_SCAN_UTILIZATION * node.getCores()) {
         double speed =
             Math.clamp(

@@ -1,7 +1,6 @@
 package dev.coppice.server.balancer;
 
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
-import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.message.Operation.Split;
 import dev.coppice.server.message.Operation.SplitCause;
 import java.util.ArrayList;
@@ -226,12 +225,10 @@ final class SplitPolicy {
   private void planLoadSplit(GroupModel cell, ClusterView view) {
     long settleNanos = model.options.settleTimeNanos();
     double size = model.getRelativeSize(cell);
-    NodeLoad leaderLoad = cell.leader == null ? null : cell.leader.load;
     boolean hasWriteLoad =
         cell.writeRate >= MAX_WRITE_RATE
-            && leaderLoad != null
-            && leaderLoad.cpuUtilization() * leaderLoad.coreCount()
-                >= BUSY_LEADER_UTILIZATION * leaderLoad.capacityCores();
+            && cell.leader != null
+            && cell.leader.getCpuCores() >= BUSY_LEADER_UTILIZATION * cell.leader.getCores();
     boolean hasQueryLoad =
         !cell.members.learners().isEmpty()
             && loadModel.getDemandCores(cell)
