@@ -98,7 +98,8 @@ final class SplitPolicy {
       Consumer<GroupModel> onSuccess,
       Runnable onFailure,
       String reason) {
-    boolean isBudgeted = cause != SplitCause.PLANNED;
+    // The planned splits of a bulk import precede its points, and copy nearly nothing.
+    boolean isBudgeted = cause != SplitCause.PLANNED || model.getRelativeSize(cell) > 1;
     if (remainingSelections == 0
         || !(cell.isReady() || (isOnlyAddingReadReplicas(cell) && cell.members.hasLiveMajority()))
         || !tracker.ensureLeader(cell)

@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.partition.BulkPlan;
+import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.geometry.partition.CollapsePlanner;
+import dev.coppice.geometry.partition.SubtreeSampler;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand.Reshape;
@@ -12,13 +15,15 @@ import dev.coppice.server.cell.CellRegions;
 import dev.coppice.server.message.NodeMessage.LeaderRequest;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * The steps with which a cell's leader gathers leaves from other cells and removes their divisions.
- * No callback runs after the leader has closed.
+ * The steps with which a cell's leader gathers leaves from other cells and divides them afresh. No
+ * callback runs after the leader has closed.
  */
 record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSupplier isClosed) {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(8);
@@ -49,6 +54,34 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
       // The regions may include an activation that some lease holder has not applied yet.
       replica.whenReportable(() -> reshape(new Reshape(regions.epoch(), nodes, List.of()), next));
     }
+  }
+
+  /** Plans the cells that this one splits into, and then runs {@code next} in any case. */
+  void repartition(Runnable next) {
+    CellRegions regions = cell.getRegions();
+    int maxCellSize = context.getSettings().maxCellSize();
+    new CellSampler(context, cell)
+        .<BulkPlan>submit(
+            Workers.Lane.COPY,
+            getSampleSize(context, cell),
+            (sample, _, random) ->
+                Optional.of(
+                        BulkPlanner.planRepartition(
+                            sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random))
+                    .filter(plan -> plan.leafGroups().size() > 1),
+            result ->
+                result.ifPresentOrElse(
+                    plan ->
+                        reshape(
+                            new Reshape(regions.epoch(), plan.nodes(), plan.leafGroups()), next),
+                    () -> runIfOpen(next)));
+  }
+
+  static int getSampleSize(NodeContext context, Cell cell) {
+    return SubtreeSampler.getSampleSize(
+        context.getSettings().dimension(),
+        cell.getPoints().getRowCount(),
+        context.getSettings().maxCellSize());
   }
 
   /** Proposes {@code command}, and runs {@code next} whether or not it takes effect. */

@@ -39,6 +39,12 @@ final class OperationStarter {
   /** Bounds the CPU time of a plan, which competes with queries. */
   private static final int MAX_SAMPLE_COMPONENTS = 1 << 20;
 
+  /**
+   * A cell of this many times the maximum size plans all its splits at once. One plan takes longer
+   * than one copy, so the splits then catch up sooner.
+   */
+  private static final int MIN_REPARTITION_SIZE = 4;
+
   private final NodeContext context;
   private final Replica replica;
   private final Cell cell;
@@ -83,6 +89,8 @@ final class OperationStarter {
       return;
     }
     switch (operation) {
+      case Split split when isRepartitionDue(split, regions) ->
+          collector.repartition(() -> startSplit(split, cell.getRegions()));
       case Split split -> startSplit(split, regions);
       case Merge merge ->
           beginToExistingCell(
@@ -121,6 +129,14 @@ final class OperationStarter {
     } else {
       end();
     }
+  }
+
+  private boolean isRepartitionDue(Split split, CellRegions regions) {
+    return split.cause() == SplitCause.SIZE
+        && regions.plannedGroups().size() < 2
+        && unsplittablePointCount == 0
+        && cell.getPoints().getRowCount()
+            >= (long) MIN_REPARTITION_SIZE * context.getSettings().maxCellSize();
   }
 
   private void startSplit(Split split, CellRegions regions) {

@@ -1,8 +1,6 @@
 package dev.coppice.server.handoff;
 
 import dev.coppice.geometry.RoutingTree;
-import dev.coppice.geometry.partition.BulkPlan;
-import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.geometry.partition.RebuildEstimate;
 import dev.coppice.geometry.partition.SubtreeSample;
 import dev.coppice.geometry.partition.SubtreeSampler;
@@ -12,8 +10,6 @@ import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
-import dev.coppice.server.cell.CellCommand.Reshape;
-import dev.coppice.server.cell.CellRegions;
 import dev.coppice.server.message.NodeMessage.HandoffReply;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.SubtreeSampleReply;
@@ -70,7 +66,7 @@ final class SubtreeRebuilder {
     new CellSampler(context, cell)
         .<Message>submit(
             Workers.Lane.COPY,
-            getSampleSize(context, cell),
+            LeafCollector.getSampleSize(context, cell),
             (sample, snapshot, random) -> {
               var searcher = new Searcher();
               return Optional.of(
@@ -163,39 +159,13 @@ final class SubtreeRebuilder {
         || cell.getPoints().getRowCount()
             > RebuildEstimate.MAX_SIZE * context.getSettings().maxCellSize()) {
       context.counters().increment(Counter.SUBTREE_COLLECTIONS);
-      repartition();
+      collector.repartition(onEnded);
       return;
     }
     long donorLabel = donorLabels[--remainingRequestCount % donorLabels.length];
     collector.requestLeaves(
         new SubtreeTransferRequest(donorLabel, order.subtreeId(), cell.getLabel()),
         _ -> requestLeaves());
-  }
-
-  private void repartition() {
-    CellRegions regions = cell.getRegions();
-    int maxCellSize = context.getSettings().maxCellSize();
-    sampler.<BulkPlan>submit(
-        Workers.Lane.COPY,
-        getSampleSize(context, cell),
-        (sample, _, random) ->
-            Optional.of(
-                    BulkPlanner.planRepartition(
-                        sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random))
-                .filter(plan -> plan.leafGroups().size() > 1),
-        result ->
-            result.ifPresentOrElse(
-                plan ->
-                    collector.reshape(
-                        new Reshape(regions.epoch(), plan.nodes(), plan.leafGroups()), onEnded),
-                onEnded));
-  }
-
-  private static int getSampleSize(NodeContext context, Cell cell) {
-    return SubtreeSampler.getSampleSize(
-        context.getSettings().dimension(),
-        cell.getPoints().getRowCount(),
-        context.getSettings().maxCellSize());
   }
 
   private static double findRadius(Searcher searcher, Snapshot snapshot, float[] query) {
