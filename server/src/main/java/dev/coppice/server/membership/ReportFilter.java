@@ -1,0 +1,102 @@
+package dev.coppice.server.membership;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.status.NodeLoad;
+import dev.coppice.server.message.ReplicaReport;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a node reports and what it omits. Each report costs the directory's leader CPU. */
+final class ReportFilter {
+  private static final long COMPLETE_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+  /** A steady node reports on every second tick. */
+  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(800);
+
+  /** A change of the utilization by more than this is reported on the next tick. */
+  private static final double UTILIZATION_MARGIN = 0.15;
+
+  /** The replicas to report: all of them if {@code isComplete}, and otherwise the changed ones. */
+  record Selection(List<ReplicaReport> replicas, boolean isComplete) {}
+
+  private final int maxCellSize;
+  private Map<Long, ReplicaReport> lastReports = Map.of();
+  private double lastCpuUtilization;
+  private long lastSendNanos;
+  private long nextCompleteNanos = Long.MIN_VALUE;
+
+  ReportFilter(int maxCellSize) {
+    this.maxCellSize = maxCellSize;
+  }
+
+  /** Makes the next report complete, because the planner may lack an earlier one. */
+  void requireCompleteReport() {
+    nextCompleteNanos = Long.MIN_VALUE;
+  }
+
+  /** Returns what to send now, and records it as sent; or null if the planner needs no report. */
+  @Nullable Selection selectReport(
+      NodeLoad load, List<ReplicaReport> replicas, boolean hasUnpublishedFacts, long nowNanos) {
+    Map<Long, ReplicaReport> reports =
+        replicas.stream().collect(Collectors.toMap(ReplicaReport::groupId, report -> report));
+    // Only a complete report shows that a replica has gone.
+    boolean isComplete =
+        nowNanos >= nextCompleteNanos || !reports.keySet().containsAll(lastReports.keySet());
+    if (!isComplete
+        && !hasUnpublishedFacts
+        && nowNanos - lastSendNanos < MAX_SILENCE_NANOS
+        && !hasMaterialChange(load, replicas)) {
+      return null;
+    }
+    List<ReplicaReport> selected =
+        replicas.stream()
+            .filter(report -> isComplete || !report.equals(lastReports.get(report.groupId())))
+            .toList();
+    lastReports = reports;
+    lastCpuUtilization = load.cpuUtilization();
+    lastSendNanos = nowNanos;
+    if (isComplete) {
+      nextCompleteNanos = nowNanos + COMPLETE_INTERVAL_NANOS;
+    }
+    return new Selection(selected, isComplete);
+  }
+
+  private boolean hasMaterialChange(NodeLoad load, List<ReplicaReport> replicas) {
+    double marginCores = UTILIZATION_MARGIN * load.capacityCores();
+    return load.shedRate() > 0
+        || Math.abs(load.cpuUtilization() - lastCpuUtilization) * load.coreCount() > marginCores
+        || replicas.stream()
+            .anyMatch(
+                report -> isMaterialChange(lastReports.get(report.groupId()), report, marginCores));
+  }
+
+  private boolean isMaterialChange(
+      @Nullable ReplicaReport previous, ReplicaReport current, double marginCores) {
+    return previous == null
+        || previous.isServing() != current.isServing()
+        || !Objects.equals(getStructure(previous), getStructure(current))
+        || Math.abs(previous.scanCores() - current.scanCores()) > marginCores
+        || current.pointCount() > Math.max(previous.pointCount(), maxCellSize);
+  }
+
+  /**
+   * Returns the leader's part of {@code report} without the figure that varies with the queries.
+   */
+  private static ReplicaReport.@Nullable LeaderReport getStructure(ReplicaReport report) {
+    ReplicaReport.LeaderReport leader = report.leader();
+    return leader == null
+        ? null
+        : new ReplicaReport.LeaderReport(
+            leader.term(),
+            leader.isBusy(),
+            leader.leafCount(),
+            leader.plannedCellCount(),
+            0,
+            leader.unsplittablePointCount());
+  }
+}
