@@ -1,10 +1,13 @@
 package dev.coppice.server.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.StoreManifest;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.NodeMessage.ChunkReply;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotOffer;
@@ -15,6 +18,8 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -25,8 +30,14 @@ public final class SnapshotServer {
   private static final int MAX_SESSION_COUNT = 3;
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
-  /** Sending costs about 1 ns of CPU per byte, so this keeps copies below a tenth of each core. */
+  /** Sending costs 3 to 7 ns of CPU per byte with TLS, so copies take up to half of a core. */
   private static final double BYTES_PER_SECOND_PER_CORE = 80e6;
+
+  /**
+   * A voter starts at most one copy of a cell in this time. The voters of a hot cell are the most
+   * loaded nodes, and its first read replicas are ready to send the other copies by then.
+   */
+  private static final long VOTER_COPY_INTERVAL_NANOS = MILLISECONDS.toNanos(1500);
 
   private static final class Session {
     final PinnedImage pinned;
@@ -44,6 +55,7 @@ public final class SnapshotServer {
   private final NodeContext context;
   private final Scrubber scrubber;
   private final Long2ObjectMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
+  private final LongSet recentlyCopiedLabels = new LongOpenHashSet();
   private long nextSendNanos;
 
   public SnapshotServer(ReplicaSet replicas, Scrubber scrubber) {
@@ -56,6 +68,11 @@ public final class SnapshotServer {
     Replica replica = replicas.getServing(message.groupId());
     if (replica == null || replica.getRaft().getAppliedIndex() < message.minIndex()) {
       request.reply(replicas.createRedirect(message.groupId()));
+      return;
+    }
+    if (recentlyCopiedLabels.contains(message.groupId())) {
+      request.replyError(
+          ErrorCode.OVERLOADED, "this voter has just started a copy of cell " + message.groupId());
       return;
     }
     var session = new Session(new PinnedImage(replica.getMachine()), context.nanoTime());
@@ -83,6 +100,18 @@ public final class SnapshotServer {
       session.pinned.close();
     } else {
       sessions.put(sessionId, session);
+      deferFurtherCopies(replica);
+    }
+  }
+
+  private void deferFurtherCopies(Replica replica) {
+    long groupId = replica.getGroupId();
+    RaftNode raft = replica.getRaft();
+    if (Ids.isCell(groupId) && raft.getConfiguration().isVoter(raft.getMemberId())) {
+      recentlyCopiedLabels.add(groupId);
+      context
+          .scheduler()
+          .schedule(VOTER_COPY_INTERVAL_NANOS, () -> recentlyCopiedLabels.remove(groupId));
     }
   }
 
