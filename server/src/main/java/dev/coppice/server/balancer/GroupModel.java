@@ -45,7 +45,6 @@ final class GroupModel {
   double writeRate;
   int servingCount;
   final DemandFilter demand;
-  final CostCorrection costCorrection = new CostCorrection();
 
   /** The storage that a replica of this cell is expected to need, in units of maxCellSize. */
   double weight;

@@ -54,8 +54,8 @@ final class LoadModel {
   private double evenShare = MIN_EVEN_SHARE;
   private double meanUtilization;
   private double totalDemandCores;
-  private LoadThresholds thresholds = LoadThresholds.FLOORS;
-  private LoadThresholds hotCellThresholds = LoadThresholds.HOT_CELL_FLOORS;
+  private LoadThresholds thresholds = LoadThresholds.fromMean(0);
+  private LoadThresholds hotCellThresholds = LoadThresholds.fromMeanForHotCell(0);
   private WaterFilling prediction;
 
   LoadModel(ClusterModel model) {
@@ -91,7 +91,6 @@ final class LoadModel {
 
   double getDemandCores(GroupModel cell) {
     return costFactor
-        * cell.costCorrection.getFactor()
         * cell.demand.getCores()
         * (cell.isSplittingUnderLoad() ? SPLIT_DEMAND_FACTOR : 1);
   }
@@ -100,7 +99,6 @@ final class LoadModel {
     double gain = DemandFilter.computeGain(model.elapsedNanos, CALIBRATION_TIME_CONSTANT_NANOS);
     SpeedEstimator.updateSpeeds(model);
     calibrateCosts(gain);
-    model.cells.forEach(cell -> cell.costCorrection.update(cell, costFactor, model.elapsedNanos));
     updateReportedUtilizations();
     prediction = addCells(true);
     double load = 0;
@@ -110,8 +108,8 @@ final class LoadModel {
       capacity += node.getCapacity();
     }
     meanUtilization = capacity == 0 ? 0 : load / capacity;
-    thresholds = LoadThresholds.fromMean(meanUtilization, LoadThresholds.FLOORS);
-    hotCellThresholds = LoadThresholds.fromMean(meanUtilization, LoadThresholds.HOT_CELL_FLOORS);
+    thresholds = LoadThresholds.fromMean(meanUtilization);
+    hotCellThresholds = LoadThresholds.fromMeanForHotCell(meanUtilization);
     totalDemandCores = model.cells.stream().mapToDouble(cell -> cell.demand.getCores()).sum();
     prediction.solve(hotCellThresholds.target());
     for (NodeModel node : model.nodes) {
@@ -211,11 +209,8 @@ final class LoadModel {
   private void updateReportedUtilizations() {
     double gain = DemandFilter.computeGain(model.elapsedNanos, SMOOTHING_TIME_CONSTANT_NANOS);
     for (NodeModel node : model.nodes) {
-      double cpuUtilization = node.getCpuCores() / node.getCores();
       node.reportedUtilization =
-          Math.max(
-              (costFactor * node.scanCores + node.backgroundCores) / node.getCores(),
-              cpuUtilization >= CostCorrection.SATURATED_UTILIZATION ? cpuUtilization : 0);
+          (costFactor * node.scanCores + node.backgroundCores) / node.getCores();
       node.smoothedUtilization += gain * (node.reportedUtilization - node.smoothedUtilization);
     }
   }

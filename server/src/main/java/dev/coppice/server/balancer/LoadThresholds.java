@@ -9,20 +9,30 @@ package dev.coppice.server.balancer;
  */
 record LoadThresholds(double trigger, double target, double release) {
   /** The floors for most cells, which keep nodes far from saturation from being equalized. */
-  static final LoadThresholds FLOORS = new LoadThresholds(0.6, 0.45, 0.55);
+  private static final LoadThresholds FLOORS = new LoadThresholds(0.62, 0.5, 0.57);
 
-  /** The floors for the few cells that have a large share of all queries. */
-  static final LoadThresholds HOT_CELL_FLOORS = new LoadThresholds(0.25, 0.21, 0.23);
+  private static final LoadThresholds HOT_CELL_FLOORS = new LoadThresholds(0.25, 0.21, 0.23);
+
+  /** Returns the thresholds for most cells. Each replica of such a cell takes off little load. */
+  static LoadThresholds fromMean(double meanUtilization) {
+    return compute(meanUtilization, 0.3, FLOORS);
+  }
+
+  /** Returns the lower thresholds for the few cells that have a large share of all queries. */
+  static LoadThresholds fromMeanForHotCell(double meanUtilization) {
+    return compute(meanUtilization, 0.2, HOT_CELL_FLOORS);
+  }
 
   /**
-   * The trigger is 20% above the mean, or halfway to saturation if that is less; beyond saturation
-   * the margin widens again, because copies cannot help a cluster that is full.
+   * The trigger is {@code relativeMargin} above the mean, or halfway to saturation if that is less;
+   * beyond saturation the margin widens again, because copies cannot help a cluster that is full.
    */
-  static LoadThresholds fromMean(double meanUtilization, LoadThresholds floors) {
+  private static LoadThresholds compute(
+      double meanUtilization, double relativeMargin, LoadThresholds floors) {
     double margin =
         Math.max(
             0.035 * meanUtilization,
-            Math.min(0.2 * meanUtilization, 0.5 * Math.abs(1 - meanUtilization)));
+            Math.min(relativeMargin * meanUtilization, 0.5 * Math.abs(1 - meanUtilization)));
     return new LoadThresholds(
         Math.max(floors.trigger, meanUtilization + margin),
         Math.max(floors.target, meanUtilization + 0.4 * margin),

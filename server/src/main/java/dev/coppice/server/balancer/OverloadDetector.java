@@ -72,7 +72,10 @@ final class OverloadDetector {
     boolean isSoonAfterLoadChange = isSoonAfterLoadChange();
     for (NodeModel node : model.nodes) {
       LoadThresholds thresholds = loadModel.getThresholds(node);
-      double trigger = isSoonAfterLoadChange ? thresholds.release() : thresholds.trigger();
+      double trigger =
+          isSoonAfterLoadChange && node.hasEqualizedCell
+              ? thresholds.release()
+              : thresholds.trigger();
       double utilization = getConfirmedUtilization(node);
       double increment = (utilization - trigger) * model.elapsedNanos / 1e9;
       excessSecondsByNode[node.index] = Math.max(0, excessSecondsByNode[node.index] + increment);
@@ -91,7 +94,8 @@ final class OverloadDetector {
 
   /**
    * Returns whether the mean load has changed, or a node has been far above the trigger, in the
-   * last two settle times. The trigger is lower then, so that marginal cases are decided at once.
+   * last two settle times. The trigger of hot cells is lower then, so that marginal cases are
+   * decided at once.
    */
   private boolean isSoonAfterLoadChange() {
     double mean = loadModel.getMeanUtilization();
