@@ -10,6 +10,7 @@ import java.util.List;
 public final class CellLoad {
   private static final int SAMPLE_CAPACITY = CellSample.MAX_QUERY_COUNT;
   private static final int SAMPLE_INTERVAL = 4;
+  private static final double MIN_REPORTED_VAIN_SHARE = 0.3;
   private static final double COST_SMOOTHING = 0.05;
   private static final double INITIAL_SCAN_NANOS = 100_000;
 
@@ -24,6 +25,7 @@ public final class CellLoad {
   private long completedScanCount;
   private long offeredScanCount;
   private long writeCount;
+  private long reportedTerm;
 
   /** Counts a scan that was asked for, whether or not it is then shed. */
   public void recordOfferedScans(int scanCount) {
@@ -50,6 +52,25 @@ public final class CellLoad {
   /** Forgets the sampled queries, which say nothing about a cell whose leaves have changed. */
   void clearSample() {
     querySample.clear();
+    reportedTerm = 0;
+  }
+
+  /**
+   * Returns whether this replica should send its sample to the leader of {@code term}, which is
+   * true once per sample and term. Callers prefer one replica of a cell, so the leader, which plans
+   * fan-out repairs, may see no query itself.
+   */
+  public boolean tryReportSample(long term) {
+    if (term == reportedTerm || getVainScanShare() < MIN_REPORTED_VAIN_SHARE) {
+      return false;
+    }
+    reportedTerm = term;
+    return true;
+  }
+
+  /** Fills the sample with the queries of another replica. */
+  public void completeSample(List<QueryBall> queries) {
+    queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).forEach(querySample::add);
   }
 
   public double getMeanScanNanos() {

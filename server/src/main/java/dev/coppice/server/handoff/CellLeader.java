@@ -33,6 +33,7 @@ import dev.coppice.server.message.NodeMessage.HandoffStage;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.OverlapTransferRequest;
+import dev.coppice.server.message.NodeMessage.QuerySampleUpdate;
 import dev.coppice.server.message.NodeMessage.SubtreeSampleRequest;
 import dev.coppice.server.message.NodeMessage.SubtreeTransferRequest;
 import dev.coppice.server.message.Operation.Split;
@@ -100,6 +101,10 @@ public final class CellLeader implements LeaderRole {
       case HandoffActivate activate -> proposeActivation(activate, request);
       case HandoffInquiry inquiry -> replica.read(request, () -> answerInquiry(inquiry, request));
       case PartitionRequest partition -> proposePartition(partition, request);
+      case QuerySampleUpdate update -> {
+        cell.getLoad().completeSample(update.queries());
+        request.reply(new OkReply());
+      }
       case SubtreeSampleRequest sample ->
           SubtreeRebuilder.sendSample(context, cell, sample.subtreeId(), request);
       case SubtreeTransferRequest transfer ->

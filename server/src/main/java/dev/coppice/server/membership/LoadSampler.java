@@ -1,12 +1,14 @@
 package dev.coppice.server.membership;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.handoff.CellLeader;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.message.NodeMessage.QuerySampleUpdate;
 import dev.coppice.server.message.ReplicaReport;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.LoadMeter;
@@ -70,6 +72,9 @@ final class LoadSampler {
         pointCount += cell.getPoints().getRowCount();
         rates.update(cell.getLoad(), cell.getLoad().getOfferedScanCount());
         rates.update(cell, cell.getLoad().getWriteCount());
+        if (replica.getLeaderRole() == null && cell.getLoad().tryReportSample(replica.getTerm())) {
+          sendQuerySample(cell);
+        }
       } else if (replica.getMachine() instanceof IdShard shard) {
         rates.update(shard, shard.getLastVersion());
       }
@@ -93,6 +98,14 @@ final class LoadSampler {
             pointCount,
             store.getSegments().getTotalBytes(),
             capacityCores);
+  }
+
+  private void sendQuerySample(Cell cell) {
+    var update = new QuerySampleUpdate(cell.getLabel(), cell.getLoad().getQuerySample());
+    context
+        .caller()
+        .callLeader(
+            cell.getLabel(), () -> update, context.nanoTime() + SECONDS.toNanos(2), _ -> {});
   }
 
   private ReplicaReport describeReplica(Replica replica) {

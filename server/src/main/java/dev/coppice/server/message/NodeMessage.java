@@ -1,6 +1,7 @@
 package dev.coppice.server.message;
 
 import dev.coppice.geometry.partition.BallOverlap;
+import dev.coppice.geometry.partition.QueryBall;
 import dev.coppice.geometry.partition.SubtreeSample;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -168,6 +169,9 @@ public sealed interface NodeMessage extends Message {
   /** The same for the parts of the cell's leaves that the collector needs to drop unused balls. */
   record OverlapTransferRequest(long groupId, List<BallOverlap> overlaps, long collectorLabel)
       implements LeaderRequest {}
+
+  /** Gives a cell's leader the sampled queries of a replica that many visit in vain. */
+  record QuerySampleUpdate(long groupId, List<QueryBall> queries) implements LeaderRequest {}
 
   /** Delivers a decision of the planner. It has no reply. */
   record OperationOrder(Operation operation) implements LeaderRequest {
