@@ -2,6 +2,7 @@ package dev.coppice.server.balancer;
 
 import dev.coppice.protocol.status.NodeLoad;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Predicts each node's utilization from the cells' demand, counting operations in flight as
@@ -46,6 +47,15 @@ final class LoadModel {
 
   /** More replicas cost a leader more than equalizing nodes below the usual floors gains. */
   private static final int MAX_EQUALIZED_REPLICA_COUNT = 16;
+
+  /**
+   * Saturation alone raises a cell to at most this many replicas. Beyond that, replication may be
+   * what saturates them (journal/balancer.md).
+   */
+  private static final int MAX_SATURATED_REPLICA_COUNT = 40;
+
+  /** Up to this mean the cluster can spare replicas that the prediction does not justify. */
+  private static final double MAX_SPARE_MEAN_UTILIZATION = 0.5;
 
   private static final double MIN_DEMAND_CORES = 1e-5;
 
@@ -134,6 +144,34 @@ final class LoadModel {
     return baseline;
   }
 
+  /**
+   * Returns the demand that quadruples the replicas of a cell if it makes a quarter of them shed or
+   * saturates three quarters, and otherwise 0. Messages can cost a hot cell several times as much
+   * as its scans, which share passes and stay in the cache, so the reported demand would predict
+   * half idle nodes.
+   */
+  private double computeMinDemandCores(GroupModel cell) {
+    if (cell.members.learners().isEmpty() || meanUtilization > MAX_SPARE_MEAN_UTILIZATION) {
+      return 0;
+    }
+    List<NodeModel> saturatedNodes =
+        cell.members
+            .streamMembers()
+            .filter(
+                member ->
+                    member.isServing() && member.node.isSaturated() && member.hasMostScansOfNode())
+            .map(member -> member.node)
+            .toList();
+    long sheddingCount = saturatedNodes.stream().filter(NodeModel::isShedding).count();
+    if (4 * sheddingCount < cell.servingCount
+        && 4 * saturatedNodes.size() < 3 * cell.servingCount) {
+      return 0;
+    }
+    return thresholds.target()
+        * saturatedNodes.stream().mapToDouble(NodeModel::getCapacity).average().orElse(0)
+        * Math.min(4 * cell.servingCount, MAX_SATURATED_REPLICA_COUNT);
+  }
+
   private boolean hasDemandShare(GroupModel cell, double share) {
     return cell.demand.getCores() > share * totalDemandCores;
   }
@@ -156,7 +194,7 @@ final class LoadModel {
       if (count > 0) {
         filling.addCell(
             cell,
-            getDemandCores(cell),
+            Math.max(getDemandCores(cell), computeMinDemandCores(cell)),
             count == nodeIndexes.length ? nodeIndexes : Arrays.copyOf(nodeIndexes, count));
       }
     }
@@ -183,9 +221,9 @@ final class LoadModel {
         continue;
       }
       double cpuCores = node.getCpuCores();
-      isShedding |= load.shedRate() > 0;
+      isShedding |= node.isShedding();
       // The CPU time of a node that sheds is only a lower bound of what its scans need.
-      if ((load.shedRate() == 0 || cpuCores > costFactor * node.scanCores)
+      if ((!node.isShedding() || cpuCores > costFactor * node.scanCores)
           && node.scanCores >= MIN_CALIBRATION_UTILIZATION * node.getCores()) {
         products += cpuCores * node.scanCores;
         squares += node.scanCores * node.scanCores;
@@ -210,7 +248,10 @@ final class LoadModel {
     double gain = DemandFilter.computeGain(model.elapsedNanos, SMOOTHING_TIME_CONSTANT_NANOS);
     for (NodeModel node : model.nodes) {
       node.reportedUtilization =
-          (costFactor * node.scanCores + node.backgroundCores) / node.getCores();
+          Math.max(
+                  costFactor * node.scanCores + node.backgroundCores,
+                  node.isSaturated() ? node.getCpuCores() : 0)
+              / node.getCores();
       node.smoothedUtilization += gain * (node.reportedUtilization - node.smoothedUtilization);
     }
   }

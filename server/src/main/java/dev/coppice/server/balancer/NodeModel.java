@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the planner knows about one node. Times are on the clock of {@link ClusterModel}. */
 final class NodeModel {
+  private static final double SATURATED_UTILIZATION = 0.9;
+
   final long id;
 
   /** The position in {@link ClusterModel#nodes}, which never changes. */
@@ -84,6 +86,14 @@ final class NodeModel {
   /** Returns the cores that the process used in its last report interval. */
   double getCpuCores() {
     return load == null ? 0 : load.cpuUtilization() * load.coreCount();
+  }
+
+  boolean isSaturated() {
+    return isShedding() || getCpuCores() > SATURATED_UTILIZATION * getCores();
+  }
+
+  boolean isShedding() {
+    return load != null && load.shedRate() > 0;
   }
 
   /** Returns the node's capacity in cores of average speed, the unit of all demand. */

@@ -20,6 +20,10 @@ final class ReplicaModel {
     return node.isLive && report != null && report.isServing();
   }
 
+  boolean hasMostScansOfNode() {
+    return report != null && 2 * report.scanCores() > node.scanCores;
+  }
+
   /** Notes that a group includes this replica, in its placement or in an operation's target. */
   void markMember(long round, long nowNanos) {
     if (lastMemberRound < round - 1 || !node.isLive || isServing()) {

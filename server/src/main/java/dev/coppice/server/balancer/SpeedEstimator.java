@@ -13,9 +13,6 @@ final class SpeedEstimator {
   /** Fewer scans than this share of a node are too few to time. */
   private static final double MIN_SCAN_UTILIZATION = 0.05;
 
-  /** A saturated node scans queued queries together, and therefore seems faster than it is. */
-  private static final double MAX_CPU_UTILIZATION = 0.9;
-
   private SpeedEstimator() {}
 
   /** Moves each node's speed towards what its last report implies. The mean speed stays 1. */
@@ -23,8 +20,8 @@ final class SpeedEstimator {
     double[] expectedCores = computeExpectedCores(model);
     double gain = DemandFilter.computeGain(model.elapsedNanos, TIME_CONSTANT_NANOS);
     for (NodeModel node : model.eligibleNodes) {
-      if (node.getCpuCores() <= MAX_CPU_UTILIZATION * node.getCores()
-          && node.scanCores >= MIN_SCAN_UTILIZATION * node.getCores()) {
+      // A saturated node scans queued queries together, and therefore seems faster than it is.
+      if (!node.isSaturated() && node.scanCores >= MIN_SCAN_UTILIZATION * node.getCores()) {
         double speed =
             Math.clamp(
                 expectedCores[node.index] / node.scanCores, 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);

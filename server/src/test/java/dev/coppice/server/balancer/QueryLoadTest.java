@@ -161,6 +161,18 @@ final class QueryLoadTest {
   }
 
   @Test
+  void relievesSheddingCellWhoseReportsUnderstateItsCost() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(17, 128, 40);
+    cluster.reportedCostShare = 0.16;
+    cluster.demandCores = 25;
+    cluster.setHotspot(10, 1, 0.95);
+    cluster.runFor(6);
+
+    assertThat(cluster.runFor(30)).isLessThan(1);
+    assertThat(cluster.countReadReplicas()).isLessThan(45);
+  }
+
+  @Test
   void addsNoReplicasWhenEveryNodeIsEquallyOverloaded() {
     SimulatedCluster cluster = createServing(13, 80);
     cluster.demandCores = 1.5 * CLUSTER_SIZE;

@@ -35,9 +35,6 @@ final class SimulatedCluster implements ClusterView {
   private static final double SCANS_PER_CORE = 2000;
   private static final double LOST_OPERATION_SHARE = 0.05;
 
-  /** The share of a scan's CPU time that nodes attribute to it in their reports. */
-  private static final double REPORTED_COST_SHARE = 0.85;
-
   /** A decision that is not a repeat. */
   record Event(long timeNanos, Decision decision) {}
 
@@ -60,6 +57,9 @@ final class SimulatedCluster implements ClusterView {
 
   /** The difference in utilization that routers can barely detect. */
   double routerResolution = 0.03;
+
+  /** The share of a scan's CPU time that nodes attribute to it in their reports. */
+  double reportedCostShare = 0.85;
 
   /** Runs before every step. */
   Runnable stepListener = () -> {};
@@ -336,7 +336,7 @@ final class SimulatedCluster implements ClusterView {
               pointCount,
               264 * pointCount,
               scanRate,
-              REPORTED_COST_SHARE * scanRate / SCANS_PER_CORE / node.speed,
+              reportedCostShare * scanRate / SCANS_PER_CORE / node.speed,
               group.writeRate,
               replica.isServing(nowNanos),
               leaderReport));
