@@ -69,9 +69,34 @@ Measured with a minimum even share of 1/3:
 Failed: requiring the smoothed report to exceed the target, not just the mean, before a node is relieved. It saves replicas,
 but left a node at 100% under Zipf load at 95% in the model.
 
-Not done: shortening the rounds at 50,000 cells. Their profile is flat (a third joins the reports, a third predicts the load) and
-bound by cache misses. The remedy is a worker thread with its own copy of the map. At that size the directory's nodes serve
-nothing else, so a stall delays only reports.
+Rounds at 50,000 cells take up to 280 ms in the model, and 3 to 6 ms at 1,000 nodes and 1,500 cells. Their profile is flat (a third joins the
+reports, a third predicts the load) and bound by cache misses, so they were moved to a worker thread instead of being shortened.
+
+## Equalizing far from saturation
+
+With one floor of 0.55 to 0.6, a ramp at a mean of 35% left the busiest node at 1.6 times the mean. A lower floor for all cells would copy
+hundreds of cells on 1,000 lightly loaded nodes, so it applies only to cells with 6% of the load. On 24 VM nodes the ramp then gave 1.15
+to 1.33. The same run added 30 replicas to ordinary cells under uniform load at 60%, so their trigger rose from 1.2 to 1.3 times the mean and
+is no longer lowered after a change of load. On 98 nodes a cell grew to 59 replicas, so the lowest target rose from 0.45 to 0.5.
+
+## Replicas at 100% that the model calls half idle
+
+In `HotspotSimulation`, messages cost a hot cell about three times as much as its scans. The planner predicted 47% for saturated
+replicas and added a few per second. Failed queries in 16 s, four seeds, with queries only unless stated:
+
+| Rule | Failed, in thousands | Behavior |
+|---|---|---|
+| Prediction only, target 0.5 | 85 to 93 | 27 to 32 replicas; one seed never recovered |
+| A per-cell cost factor from the replicas' CPU time (with writes, at most 40 replicas, target 0.45) | 77 to 91, against 79 to 97 | Without that limit it counted replication as demand, reached 104 replicas and overloaded the leader. Removed. |
+| Double while a quarter shed, up to 40 | 77 to 83 | In the fluid model at 70% it added 6 replicas too many, so it needs a mean of at most 0.5 |
+| The same, also while three quarters are saturated | 75 to 83 | |
+| **Quadruple instead** | 68 to 77 | The last failure comes after 11 to 13 s |
+
+## One copy per hot node
+
+A voter sent three copies at once, at 40% of its core. With one copy per voter the failed queries above did not change (74 to 90
+thousand, against 77 to 91). Staying under 10% in every second would take 20 MB/s per source, about 2 s per doubling of the
+replicas, and was rejected. Chunks of 128, 256 and 512 KB cost 2.7, 3.5 and 3.7 ns per byte in single runs, which is within the noise.
 
 ## Random operations
 

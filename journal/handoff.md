@@ -41,4 +41,31 @@ in other changes too, so they show only which symptom went away.
 Timing each step showed two causes that had not been guessed. All replicas started the same 3 s merge in the same instant. That
 merge also discarded the classification made at `Begin`, so applying `Seal` took 100 to 230 ms on every replica.
 
-What remains is the pause between `Seal` and `Activate`, 0.3 to 0.9 s with two dozen lease holders, and the copies.
+What remained was the pause between `Seal` and `Activate`, 0.3 to 0.9 s with two dozen lease holders, and the copies.
+
+## The pause and its load
+
+6 one-core nodes at 90% CPU on a shared, saturated machine; 500,000 `blobs`, 2,500 queries/s of which 80% are hot, 5,000 hot
+writes/s; three splits per run, one run per version. A trace of every step on every replica showed:
+
+| Finding | Change |
+|---|---|
+| A query whose home was the new cell got an empty reply during the pause. Without a radius it went on to scan other cells in full (from reading the code). | The new cell holds scans for up to 400 ms. |
+| `Seal` took up to 54 ms per replica, for the rows written since `Begin`, or for all if the staggered classification had not run yet. Every replica holds a lease, so the slowest sets the pause. | Classification repeats every 250 ms, and the warm-up also waits for the donor's replicas. |
+| Chunks of 512 KB stalled the recipient's event loops for 10 to 65 ms each. | Chunks of 128 KB, one per 20 ms while the donor is queried. |
+| The recipient's voters indexed 11,000, then 38,000, then 56,000 rows while they arrived. | They index once, after the copy. |
+| The donor scanned the moved rows as deleted ones until its slot for large merges, up to 10 s later. | Its replicas write the compacted segment before the seal. The demand factor of a split fell from 1.7 to 1.4. |
+| The warm-up probed every unready replica every 20 ms: 2,000 calls/s for 40. | Three probes in flight. |
+| An activation that followed a pipelined chunk was sent and committed twice. | `ACTIVATED` is always a final reply. |
+
+| Version | From proposing `Seal` to the end | Worst one-second p99 | Failed requests | Write p99 in the two hot phases |
+|---|---|---|---|---|
+| Before | 726, 274 and 59 ms | 483 ms, and one second of shedding | 277 | 889 and 440 ms |
+| All changes (not separated) | 235, 89 and 52 ms | 142 ms | 0 | 322 and 328 ms |
+
+The small chunks first made copies slower where writes saturate the leader: it has about 30 turns per second and read one chunk
+in each, so 683 chunks took 25 s. With 16 chunks per read, 586 took 13 s.
+
+Not built: founding the new cell on the donor's own replicas from the sealed points, as range stores do. It would copy nothing
+for a hot cell. But the pause would include an election, a replica that skips the seal by a snapshot needs a second way to start,
+and every split would be followed by three moves.
