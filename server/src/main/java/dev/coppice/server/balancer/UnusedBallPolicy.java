@@ -17,6 +17,9 @@ final class UnusedBallPolicy {
   private static final double MIN_WRITTEN_SHARE = 0.5;
   private static final int REPEAT_COUNT = 2;
 
+  /** A check takes time linear in the leaf count, so its delay grows with each this many leaves. */
+  private static final int LEAVES_PER_DELAY = 64;
+
   /** One check starts per retry interval for each this many cells. */
   private static final int CELLS_PER_CHECK = 32;
 
@@ -99,6 +102,6 @@ final class UnusedBallPolicy {
             && cell.leafCount >= MIN_LEAF_COUNT
             && cell.getPlannedCellCount() == 1,
         model.nowNanos,
-        model.options.settleTimeNanos() / 4);
+        model.options.settleTimeNanos() / 4 * (1 + cell.leafCount / LEAVES_PER_DELAY));
   }
 }
