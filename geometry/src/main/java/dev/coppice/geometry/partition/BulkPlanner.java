@@ -16,6 +16,9 @@ public final class BulkPlanner {
   /** A cell that has collected a subtree stays whole up to this share of the maximum size. */
   private static final double MAX_UNDIVIDED_FILL = 0.9;
 
+  /** A bulk import has seen all its data, but more follows a repartition. */
+  private static final double MAX_NEW_GROUP_SHARE = 0.3;
+
   /** Estimates the size of a cell with a standard deviation of 5%. */
   private static final int SAMPLE_SIZE_PER_CELL = 400;
 
@@ -100,7 +103,7 @@ public final class BulkPlanner {
         divideIntoCells(
             draft,
             probes,
-            ClusterSeparator.MAX_NEW_GROUP_SHARE,
+            MAX_NEW_GROUP_SHARE,
             sample.pointCount(),
             targetCellSize,
             maxCellSize,

@@ -25,9 +25,6 @@ final class ClusterSeparator {
   /** A ball is at most this fraction of the radius of the ball that it is nested in. */
   static final double MAX_RADIUS_RATIO = 0.5;
 
-  /** The limit of {@link #encloseGroups} for a plan that more data follows. */
-  static final double MAX_NEW_GROUP_SHARE = 0.3;
-
   /** Limits the growth of a ball that takes in the clusters that it overlaps. */
   private static final double MAX_GROWTH = 1.25;
 
@@ -100,7 +97,7 @@ final class ClusterSeparator {
   }
 
   /**
-   * Like {@link #encloseClusters}, for a sample of a whole subtree. If most queries would intersect
+   * Like {@link #encloseClusters}, for a sample of several cells. If most queries would intersect
    * several balls, each ball would need a center for nearly every cluster, so bisectors between the
    * groups of overlapping clusters come first.
    *

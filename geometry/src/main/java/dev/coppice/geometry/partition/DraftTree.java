@@ -53,11 +53,6 @@ final class DraftTree {
     this(sample.dimension(), sample.pathNodes(), sample.leafIds(), probes);
   }
 
-  /** Returns whether the cell's only leaf is the root. */
-  boolean isWholeSpace() {
-    return ownedLeaves.size() == 1 && ownedLeaves.getFirst().id() == TreeNode.ROOT_ID;
-  }
-
   List<Region> listLeaves() {
     return ownedLeaves.stream().flatMap(leaf -> leaf.region().listLeaves().stream()).toList();
   }

@@ -104,11 +104,7 @@ public final class SplitPlanner {
       double maxUndividedCost,
       RandomGenerator random) {
     ClusterSeparator separator = ClusterSeparator.createForSplit(probes);
-    if (draft.isWholeSpace()) {
-      separator.encloseGroups(draft, ClusterSeparator.MAX_NEW_GROUP_SHARE);
-    } else {
-      separator.encloseClusters(draft);
-    }
+    separator.encloseClusters(draft);
     CenterSeparator centerSeparator = separator.createCenterSeparator();
     Optional<Bipartition> undivided =
         new AffinityGraph(centerSeparator.groupLeaves(draft.listLeaves()))
