@@ -31,10 +31,28 @@ JaCoCo, 3,000 earlier seeds covered 92% to 100% of the lines of Raft, RPC and ea
 directory's status report. The gaps led to `BULK_IMPORT`, graceful stops and shed queries. Exports, and splits for query load,
 were not reached.
 
+The run at 4096585 took 13 minutes on 13 virtual CPUs of a busy AMD EPYC machine, and simulated 285 hours. Some of its counters:
+
+| Counter | Count |
+|---|---|
+| Runs with; without leases | 50,114; 49,886 |
+| Exact searches; partial searches; gets | 9,331,198; 42,117; 13,607,137 |
+| Point writes acknowledged; refused; unknown | 29,113,728; 458,587; 634,604 |
+| Faults, of 20 kinds | 380,176; at least 3,558 of each |
+| Faults at each of the 20 steps | 1,399 to 1,802 |
+| Interrupted disk operations; files with unsynced data at a power loss | 17,190; 574,750 |
+| Detected rollbacks; corrupt logs; corrupt segments | 5,243; 4,460; 4,400 |
+| Handoffs begun; resumed after their seal | 777,208; 5,110 |
+| Subtrees rebuilt; snapshots installed | 95,759; 640,920 |
+| Retries deduplicated; abandoned; late insertions fenced | 295,798; 5,636; 134,237 |
+| Departures followed; queries shed | 1,359,071; 535 |
+| Outages of a cell; of the directory; of the directory alone | 2,249; 963; 257 |
+| Searches in an outage, as predicted: exact; partial; failed | 21,175; 7,486; 22,731 |
+| Writes in an outage: acknowledged; refused; reported as unknown but not applied | 29,052; 20,289; 817 |
+
 Seeds 200,000 to 259,999 at 72f06ac had three failures. In 235,072 the final comparison of replicas was wrong: it routed with
 the node's map, which can be ahead of the replica. It now uses the cell's own paths, and the seed passes. Seeds 213,704
-(`FULL_DISK`) and 250,031 (`CUT_LINKS`) are **open**: on three nodes with one impaired, an intent stayed open for 3 s and the
-next write to its id was refused.
+(`FULL_DISK`) and 250,031 (`CUT_LINKS`) each [refused a write](refused-writes.md) on three nodes with one impaired.
 
 ## Bugs found
 
@@ -55,10 +73,8 @@ next write to its id was refused.
 | `CUT_LINKS` | The same | A probe that had started before successful writes failed after them | Its result is ignored |
 | `CUT_LINKS` | A query missed its deadline | A coordinator that was cut off could not learn the successor of a retired cell | It gives up after 3 s, and the client asks another node |
 | `CUT_LINKS` | The same | A client without hedge tokens stayed on a coordinator that was cut off | One hedge after 3 s needs no token |
+| `RANDOM_FAULTS` | A learner stayed on its node without ever serving | The entry that added it was lost with its leader | A leader contacts a learner only after that entry has committed |
 | `CELL_OUTAGE` | A needless partial result, in 1 of the first 100,000 seeds | A bound from an earlier, larger ball put a lost cell within rounding of the k-th distance | After a failed read, the final ball decides |
-
-Left as it is: a learner whose addition is lost with its leader stays as a replica that never serves, until the group's next
-membership change.
 
 The first simulator reported 7 followed departures per query under faults. That was the counter: it grew on every pass over
 a pending departure, not once per scan. Counted per scan it is 0.11 per query. Each of those scans also waited for a
@@ -111,11 +127,14 @@ points made it no easier to find, because following any other point reads the ce
   random disk operation closes that gap.
 - An old disk together with a power loss of all nodes lost a committed entry. Witnesses save positions within 0.6 s, so
   none had seen the rollback. That is the double fault that the guarantees exclude, and closing it would cost an fsync
-  before each acknowledgment. Old disks now return only while the other nodes are up; `LOST_DISK` and `RollbackWitnessTest`
-  cover a witness that returns before the old disk has formed a majority. The simulator does not run the double fault.
-- A latency bound on all requests failed for writes that queued behind 50 others to the same ids. It now applies to queries.
-- `SPLIT_BURST` first delayed every message to the slow node. It now delays only Raft messages, as in the report that it
-  models. It still failed then, until the system was fixed.
+  before each acknowledgment. The first reaction, to restore old disks only while all other nodes are up, also hid
+  [a loss that could be prevented](rollback-detection.md). It now applies only to block-level snapshots.
+- A latency bound on all requests failed for writes that queued behind 50 others to the same ids. It was then limited to
+  queries, which was more than needed: it now exempts only writes that overlap another to the same id.
+- `SPLIT_BURST` first delayed every message to the slow node. It failed, was limited to Raft messages, and still
+  failed until the system was fixed. It passes without that limit, which is gone.
+- The comparison of replicas skipped one whose read failed. Requiring the first read to succeed was wrong too (seed 308,073 at
+  5645174): 0.4 s after an isolation, a replica still fails reads after 100 ms. It may now retry within the recovery time.
 
 ## Known failures of other systems
 
@@ -169,4 +188,4 @@ The bugs that we found in Raft libraries are tests of the `raft` module:
 | A shard leader fails between insertion and removal | `RANDOM_FAULTS` | `open-intents-not-resumed` |
 | A write to a lost cell is admitted | `CELL_OUTAGE` | `write-to-lost-cell-not-refused` |
 | Writes during a copy; a crash between `Seal` and `Activate`; an abort that races with the seal | `REQUESTS_AT_STEPS`, `FAULT_AT_STEP`, `LATE_MESSAGES` | `handoff-omits-concurrent-writes`, `drop-points-before-activate`, `recipient-discards-without-asking` |
-| A node votes from an empty or old disk | `LOST_DISK`, `RollbackWitnessTest` | `vote-from-wiped-disk`, `vote-from-old-disk` |
+| A node votes from an empty or old disk | `LOST_DISK`, `SILENT_WITNESS`, `RollbackWitnessTest` | `vote-from-wiped-disk`, `vote-from-old-disk` and the three about copies |
