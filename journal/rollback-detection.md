@@ -33,9 +33,14 @@ part each; the [simulation journal](simulation.md#inserted-bugs) has the seeds t
 A waiting node keeps fetching the map, so it stops waiting for a voter that its groups have replaced. A first version skipped the
 check at position 0, and so trusted a copy made before the node had joined; `RollbackWitnessTest` has that case now.
 
+A second audit moved a node to a copy, and later restarted it on the original, whose ctimes are intact. The lagging voter had
+answered the copy's question, but the question carried no position. A copy now has every witness save a position that the original
+lacks, in a second round: in the first, its own next start would still claim less. In that run the rolled-back node also failed
+while applying the diverged log, so a halt does not always come first.
+
 ## What remains
 
-A block-level snapshot, or an original directory that was left behind after a move, has the right ctimes. Witnesses also save
+A block-level snapshot has the right ctimes. Witnesses also save
 positions only every 0.6 s; doing so before each acknowledgment would add an fsync to every write. Counting a copy's vote only in a
 unanimous election would close that second gap, but needs a persistent flag and special quorums in every group, and was not built.
 

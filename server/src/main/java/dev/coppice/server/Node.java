@@ -193,8 +193,7 @@ public final class Node {
       // cluster.
       case JoinRequest _ when isIdentityDurable ->
           request.reply(new JoinReply(self, context == null ? null : context.map().createDelta(0)));
-      case WitnessRequest witness ->
-          request.reply(new WitnessReport(store.getWitnessedPosition(witness.nodeId())));
+      case WitnessRequest witness -> RollbackDetector.answerRequest(store, witness, request::reply);
       case WitnessReport report when rollbackDetector != null ->
           rollbackDetector.checkReport(report);
       case Message _ when services != null -> services.dispatch(request);

@@ -13,6 +13,7 @@ import dev.coppice.server.cell.Cell;
 import dev.coppice.server.replica.Replica;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,7 +31,7 @@ final class ConvergenceCheck {
   private final Environment environment;
   private final SimulatedCluster cluster;
   private final Workload workload;
-  private int pendingReadCount;
+  private final Map<Replica, SimulatedProcess> pendingReplicas = new LinkedHashMap<>();
 
   ConvergenceCheck(Environment environment, SimulatedCluster cluster, Workload workload) {
     this.environment = environment;
@@ -59,10 +60,12 @@ final class ConvergenceCheck {
    * chose. A read that starts after {@code deadlineNanos} must succeed.
    */
   void checkReplicas(long deadlineNanos) {
+    List<SimulatedProcess> processes =
+        cluster.getMachines().stream().map(SimulatedMachine::getProcess).toList();
     for (SimulatedMachine machine : cluster.getMachines()) {
       for (Replica replica : machine.getReplicas()) {
         if (replica.getGroupId() != Ids.DIRECTORY) {
-          pendingReadCount++;
+          pendingReplicas.put(replica, machine.getProcess());
           machine.getProcess().execute(() -> checkAfterRead(machine, replica, deadlineNanos));
         }
       }
@@ -70,18 +73,27 @@ final class ConvergenceCheck {
     environment
         .events()
         .waitUntilResolved(
-            () -> pendingReadCount == 0 ? null : "a replica's read has not ended", TIMEOUT_NANOS);
+            () ->
+                pendingReplicas.values().stream().anyMatch(SimulatedProcess::isAlive)
+                    ? "a replica's read has not ended"
+                    : null,
+            TIMEOUT_NANOS);
+    if (!processes.stream().allMatch(SimulatedProcess::isAlive)) {
+      // The check itself can be the first to read a damaged segment, which stops the node.
+      waitUntilConverged();
+      checkReplicas(deadlineNanos);
+    }
   }
 
   private void checkAfterRead(SimulatedMachine machine, Replica replica, long deadlineNanos) {
     boolean mayRetry = environment.events().getNowNanos() < deadlineNanos;
     replica.read(
         isCurrent -> {
-          pendingReadCount--;
+          pendingReplicas.remove(replica);
           if (isCurrent) {
             checkPoints(machine, replica);
           } else if (!replica.isClosed() && mayRetry) {
-            pendingReadCount++;
+            pendingReplicas.put(replica, machine.getProcess());
             machine.getProcess().execute(() -> checkAfterRead(machine, replica, deadlineNanos));
           } else if (!replica.isClosed()) {
             throw new AssertionError(describe(machine, replica) + " cannot read");

@@ -193,6 +193,32 @@ final class RollbackWitnessTest {
     assertThat(getDetectionCount()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void eachWitnessOfAMoveDetectsAReturnToTheOriginal(int seed) {
+    startCluster(seed);
+    // The other node hears only the questions of the moved one, and then loses power.
+    simulation.faults.addRule(
+        (source, destination, type) ->
+            source.equals(target.getAddress())
+                    && destination.equals(other.getAddress())
+                    && !type.equals("WitnessRequest")
+                    && !type.equals("SyncRequest")
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(60));
+    simulation.events.runFor(DOWNTIME_NANOS);
+    simulation.faults.saveDisk(target);
+    simulation.faults.inject(Fault.MOVED_DISK, target, DOWNTIME_NANOS);
+    assertThat(simulation.events.runUntil(target::isReady, SECONDS.toNanos(2))).isTrue();
+    simulation.faults.inject(Fault.POWER_LOSS, other, DOWNTIME_NANOS);
+    simulation.faults.inject(Fault.PAUSE, witness, SECONDS.toNanos(20));
+    simulation.faults.inject(Fault.OLD_SNAPSHOT, target, DOWNTIME_NANOS);
+
+    assertThat(simulation.events.runUntil(() -> getDetectionCount() == 1, SECONDS.toNanos(1)))
+        .isTrue();
+  }
+
   /** The case that the guarantees exclude: nothing tells the snapshot from a restart. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})

@@ -17,8 +17,10 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * other must serve while a peer is down, so after a timeout one answer is enough. A witness that
  * was silent refuses every message of a run that claims too little, so the two never form a
  * majority.
+ *
+ * <p>A copy that is current then has every witness save a later position, so that each of them
+ * would detect a return to the original, whose files look untouched.
  */
 public final class RollbackDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
@@ -42,10 +47,17 @@ public final class RollbackDetector {
   /** Lets a witness that is busy with its own start stay silent for longer than usual. */
   private static final int ASSUMED_FAILURE_COUNT = 4;
 
+  /** One request to all witnesses, which is repeated until enough of them have answered. */
+  private record Round(
+      WitnessRequest request,
+      long[] storedGroupIds,
+      long deadlineNanos,
+      LongSet answeredNodeIds,
+      Runnable onDone) {}
+
   private final NodeContext context;
   private final NodeStore store;
   private final Runnable onRollback;
-  private final LongSet answeredNodeIds = new LongOpenHashSet();
   private long nextWarningNanos;
   private boolean isRollbackDetected;
 
@@ -59,10 +71,29 @@ public final class RollbackDetector {
   public void checkDisk(long[] storedGroupIds, Runnable onPassed) {
     Runnable complete =
         () -> store.completeRollbackCheck(() -> context.scheduler().defer(onPassed));
-    if (store.isRestart()) {
-      askWitnesses(storedGroupIds, context.nanoTime() + SILENT_WITNESS_TIMEOUT_NANOS, complete);
+    if (store.isCopy()) {
+      startRound(
+          null,
+          storedGroupIds,
+          () ->
+              store.supersedeOriginal(position -> startRound(position, storedGroupIds, complete)));
+    } else if (store.isRestart()) {
+      startRound(null, storedGroupIds, complete);
     } else {
       complete.run();
+    }
+  }
+
+  /** Answers as a witness, which a node does before its own check has passed. */
+  public static void answerRequest(
+      NodeStore store, WitnessRequest request, Consumer<Message> reply) {
+    var report = new WitnessReport(store.getWitnessedPosition(request.nodeId()));
+    if (request.position() == null) {
+      reply.accept(report);
+    } else {
+      store.witness(request.position());
+      store.saveWitnessedPositions();
+      store.whenAllDurable(() -> reply.accept(report));
     }
   }
 
@@ -76,9 +107,7 @@ public final class RollbackDetector {
       context.sendToNode(position.nodeId(), new WitnessReport(known));
       return false;
     }
-    if (position.durableSequence() >= known.durableSequence()) {
-      store.witness(position);
-    }
+    store.witness(position);
     return true;
   }
 
@@ -95,14 +124,25 @@ public final class RollbackDetector {
         && current.bootSequence() < witnessed.durableSequence();
   }
 
-  private void askWitnesses(long[] storedGroupIds, long deadlineNanos, Runnable onPassed) {
+  private void startRound(@Nullable DiskPosition position, long[] storedGroupIds, Runnable onDone) {
+    askWitnesses(
+        new Round(
+            new WitnessRequest(context.nodeId(), position),
+            storedGroupIds,
+            context.nanoTime() + SILENT_WITNESS_TIMEOUT_NANOS,
+            new LongOpenHashSet(),
+            onDone));
+  }
+
+  private void askWitnesses(Round round) {
     if (isRollbackDetected) {
       return;
     }
-    Map<Long, String> silentWitnesses = findSilentWitnesses(storedGroupIds);
-    boolean isOverdue = context.nanoTime() > deadlineNanos;
-    if (silentWitnesses.isEmpty() || (isOverdue && !store.isCopy() && !answeredNodeIds.isEmpty())) {
-      onPassed.run();
+    Map<Long, String> silentWitnesses = findSilentWitnesses(round);
+    boolean isOverdue = context.nanoTime() > round.deadlineNanos();
+    if (silentWitnesses.isEmpty()
+        || (isOverdue && !store.isCopy() && !round.answeredNodeIds().isEmpty())) {
+      round.onDone().run();
       return;
     }
     if (isOverdue) {
@@ -116,25 +156,23 @@ public final class RollbackDetector {
                 .rpc()
                 .call(
                     address,
-                    new WitnessRequest(context.nodeId()),
+                    round.request(),
                     REQUEST_TIMEOUT_NANOS,
                     ASSUMED_FAILURE_COUNT,
-                    reply -> handleReply(nodeId, address, reply)));
-    context
-        .scheduler()
-        .schedule(RETRY_DELAY_NANOS, () -> askWitnesses(storedGroupIds, deadlineNanos, onPassed));
+                    reply -> handleReply(round, nodeId, address, reply)));
+    context.scheduler().schedule(RETRY_DELAY_NANOS, () -> askWitnesses(round));
   }
 
-  private void handleReply(long nodeId, String address, Message reply) {
+  private void handleReply(Round round, long nodeId, String address, Message reply) {
     if (!(reply instanceof WitnessReport report)) {
       return;
     }
     checkReport(report);
     if (store.isCopy() && !isRollbackDetected) {
       // The witness may know of groups that this node joined after the copy was made.
-      context.synchronizer().sync(address, () -> answeredNodeIds.add(nodeId));
+      context.synchronizer().sync(address, () -> round.answeredNodeIds().add(nodeId));
     } else {
-      answeredNodeIds.add(nodeId);
+      round.answeredNodeIds().add(nodeId);
     }
   }
 
@@ -142,9 +180,9 @@ public final class RollbackDetector {
    * Returns the addresses, by node id, of the other voters that have not answered: those of the
    * directory, of the stored groups and of the groups that the map places on this node.
    */
-  private Map<Long, String> findSilentWitnesses(long[] storedGroupIds) {
+  private Map<Long, String> findSilentWitnesses(Round round) {
     Stream<Placement> storedPlacements =
-        LongStream.concat(LongStream.of(Ids.DIRECTORY), Arrays.stream(storedGroupIds))
+        LongStream.concat(LongStream.of(Ids.DIRECTORY), Arrays.stream(round.storedGroupIds()))
             .mapToObj(context.map()::getPlacement)
             .filter(Objects::nonNull);
     Stream<Placement> assignedPlacements =
@@ -153,7 +191,7 @@ public final class RollbackDetector {
     var addresses = new LinkedHashMap<Long, String>();
     Stream.concat(storedPlacements, assignedPlacements)
         .flatMapToLong(placement -> Arrays.stream(placement.voterNodeIds()))
-        .filter(nodeId -> nodeId != context.nodeId() && !answeredNodeIds.contains(nodeId))
+        .filter(nodeId -> nodeId != context.nodeId() && !round.answeredNodeIds().contains(nodeId))
         // A replaced node has no address, and gets no entry.
         .forEach(nodeId -> addresses.computeIfAbsent(nodeId, context.map()::getAddress));
     return addresses;

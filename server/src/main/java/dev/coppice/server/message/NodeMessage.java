@@ -37,8 +37,12 @@ public sealed interface NodeMessage extends Message {
    */
   record DiskPosition(long nodeId, long bootId, long bootSequence, long durableSequence) {}
 
-  /** Asks for the highest {@link DiskPosition} that the receiver has seen from a node. */
-  record WitnessRequest(long nodeId) implements NodeMessage {}
+  /**
+   * Asks for the highest {@link DiskPosition} that the receiver has seen from a node.
+   *
+   * @param position if not null, the receiver makes it durable before it answers
+   */
+  record WitnessRequest(long nodeId, @Nullable DiskPosition position) implements NodeMessage {}
 
   /** The reply to a {@link WitnessRequest}; also sent unasked to a node that claims less. */
   record WitnessReport(DiskPosition position) implements NodeMessage {}

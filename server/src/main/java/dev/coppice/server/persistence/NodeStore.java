@@ -23,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +141,20 @@ public final class NodeStore {
   }
 
   /**
+   * Records that this copy is current, and passes to {@code onDurable} a position that the copy has
+   * from now on, and that its original lacks.
+   */
+  public void supersedeOriginal(Consumer<DiskPosition> onDurable) {
+    long sequence = wal.getLastSequence() + 1;
+    state.pendingCheck = new PendingCheck(sequence, true);
+    checkpointNode();
+    whenAllDurable(
+        () ->
+            onDurable.accept(
+                new DiskPosition(state.nodeId, bootId, bootCheck.bootSequence(), sequence)));
+  }
+
+  /**
    * Records that this run has passed its rollback check. The node must not announce its position
    * before {@code onDurable} runs: its next run would claim less than its peers have seen.
    */
@@ -203,9 +218,10 @@ public final class NodeStore {
     return state.witnessedPositions.getOrDefault(nodeId, new DiskPosition(nodeId, 0, 0, 0));
   }
 
-  /** Remembers a position that is at least as high as the last one of that node. */
+  /** Remembers a position, unless it is below the last one of that node. */
   public void witness(DiskPosition position) {
-    if (!position.equals(state.witnessedPositions.put(position.nodeId(), position))) {
+    if (position.durableSequence() >= getWitnessedPosition(position.nodeId()).durableSequence()
+        && !position.equals(state.witnessedPositions.put(position.nodeId(), position))) {
       unsavedPositions.put(position.nodeId(), position);
     }
   }
