@@ -66,3 +66,39 @@ With three voters, an entry that is durable on the leader and one follower is co
 index lets a lease holder apply it one round trip earlier, which is one of five in an insert. The Raft simulation then
 failed within 7 seeds: a ReadIndex read could miss an entry that a follower had already served. Holding such reads until
 the leader commits would repair that, but would also stop reads while the followers' disks are full.
+
+## Shorter ticks for a lower write p99
+
+The goal was a write p99 of 50 ms at 5,000 writes/s under queries. The variants were switched on one running cluster of 4
+one-core nodes with 1 million `drives` points. Other jobs kept all 32 vCPUs busy and shared the disk, whose `fdatasync` had a p99
+of 4 to 10 ms. Phases lasted 4 to 6 s, so single values are noisy.
+
+`moving-cell` without a split, 4,000 queries/s. Each entry is the median and range of the write p99 in ms; the variants with
+three or more runs alternated.
+
+| Write tick, sync tick (ms) | Runs | `grow` | `shrink` | `rewrite` | `move` | Cores, mean |
+|---|---|---|---|---|---|---|
+| 12, 4 (before) | 5 | 69 (62-90) | 59 (39-84) | 113 (96-146) | 113 (92-120) | 3.1 |
+| 12, 2 (chosen) | 4 | 53 (45-56) | 43 (34-194) | 81 (75-105) | 121 (79-147) | 3.2 |
+| 12, 1 | 3 | 53 (48-66) | 48 (34-65) | 101 (87-109) | 80 (71-94) | 3.2 |
+| 6, 2 | 1 | 45 | 51 | 106 | 86 | 3.3 |
+| None, 2 | 1 | 71 | 32 | 85 | 108 | 3.4 |
+| None, none | 1 | 71 | 32 | 104 | 75 | 3.6 |
+
+The guess that the write tick causes the tail was wrong at this rate. Without it the p99 is no better, because the saved wait
+returns as queueing. Timers in the nodes showed that a commit takes 8 to 10 ms at the median, of which the sync is 1.5 ms and the wait
+for the sync tick about 5 ms; a move has three commits in sequence. The shorter sync tick takes about 2.5 ms from each. The rest of the tail
+is a sum of stalls on any of the nodes involved: syncs of 20 to 50 ms, GC pauses of 7 to 18 ms, and cores that are 80% to 90% busy.
+With 64 shards, a tick's 60 writes still need about 40 shard entries, so little of the Raft work is shared.
+
+Steady `drives`, 12,000 queries/s and 580 writes/s, two alternating runs:
+
+| Write tick, sync tick (ms) | Write p99 (ms) | Cores |
+|---|---|---|
+| 48, 4 (kept) | 74, 85 | 2.5, 2.6 |
+| 24, 4 | 68, 69 | 2.9, 3.0 |
+| 24, 2 | 84, 68 | 3.0, 3.0 |
+| 12, 2 | 66, 53 | 3.0, 3.0 |
+
+Here a shorter tick costs 14% to 18% more CPU for 10 to 20 ms, so the long one stays. The cost was measured as CPU time at a fixed
+rate, not as the highest query rate.

@@ -42,7 +42,7 @@ public final class ShardLeader implements LeaderRole {
 
   private static final int MAX_WAITING_COUNT = 4096;
 
-  /** The limit on waiting and open rows, in vector components. */
+  /** The limit on waiting rows, in vector components. */
   private static final long MAX_COMPONENTS_IN_PROGRESS = 2 << 20;
 
   private final NodeContext context;
@@ -88,8 +88,7 @@ public final class ShardLeader implements LeaderRole {
       return;
     }
     int dimension = context.getSettings().dimension();
-    // Only the queue counts: intents that wait for a dead cell must not stop writes to healthy
-    // ones.
+    // Open intents have a far higher limit, because those of a lost cell must not stop other writes.
     if (waitingWrites.size() >= MAX_WAITING_COUNT
         || waitingRowCount * dimension > MAX_COMPONENTS_IN_PROGRESS
         || (long) openTasks.size() * dimension > 8 * MAX_COMPONENTS_IN_PROGRESS) {
