@@ -65,8 +65,8 @@ directory down, all 342 writes to healthy groups succeeded. Every probe write to
 | **An old disk with a silent witness loses committed entries.** On three nodes, A was cut off for 4 s, B restarted from a copy of that age, and C was paused for 12 s. A and B elected leaders. When C resumed, B rejoined as new, C stopped at every start with `cannot truncate`, and several groups had no majority. On five nodes, where other witnesses answer, the schedule was harmless. | A confirmed limit, stated in the guarantees, and not part of the last run. To close it, a restarted node would have to wait for every voter, so one dead node and one restart would stop a group. |
 | An export failed while one node was isolated. Read in the code: `LeaderCall` took that node's `UNAVAILABLE` as final. | Fixed; `LeaderCallTest`. No export failed under a single fault afterwards. |
 | A repeated `Activate` could let a cell drop a ball that a lease holder had not acquired yet. Found by reading, not reproduced. | Fixed |
-| With two of seven nodes isolated from their peers but not from clients, 4 of 1,060 writes to healthy cells were refused. A run at `9110e73` had none in 1,093. | Open. The cause is not established; an isolated shard leader may blame the cell before it steps down. |
-| Two writes failed without a fault, on saturated cores: one behind an intent that was 3 s old (dimension 1,024), and one by timeout, 4 s after a pause had ended (34 nodes on 4 cores). | Open. Both outcomes were reported correctly. |
+| With two of seven nodes isolated from their peers but not from clients, 4 of 1,060 writes to healthy cells were refused. A run at `9110e73` had none in 1,093. | [Fixed](refused-writes.md): an isolated shard leader blamed the cell before it stepped down. |
+| Two writes failed without a fault, on saturated cores: one behind an intent that was 3 s old (dimension 1,024), and one by timeout, 4 s after a pause had ended (34 nodes on 4 cores). | Both outcomes were reported correctly. A write now [waits](refused-writes.md) behind a slow intent. |
 | A client that reaches two isolated nodes can get a partial result that lists healthy cells as missing. | Conservative, not wrong; seen only for queries whose own cell was unavailable |
 
 ## Not checked

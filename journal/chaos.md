@@ -52,3 +52,31 @@ Nine machines with one core per node, 2 million `blobs`, 14,168 queries/s and 58
 Between the two commits, unanswered lease renewals stopped prolonging a new leader's wait. All slow reads and errors came
 seconds after a restart, not after the kill; both commits precede the slow start. The write of 2,130 ms equals two lease
 lifetimes, which suggests a move that waited for one slow holder in both of its cells. That was not confirmed.
+
+### Five one-core nodes on a saturated machine
+
+1 million `blobs` and 580 writes/s. Other jobs kept the machine's load average between 30 and 55 on 32 vCPUs, and each row is
+another cluster, so the rows cannot be compared. At 10,000 queries/s the query p99 was 25 to 135 ms before the fault.
+
+| Commit | Queries/s | Fault | Slowest write (ms) | Shed queries |
+|---|---|---|---|---|
+| 2e909f5 and 30e1b61 | 9,000 | Pause | 1,139 | 0 |
+| | | Kill and restart | 1,237; 1,212 | 0; 0 |
+| 2d666b7 | 10,000 | Pause | 1,696; 1,180; 1,081 | 787; 0; 0 |
+| | | Kill | 1,122 | 0 |
+| | | Kill and restart | 1,262; 1,221; 2,703 | 0; 0; 20,723 |
+| d641ae6 | 10,000 | Kill and restart | 1,425; 3,162; 1,106; 1,909; 1,597 | 10,255; 3,695; 0; 3,050; 1,129 |
+
+In the last row the four other cores were 90% to 99% busy from the kill on. Each of the four failed runs shed for one to three
+seconds 17 to 21 s after the kill, and one also 8 s after it. The logs of two runs show what happens then: the node, which needed
+10 s to start, is declared up, the planner has just ordered repairs, because the node was down for 15 s, and it begins to transfer
+leaderships. Which of these causes the overload was not isolated. The slow start adds at most 10 ms to the node's load, which is no
+more than its busy peers report, so it probably does not keep queries away. Nothing was changed.
+
+## Earlier local runs
+
+| Run | Commit | Faults | Acknowledged writes | Exact searches | Violations |
+|---|---|---|---|---|---|
+| `--duration 3600` | 5dba492 | 391 | 373,217 | 538,407 | 2 [refused writes](refused-writes.md) |
+| `--duration 840` | 4c9241c | 82 | 94,682 | 128,785 | 0 |
+| `--duration 780 --no-leases` | 4c9241c | 79 | 90,844 | 123,044 | 0 |

@@ -88,7 +88,8 @@ public final class ShardLeader implements LeaderRole {
       return;
     }
     int dimension = context.getSettings().dimension();
-    // Open intents have a far higher limit, because those of a lost cell must not stop other writes.
+    // Open intents have a far higher limit, because those of a lost cell must not stop other
+    // writes.
     if (waitingWrites.size() >= MAX_WAITING_COUNT
         || waitingRowCount * dimension > MAX_COMPONENTS_IN_PROGRESS
         || (long) openTasks.size() * dimension > 8 * MAX_COMPONENTS_IN_PROGRESS) {
