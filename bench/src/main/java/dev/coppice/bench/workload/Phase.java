@@ -16,6 +16,11 @@ public record Phase(
     double writeRate,
     Writes writes,
     boolean movesWrittenCell) {
+  public Phase withQueryRate(double newQueryRate) {
+    return new Phase(
+        name, durationSeconds, newQueryRate, queries, writeRate, writes, movesWrittenCell);
+  }
+
   /** Returns {@code durationSeconds}, or the time that the writes need if that is longer. */
   public double getRunSeconds() {
     return writes.count() == 0

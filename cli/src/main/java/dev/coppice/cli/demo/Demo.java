@@ -10,6 +10,7 @@ import dev.coppice.bench.report.Report;
 import dev.coppice.bench.report.Report.PhaseReport;
 import dev.coppice.bench.report.ReportBuilder;
 import dev.coppice.bench.report.RunRecord;
+import dev.coppice.bench.workload.Phase;
 import dev.coppice.bench.workload.Scenario;
 import dev.coppice.bench.workload.Workload;
 import dev.coppice.bench.workload.WorkloadSpec;
@@ -25,6 +26,7 @@ import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -54,15 +56,19 @@ public final class Demo {
   private static final int CHECK_COUNT = 1000;
 
   /**
-   * The share of its three nodes that the hotspot's scans would take if nothing were done. Messages
-   * cost about as much again. Shared cores also run the client and every node's JIT compiler.
+   * The share of its three nodes that the hotspot's scans would take at the cost of uniform
+   * queries. They cost less, because the cell stays in the cache. Shared cores also run the client
+   * and every node's JIT compiler.
    */
-  private static final double PINNED_SCAN_UTILIZATION = 0.65;
+  private static final double PINNED_SCAN_UTILIZATION = 1.5;
 
-  private static final double SHARED_SCAN_UTILIZATION = 0.25;
+  private static final double SHARED_SCAN_UTILIZATION = 0.4;
 
   /** On so few nodes, the three voters of a cell could absorb a smaller share without help. */
   private static final double HOT_QUERY_SHARE = 0.9;
+
+  /** A hotspot brings additional queries. At the same rate it would cost less than uniform load. */
+  private static final int HOT_RATE_FACTOR = 3;
 
   private final int pointCount;
   private final int phaseSeconds;
@@ -121,20 +127,26 @@ public final class Demo {
             HOT_QUERY_SHARE,
             WRITE_RATE,
             false);
-    Workload workload = spec.openWorkload();
+    Workload scenario = spec.openWorkload();
     try (CoppiceClient client = CoppiceClient.connect(cluster.createClientOptions())) {
       output.printf("Loading %,d vectors of dimension %d.%n", pointCount, DIMENSION);
-      var loader = new BaseLoader(client, workload.base(), output::println);
+      var loader = new BaseLoader(client, scenario.base(), output::println);
       loader.partitionCluster();
       var load = loader.loadSlice(Generator.SINGLE);
 
       output.println("Measuring the cost of a query.");
-      double queryRate = chooseQueryRate(client, workload.phases().getFirst().queries());
+      double hotQueryRate = chooseQueryRate(client, scenario.phases().getFirst().queries());
+      Workload workload = setQueryRates(scenario, hotQueryRate);
       output.printf(
-          "%nSending %,.0f exact top-%d queries/s, with writes. After %d s, %.0f%% of the queries"
-              + " jump to 0.5%% of%nthe data, and %d s later to another 0.5%%. The nodes warm up"
-              + " first.%n%n",
-          queryRate, K, phaseSeconds, 100 * HOT_QUERY_SHARE, phaseSeconds);
+          "%nSending %,.0f exact top-%d queries/s, with writes. After %d s the rate rises to %,.0f,"
+              + " and %.0f%% of%nthe queries jump to 0.5%% of the data; %d s later, to another"
+              + " 0.5%%. The nodes warm up first.%n%n",
+          workload.phases().getFirst().queryRate(),
+          K,
+          phaseSeconds,
+          hotQueryRate,
+          100 * HOT_QUERY_SHARE,
+          phaseSeconds);
       int warmUpSeconds = scaleForCompilation(MAX_WARM_UP_SECONDS);
       long startMillis = System.currentTimeMillis() + 1000L * (warmUpSeconds + START_DELAY_SECONDS);
       var options =
@@ -142,7 +154,7 @@ public final class Demo {
               Generator.SINGLE,
               1,
               1,
-              queryRate,
+              null,
               null,
               CHECK_COUNT,
               0,
@@ -158,6 +170,15 @@ public final class Demo {
       output.printf("%nChecking answers against brute force, and reading back every write.%n");
       return ReportBuilder.buildReport(workload, List.of(record.join()), Duration.ZERO);
     }
+  }
+
+  private static Workload setQueryRates(Workload scenario, double hotQueryRate) {
+    var phases = new ArrayList<Phase>();
+    for (Phase phase : scenario.phases()) {
+      phases.add(
+          phase.withQueryRate(phases.isEmpty() ? hotQueryRate / HOT_RATE_FACTOR : hotQueryRate));
+    }
+    return new Workload(scenario.k(), scenario.base(), phases, scenario.staleClientCount());
   }
 
   /** Returns the rate at which a hotspot saturates the voters of a cell. */
