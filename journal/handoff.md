@@ -66,6 +66,10 @@ writes/s; three splits per run, one run per version. A trace of every step on ev
 The small chunks first made copies slower where writes saturate the leader: it has about 30 turns per second and read one chunk
 in each, so 683 chunks took 25 s. With 16 chunks per read, 586 took 13 s.
 
+A cell of 4 times the maximum size now plans all its splits at once. With 20,000 writes/s into one cell of a maximum of 10,000, on 6 cold
+nodes that this overloads, the last split was ordered 64 s after the first instead of 75 s (one run each). Queries fail throughout in both, because
+the writes saturate the cell's voters. Slowing the writes down would need delays of seconds, and was not built.
+
 Not built: founding the new cell on the donor's own replicas from the sealed points, as range stores do. It would copy nothing
 for a hot cell. But the pause would include an election, a replica that skips the seal by a snapshot needs a second way to start,
 and every split would be followed by three moves.
