@@ -49,6 +49,7 @@ final class ReplicaCall {
 
   private Scheduler.@Nullable Timer timer;
   private long hedgeDelayNanos;
+  private long lastSendNanos;
   private int outstandingCount;
   private int noReplyCount;
   private int unavailableCount;
@@ -145,6 +146,7 @@ final class ReplicaCall {
   private void send(PeerState peer, long nowNanos) {
     triedPeers.add(peer);
     outstandingCount++;
+    lastSendNanos = nowNanos;
     traffic.recordAttempt();
     setTimer(hedgeDelayNanos, () -> hedge(peer));
     caller.rpc.call(
@@ -171,11 +173,7 @@ final class ReplicaCall {
     hedgeDelayNanos = Math.min(MAX_HEDGE_DELAY_NANOS, nowNanos - startNanos);
     boolean isLong = preference == ReplicaPreference.RANDOM_NODE;
     // A coordinator that is cut off from the cells answers pings, but may use the whole deadline.
-    boolean isOverdue =
-        outstandingCount == 1
-            && triedPeers.size() == 1
-            && preference.allowsProxy()
-            && nowNanos - startNanos >= OVERDUE_NANOS;
+    boolean isOverdue = preference.allowsProxy() && nowNanos - lastSendNanos >= OVERDUE_NANOS;
     if (isStopped
         || isOverdue
         || (!isLong && traffic.allowsHedge() && caller.hedgePolicy.tryAcquireToken())) {
@@ -183,7 +181,8 @@ final class ReplicaCall {
         return;
       }
       if (hedgeDelayNanos == MAX_HEDGE_DELAY_NANOS) {
-        triedPeers.clear();
+        // A slow coordinator would only be slow again, but a stopped one may have lost the request.
+        triedPeers.removeIf(peer -> isStopped || !peer.equals(slowPeer));
       }
     }
     setTimer(hedgeDelayNanos, () -> hedge(slowPeer));

@@ -7,6 +7,7 @@ import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** How the client chooses replicas, and how much it repeats. */
@@ -34,6 +35,18 @@ class QueryRoutingTest {
       results.add(cluster.search(0));
     }
     cluster.scheduler.advanceMillis(25);
+    assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+  }
+
+  @Test
+  void leavesAStuckCoordinatorAfterEarlierAttemptsWereLost() {
+    var cluster = new ScriptedCluster(1);
+    cluster.nodes.getFirst().ignoresSearches = true;
+    cluster.nodes.subList(1, 3).forEach(node -> node.isPaused = true);
+    var results = Stream.generate(() -> cluster.search(0)).limit(200).toList();
+    cluster.scheduler.advanceMillis(700);
+    cluster.nodes.forEach(node -> node.isPaused = false);
+    cluster.scheduler.advanceMillis(6000);
     assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
   }
 

@@ -119,6 +119,7 @@ final class ScriptedCluster implements Transport {
     int loadMicros = 100;
     boolean isOverloaded;
     boolean isPaused;
+    boolean ignoresSearches;
     int searchCount;
     int syncCount;
     int scanCount;
@@ -132,7 +133,7 @@ final class ScriptedCluster implements Transport {
       }
       var reply =
           new Envelope(envelope.requestId(), true, 0, loadMicros, answer(envelope.message()));
-      if (!isPaused) {
+      if (!isPaused && !(ignoresSearches && envelope.message() instanceof SearchRequest)) {
         scheduler.schedule(
             Math.max(0, openNanos - scheduler.nanoTime()) + MILLISECONDS.toNanos(latencyMillis),
             () -> requireNonNull(listener).onEnvelope(this, reply));
