@@ -44,6 +44,9 @@ public final class LoadMeter {
 
   private static final double SLOW_START_WAIT_NANOS = MILLISECONDS.toNanos(10);
 
+  /** It also overstates its queue, because busy peers report more than the added amount. */
+  private static final double SLOW_START_WAIT_FACTOR = 10;
+
   /** The load that keeps queries away from a replica that cannot answer yet, and its duration. */
   private static final long UNREADY_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
@@ -93,7 +96,10 @@ public final class LoadMeter {
     }
     double coldShare = Math.max(0, 1 - (scheduler.nanoTime() - startNanos) / SLOW_START_NANOS);
     return (int)
-        ((getWaitNanos() + getBlockedNanos() + SLOW_START_WAIT_NANOS * coldShare * coldShare) / 1e3
+        ((getWaitNanos() * (1 + SLOW_START_WAIT_FACTOR * coldShare)
+                    + getBlockedNanos()
+                    + SLOW_START_WAIT_NANOS * coldShare * coldShare)
+                / 1e3
             + TYPICAL_SERVICE_MICROS * utilization / (1 - utilization));
   }
 
