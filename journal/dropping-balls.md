@@ -29,7 +29,26 @@ also formed one wide ball, which overlapped all earlier ones and never emptied.
 
 ## On real processes
 
-The `churn` workload (30,000 points, clusters of 1,000, cells of 4,000, 2,500 writes/s) still grew the tree by 2 nodes
-per second. Its queries visited 18.6 of 19 cells, and a ball that a sampled query intersects counts as used. Testing only
-the query's center, and returning balls before any other repair, gave 216 nodes after 170 s, with slower growth in the last
-minute. One cell kept about 100 leaves; the reason is not known, and the change is not adopted.
+The `churn` workload (`blobs`, clusters of 1,000, cells of 4,000, 2,500 writes/s, one node) still grew the tree. The
+model had missed the cause because its 16-dimensional clusters lay far apart. In `blobs` the ball of a wide cluster has
+a radius of about 6 and centers are about 11 apart, so a dead ball overlaps some later ball of another cell, and under
+churn there always is a new one.
+
+| Change | Points | Tree nodes |
+|---|---|---|
+| None | 30,000 | 2 more per second |
+| Only a query's center marks a ball as used | 30,000 | 216 after 170 s, growing |
+| [Subtree rebuild](subtree-rebuild.md) | 30,000 | Between 34 and 167: the whole tree fits one rebuild |
+| The same | 60,000 | 530 after 400 s, growing |
+| Borrow the overlaps; check cells after writes, not only after merges | 60,000 | 279 after 235 s, growing |
+| A split keeps the remainder in the donor; a check is repeated twice (measured together) | 60,000 | Median 129, 138 and 130 in the thirds of 600 s |
+
+Before the last change the remainder moved to a new cell with most splits. The dead balls stayed behind, and a return to
+the new owner failed whenever that was splitting.
+
+These were rejected by estimate:
+
+- Collecting the overlapping clusters whole copies several cells per dead ball. An overlap is empty while the dead ball
+  precedes it, so borrowing it copies nothing.
+- Making new balls small enough to miss dead ones would cut clusters once there are about a thousand balls.
+- Letting an empty ball's space fall to other cells needs a fence in the ID shards and a two-phase release in the cell.

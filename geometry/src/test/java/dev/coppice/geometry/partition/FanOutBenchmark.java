@@ -31,6 +31,11 @@ final class FanOutBenchmark {
   private static final int REPAIR_QUERY_COUNT = 40_000;
   private static final int MAX_REPAIR_ROUNDS = Integer.getInteger("repairRounds", 30);
 
+  /**
+   * About what the planner orders while one cell's worth of points arrives at 10,000 per second.
+   */
+  private static final int ESTIMATES_PER_ROUND = 8;
+
   private final List<List<float[]>> clusters = new ArrayList<>();
   private final List<float[]> points = new ArrayList<>();
   private final SyntheticData data;
@@ -99,7 +104,7 @@ final class FanOutBenchmark {
       repairQueries = repairQueries == null ? createQueries(REPAIR_QUERY_COUNT) : repairQueries;
       Collections.shuffle(repairQueries, random);
       repairCount =
-          cluster.rebuildDueSubtrees()
+          cluster.rebuildDueSubtrees(ESTIMATES_PER_ROUND)
               + cluster.repairFanOut(repairQueries.subList(0, REPAIR_QUERY_COUNT / 3));
       cluster.mergeSmallCells();
       output.accept(
@@ -119,7 +124,7 @@ final class FanOutBenchmark {
     for (int index = 1; index <= arrivals.size(); index++) {
       cluster.insert(arrivals.get(index - 1));
       if (index % maxCellSize == 0) {
-        cluster.rebuildDueSubtrees();
+        cluster.rebuildDueSubtrees(ESTIMATES_PER_ROUND);
       } else if (index % (maxCellSize / 4) == 0) {
         cluster.updateCandidates();
       }

@@ -169,13 +169,13 @@ final class ModelCluster {
     return repairCount;
   }
 
-  /** Estimates every subtree that is due, rebuilds those with a gain, and returns their number. */
-  int rebuildDueSubtrees() {
+  /** Estimates subtrees that are due, rebuilds those with a gain, and returns their number. */
+  int rebuildDueSubtrees(int maxEstimateCount) {
     int rebuildCount = 0;
-    while (true) {
+    for (int count = 0; count < maxEstimateCount; count++) {
       List<RebuildCandidates.Candidate> due = updateCandidates();
       if (due.isEmpty()) {
-        return rebuildCount;
+        break;
       }
       candidates.recordEstimate(tree, due.getFirst());
       RebuildEstimate estimate = estimateRebuild(due.getFirst());
@@ -184,6 +184,7 @@ final class ModelCluster {
         rebuildCount++;
       }
     }
+    return rebuildCount;
   }
 
   /** Attributes the writes so far to the subtrees, as the planner does every second. */

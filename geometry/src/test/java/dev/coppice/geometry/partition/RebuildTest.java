@@ -43,14 +43,14 @@ class RebuildTest {
     List<Query> queries = FanOutBenchmark.findNeighbors(generate(200, source), points);
     assertThat(cluster.computeMeanVisits(queries)).isGreaterThan(2.5);
 
-    assertThat(cluster.rebuildDueSubtrees()).isEqualTo(1);
+    assertThat(cluster.rebuildDueSubtrees(Integer.MAX_VALUE)).isEqualTo(1);
     assertThat(cluster.computeMeanVisits(queries)).isLessThan(1.1);
     assertThat(cluster.countMisplacedPoints()).isZero();
     assertThat(cluster.getLargestCellSize()).isLessThanOrEqualTo(1500);
 
     cluster.deletePoints(0.3);
     assertThat(cluster.updateCandidates()).isNotEmpty();
-    assertThat(cluster.rebuildDueSubtrees()).isZero();
+    assertThat(cluster.rebuildDueSubtrees(Integer.MAX_VALUE)).isZero();
     assertThat(cluster.updateCandidates()).isEmpty();
   }
 
@@ -63,7 +63,7 @@ class RebuildTest {
     cluster.deletePoints(0.5);
     generate(2500, source).forEach(cluster::insert);
     assertThat(cluster.updateCandidates()).isNotEmpty();
-    assertThat(cluster.rebuildDueSubtrees()).isZero();
+    assertThat(cluster.rebuildDueSubtrees(Integer.MAX_VALUE)).isZero();
   }
 
   @Test
