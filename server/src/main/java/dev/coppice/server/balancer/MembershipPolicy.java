@@ -17,6 +17,9 @@ final class MembershipPolicy {
   /** During a mass failure, repair waits this many times longer than for a single node. */
   private static final int MASS_FAILURE_DELAY_FACTOR = 20;
 
+  /** A node that stops reporting a replica has dropped it, so repair waits this much less. */
+  private static final int DROPPED_REPLICA_DELAY_DIVISOR = 8;
+
   /** Why a member has to leave its group. The text completes a sentence about its node. */
   private enum Defect {
     DOWN("is down"),
@@ -105,7 +108,8 @@ final class MembershipPolicy {
     if (member.isServing() || !node.hasCompleteReport) {
       return null;
     }
-    long limitNanos = member.report == null ? delayNanos : model.getCopyTimeoutNanos(group);
+    long absenceNanos = member.hasServed ? delayNanos / DROPPED_REPLICA_DELAY_DIVISOR : delayNanos;
+    long limitNanos = member.report == null ? absenceNanos : model.getCopyTimeoutNanos(group);
     long sinceNanos = Math.max(member.lastHealthyNanos, node.reportingSinceNanos);
     return node.lastReportNanos - sinceNanos > limitNanos ? Defect.BROKEN : null;
   }

@@ -12,6 +12,9 @@ final class ReplicaModel {
   /** The last time at which the replica was serving, or had no opportunity to. */
   long lastHealthyNanos;
 
+  /** Whether the replica has served since it became a member. */
+  boolean hasServed;
+
   ReplicaModel(NodeModel node) {
     this.node = node;
   }
@@ -29,6 +32,7 @@ final class ReplicaModel {
     if (lastMemberRound < round - 1 || !node.isLive || isServing()) {
       lastHealthyNanos = nowNanos;
     }
+    hasServed = isServing() || (hasServed && lastMemberRound >= round - 1);
     lastMemberRound = round;
   }
 }
