@@ -54,6 +54,9 @@ Seeds 200,000 to 259,999 at 72f06ac had three failures. In 235,072 the final com
 the node's map, which can be ahead of the replica. It now uses the cell's own paths, and the seed passes. Seeds 213,704
 (`FULL_DISK`) and 250,031 (`CUT_LINKS`) each [refused a write](refused-writes.md) on three nodes with one impaired.
 
+Seeds 500,000 to 505,999 at e8952d2 had one failure, which is **open**. Seed 501,436 (`LATE_MESSAGES`, with planner churn) does not
+converge: two cells end with an open handoff and one learner each. It takes about 25 s of real time, so something probably loops.
+
 ## Bugs found
 
 | Scenario | Symptom | Cause | Fix |
@@ -111,6 +114,10 @@ needless map sync, which is gone.
 | `vote-from-wiped-disk` | 14 | `LOST_DISK` | Wrong answer |
 | `segment-checksum-ignored` | 469 | `BULK_IMPORT` | A row fails its own checksum |
 | `no-restart-after-dropped-ball` | 57 | `MOVING_POINTS` | Wrong answer |
+
+All of these were caught again at 3934191 or e8952d2, with the three about copied directories. `copied-files-not-recognized` needed
+329 seeds. Four were run only with one scenario: `replaced-wal-not-recognized` (9 seeds) and `copy-forgotten-at-restart` (5) with
+`SILENT_WITNESS`, `segment-checksum-ignored` (1) with `CORRUPTION`, and `no-restart-after-dropped-ball` (24) with `MOVING_POINTS`.
 
 For `no-departure-record-within-cell` the script stopped at seed 1,865, on an unrelated bug that the changed timing had exposed
 (the last `CUT_LINKS` row above). The count is that of the next failure. Read the symptom before trusting a detection.
