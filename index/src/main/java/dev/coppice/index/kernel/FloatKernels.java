@@ -1,6 +1,9 @@
 package dev.coppice.index.kernel;
 
+import static dev.coppice.index.kernel.CheckedChunks.WORD_SALTS;
+import static dev.coppice.index.kernel.CheckedChunks.getChunkSalt;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
@@ -167,20 +170,24 @@ public final class FloatKernels {
     }
     for (int position = from; position < to; position++) {
       long offset = rows[position] * rowBytes;
+      int chunkSalt = getChunkSalt(rows[position]);
       FloatVector sums = FloatVector.zero(SPECIES);
       int index = 0;
       for (; index <= query.length - LANES; index += LANES) {
         FloatVector components =
             FloatVector.fromMemorySegment(
                 SPECIES, matrix, offset + (long) index * Float.BYTES, ByteOrder.LITTLE_ENDIAN);
-        wordSums = wordSums.add(components.reinterpretAsInts());
+        var salts =
+            IntVector.fromArray(INTS, WORD_SALTS, index)
+                .lanewise(XOR, IntVector.broadcast(INTS, chunkSalt));
+        wordSums = components.reinterpretAsInts().lanewise(XOR, salts).add(wordSums);
         FloatVector difference = components.sub(FloatVector.fromArray(SPECIES, query, index));
         sums = difference.mul(difference).add(sums);
       }
       float sum = sums.reduceLanes(VectorOperators.ADD);
       for (; index < query.length; index++) {
         int bits = matrix.get(CheckedChunks.INT, offset + (long) index * Float.BYTES);
-        checksumDifference += bits;
+        checksumDifference += bits ^ WORD_SALTS[index] ^ chunkSalt;
         float difference = Float.intBitsToFloat(bits) - query[index];
         sum += difference * difference;
       }

@@ -1,8 +1,11 @@
 package dev.coppice.index.kernel;
 
+import static dev.coppice.index.kernel.CheckedChunks.WORD_SALTS;
+import static dev.coppice.index.kernel.CheckedChunks.getChunkSalt;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
@@ -96,6 +99,10 @@ public final class ScoreKernels {
               + checksums[blocks[position1]]
               + checksums[blocks[position2]]
               + checksums[blocks[position3]];
+      var chunkSalt0 = IntVector.broadcast(INTS, getChunkSalt(blocks[position0]));
+      var chunkSalt1 = IntVector.broadcast(INTS, getChunkSalt(blocks[position1]));
+      var chunkSalt2 = IntVector.broadcast(INTS, getChunkSalt(blocks[position2]));
+      var chunkSalt3 = IntVector.broadcast(INTS, getChunkSalt(blocks[position3]));
       for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
         long offset0 = blocks[position0] * blockBytes + (long) lane * Short.BYTES;
         long offset1 = blocks[position1] * blockBytes + (long) lane * Short.BYTES;
@@ -118,9 +125,12 @@ public final class ScoreKernels {
               ShortVector.fromMemorySegment(SHORTS, codes, offset2 + step, LITTLE_ENDIAN);
           ShortVector word3 =
               ShortVector.fromMemorySegment(SHORTS, codes, offset3 + step, LITTLE_ENDIAN);
-          IntVector pairSums = word0.reinterpretAsInts().add(word1.reinterpretAsInts());
-          wordSums =
-              word2.reinterpretAsInts().add(word3.reinterpretAsInts()).add(pairSums).add(wordSums);
+          var salts = IntVector.fromArray(INTS, WORD_SALTS, (int) step / Integer.BYTES + lane / 2);
+          var salted0 = word0.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt0);
+          var salted1 = word1.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt1);
+          var salted2 = word2.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt2);
+          var salted3 = word3.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt3);
+          wordSums = salted0.add(salted1).add(salted2.add(salted3)).add(wordSums);
           shifts = terms[term + 4];
           ShortVector multiplier = IntVector.broadcast(INTS, terms[term]).reinterpretAsShorts();
           sum0 = word0.mul(multiplier).add(sum0);
@@ -186,12 +196,16 @@ public final class ScoreKernels {
       long offset =
           (long) (item / BLOCK_SIZE) * axisCount * WORD_BYTES
               + (long) (item % BLOCK_SIZE) * Short.BYTES;
+      var chunkSalt = IntVector.broadcast(INTS, getChunkSalt(item / BLOCK_SIZE));
       ShortVector sum = zero;
       for (int axis = 0; axis < axisCount; axis++) {
         ShortVector edges =
             ShortVector.fromMemorySegment(
                 SHORTS, boxes, offset + (long) axis * WORD_BYTES, LITTLE_ENDIAN);
-        wordSums = wordSums.add(edges.reinterpretAsInts());
+        var salts =
+            IntVector.fromArray(INTS, WORD_SALTS, (axis * BLOCK_SIZE + item % BLOCK_SIZE) / 2);
+        wordSums =
+            edges.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(wordSums);
         var lower = IntVector.broadcast(INTS, queryEdges[2 * axis]).reinterpretAsShorts();
         var upper = IntVector.broadcast(INTS, queryEdges[2 * axis + 1]).reinterpretAsShorts();
         ShortVector below = edges.and(lowByte).sub(upper);

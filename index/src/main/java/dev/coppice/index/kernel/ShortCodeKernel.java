@@ -1,5 +1,7 @@
 package dev.coppice.index.kernel;
 
+import static dev.coppice.index.kernel.CheckedChunks.WORD_SALTS;
+import static dev.coppice.index.kernel.CheckedChunks.getChunkSalt;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 import static dev.coppice.index.kernel.ScoreKernels.INTS;
 import static dev.coppice.index.kernel.ScoreKernels.LANES;
@@ -9,6 +11,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
@@ -82,30 +85,41 @@ public final class ShortCodeKernel {
     int expectedChecksum = 0;
     for (int position = 0; position < blockCount; position++) {
       expectedChecksum += checksums[blocks[position]];
+      var chunkSalt = IntVector.broadcast(INTS, getChunkSalt(blocks[position]));
       for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
         long start = blocks[position] * BLOCK_BYTES + (long) lane * Short.BYTES;
         int target = position * BLOCK_SIZE + lane;
         var word = ShortVector.fromMemorySegment(SHORTS, codes, start, LITTLE_ENDIAN);
-        IntVector blockSums = word.reinterpretAsInts();
+        var salts = IntVector.fromArray(INTS, WORD_SALTS, lane / 2);
+        IntVector blockSums =
+            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt);
         ShortVector low = word.mul(multiplier0).add(biases);
         ShortVector middle = word.lanewise(LSHR, 9).mul(multiplier1);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + WORD_BYTES, LITTLE_ENDIAN);
-        blockSums = blockSums.add(word.reinterpretAsInts());
+        salts = IntVector.fromArray(INTS, WORD_SALTS, (BLOCK_SIZE + lane) / 2);
+        blockSums =
+            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(blockSums);
         low = word.mul(multiplier2).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier3).add(middle);
         ShortVector high = word.lanewise(LSHR, 11).mul(multiplier4);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + 2 * WORD_BYTES, LITTLE_ENDIAN);
-        blockSums = blockSums.add(word.reinterpretAsInts());
+        salts = IntVector.fromArray(INTS, WORD_SALTS, (2 * BLOCK_SIZE + lane) / 2);
+        blockSums =
+            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(blockSums);
         low = word.mul(multiplier5).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier6).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier7).add(high);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + 3 * WORD_BYTES, LITTLE_ENDIAN);
-        blockSums = blockSums.add(word.reinterpretAsInts());
+        salts = IntVector.fromArray(INTS, WORD_SALTS, (3 * BLOCK_SIZE + lane) / 2);
+        blockSums =
+            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(blockSums);
         low = word.mul(multiplier8).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier9).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier10).add(high);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + 4 * WORD_BYTES, LITTLE_ENDIAN);
-        blockSums = blockSums.add(word.reinterpretAsInts());
+        salts = IntVector.fromArray(INTS, WORD_SALTS, (4 * BLOCK_SIZE + lane) / 2);
+        blockSums =
+            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(blockSums);
         low = word.mul(multiplier11).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier12).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier13).add(high);

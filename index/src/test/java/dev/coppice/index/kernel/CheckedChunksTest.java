@@ -10,7 +10,10 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** Checks that each kernel detects every flipped bit in the chunks that it reads. */
+/**
+ * Checks that each kernel detects every flipped bit and every exchange of ranges in the chunks that
+ * it reads.
+ */
 class CheckedChunksTest {
   private static final int[] CHUNKS = {0, 1};
 
@@ -19,7 +22,7 @@ class CheckedChunksTest {
 
   @Test
   void shortCodeKernelDetectsDamage() {
-    assertDetectsEveryFlip(
+    assertDetectsDamage(
         5 * WORD_BYTES,
         codes -> ShortCodeKernel.scoreBlocks(codes, terms, (short) 0, CHUNKS, 2, false, scores));
   }
@@ -29,7 +32,7 @@ class CheckedChunksTest {
     terms[2 * TERM_STRIDE - 1] = ScoreKernels.LAST_WORD_FLAG;
     for (int[] blocks : new int[][] {CHUNKS, {1, 1, 1, 0}}) {
       short[] blockScores = new short[blocks.length * BLOCK_SIZE];
-      assertDetectsEveryFlip(
+      assertDetectsDamage(
           2 * WORD_BYTES,
           codes ->
               ScoreKernels.scoreBlocks(
@@ -39,19 +42,18 @@ class CheckedChunksTest {
 
   @Test
   void boxKernelDetectsDamage() {
-    assertDetectsEveryFlip(
-        2 * WORD_BYTES, boxes -> ScoreKernels.scoreBoxes(boxes, terms, 2, scores));
+    assertDetectsDamage(2 * WORD_BYTES, boxes -> ScoreKernels.scoreBoxes(boxes, terms, 2, scores));
   }
 
   @Test
   void distanceKernelDetectsDamage() {
     float[] query = new float[19];
-    assertDetectsEveryFlip(
+    assertDetectsDamage(
         query.length * Float.BYTES,
         rows -> FloatKernels.estimateSquaredDistances(query, rows, CHUNKS, 0, 2, new float[2]));
   }
 
-  private static void assertDetectsEveryFlip(int chunkBytes, Predicate<CheckedChunks> isIntact) {
+  private static void assertDetectsDamage(int chunkBytes, Predicate<CheckedChunks> isIntact) {
     byte[] bytes = new byte[CHUNKS.length * chunkBytes];
     new SplittableRandom(1).nextBytes(bytes);
     var chunks = new CheckedChunks(MemorySegment.ofArray(bytes), chunkBytes);
@@ -60,6 +62,17 @@ class CheckedChunksTest {
       bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
       assertThat(isIntact.test(chunks)).as("bit %d", bit).isFalse();
       bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+    }
+    byte[] intact = bytes.clone();
+    for (int length : new int[] {WORD_BYTES / 2, WORD_BYTES, chunkBytes}) {
+      for (int first = 0; first + 2 * length <= bytes.length; first += length) {
+        for (int second = first + length; second + length <= bytes.length; second += length) {
+          System.arraycopy(intact, first, bytes, second, length);
+          System.arraycopy(intact, second, bytes, first, length);
+          assertThat(isIntact.test(chunks)).as("offsets %d and %d", first, second).isFalse();
+          System.arraycopy(intact, 0, bytes, 0, bytes.length);
+        }
+      }
     }
   }
 }
