@@ -4,7 +4,7 @@ import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 
 import dev.coppice.index.kernel.ScoreKernels;
 import dev.coppice.index.kernel.SelectionKernels;
-import dev.coppice.index.part.BlockPrefetcher;
+import dev.coppice.index.part.BlockVerifier;
 import dev.coppice.index.part.PartModel;
 import dev.coppice.index.part.PartQuery;
 import dev.coppice.index.part.RowScorer;
@@ -39,9 +39,9 @@ final class PartScanner {
   private int[] rows = IntArrays.EMPTY_ARRAY;
   private short[] rowScores = ShortArrays.EMPTY_ARRAY;
 
-  PartScanner(int dimension, Reranker reranker, BlockPrefetcher prefetcher) {
+  PartScanner(int dimension, Reranker reranker, BlockVerifier blockVerifier) {
     partQuery = new PartQuery(dimension);
-    scorer = new RowScorer(dimension, partQuery, prefetcher);
+    scorer = new RowScorer(dimension, partQuery, blockVerifier);
     this.reranker = reranker;
   }
 

@@ -1,7 +1,7 @@
 package dev.coppice.index;
 
 import dev.coppice.index.kernel.KernelWarmUp;
-import dev.coppice.index.part.BlockPrefetcher;
+import dev.coppice.index.part.BlockVerifier;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -24,9 +24,9 @@ public final class Searcher {
   private static final int RANGE_COMPONENT_COUNT = 1 << 16;
 
   private final QueryScan[] scans = new QueryScan[MAX_QUERY_COUNT];
-  private final BlockPrefetcher prefetcher = new BlockPrefetcher();
+  private final BlockVerifier blockVerifier = new BlockVerifier();
   private Reranker reranker = new Reranker(0);
-  private PartScanner scanner = new PartScanner(0, reranker, prefetcher);
+  private PartScanner scanner = new PartScanner(0, reranker, blockVerifier);
   private int dimension;
 
   /** Creates a searcher for snapshots of any dimension. */
@@ -127,7 +127,7 @@ public final class Searcher {
   private void allocateBuffers(int newDimension) {
     dimension = newDimension;
     reranker = new Reranker(dimension);
-    scanner = new PartScanner(dimension, reranker, prefetcher);
+    scanner = new PartScanner(dimension, reranker, blockVerifier);
   }
 
   /**
@@ -159,7 +159,7 @@ public final class Searcher {
     }
     RowView view = views.get(viewIndex);
     Part segmentPart = ((Segment) view.source()).getPart(partIndex);
-    prefetcher.startPart(segmentPart.model());
+    blockVerifier.startPart(segmentPart.model());
     long scannedCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
@@ -170,7 +170,7 @@ public final class Searcher {
               || scan.getParts().getTakenCount() >= SEED_PART_COUNT
               || scan.getParts().isNear(part);
       if (joins && scan.getParts().takePart(part, scan.getSquaredRadius())) {
-        prefetcher.setRemainingQueryCount(count - index);
+        blockVerifier.setRemainingQueryCount(count - index);
         scannedCount += scanner.scanPart(scan, view, viewIndex, segmentPart);
         if (scan.getDeferredRows().isFull()) {
           scan.getDeferredRows().rerankRows(scan, views, reranker);

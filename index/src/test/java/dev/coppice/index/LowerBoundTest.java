@@ -4,7 +4,7 @@ import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.Distance;
-import dev.coppice.index.part.BlockPrefetcher;
+import dev.coppice.index.part.BlockVerifier;
 import dev.coppice.index.part.PartModel;
 import dev.coppice.index.part.PartQuery;
 import dev.coppice.index.part.RowScorer;
@@ -54,9 +54,9 @@ class LowerBoundTest {
     if (!partQuery.project(model, query)) {
       return;
     }
-    var prefetcher = new BlockPrefetcher();
-    prefetcher.startPart(model);
-    var scorer = new RowScorer(query.length, partQuery, prefetcher);
+    var blockVerifier = new BlockVerifier();
+    blockVerifier.startPart(model);
+    var scorer = new RowScorer(query.length, partQuery, blockVerifier);
     var boxBound = new ScoreBound();
     short[] rowScores = new short[BLOCK_SIZE];
     short[] boxScores = new short[model.getBlockCount() + BLOCK_SIZE];

@@ -87,6 +87,7 @@ public final class KernelWarmUp {
     List<Runnable> calls =
         List.of(
             this::scoreShortCodes,
+            () -> ShortCodeKernel.verifyBlocks(wordBlocks[MAX_WORD_COUNT], blocks, drawCount()),
             this::scoreLongCodes,
             () -> ScoreKernels.scoreBoxes(wordBlocks[random.nextInt(5)], terms, 1, scores),
             () -> SelectionKernels.retainBlocks(scores, blocks, drawCount(), random.nextInt(2) - 1),

@@ -7,7 +7,6 @@ import static dev.coppice.index.kernel.ScoreKernels.INTS;
 import static dev.coppice.index.kernel.ScoreKernels.LANES;
 import static dev.coppice.index.kernel.ScoreKernels.SHORTS;
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
@@ -31,31 +30,48 @@ public final class ShortCodeKernel {
   private ShortCodeKernel() {}
 
   /**
-   * Reads each cache line of {@code blocks[0..blockCount)}, since Java has no prefetch instruction.
-   * The caller must store the result, or the compiler removes the reads.
+   * Returns whether {@code blocks[0..blockCount)} match their checksums, and leaves them cached.
    */
-  public static int prefetchBlocks(CheckedChunks stage, int[] blocks, int blockCount) {
+  public static boolean verifyBlocks(CheckedChunks stage, int[] blocks, int blockCount) {
     MemorySegment codes = stage.data;
-    int sum = 0;
-    for (int position = 0; position < blockCount; position++) {
-      long start = blocks[position] * BLOCK_BYTES;
-      sum +=
-          codes.get(JAVA_BYTE, start)
-              + codes.get(JAVA_BYTE, start + WORD_BYTES)
-              + codes.get(JAVA_BYTE, start + 2 * WORD_BYTES)
-              + codes.get(JAVA_BYTE, start + 3 * WORD_BYTES)
-              + codes.get(JAVA_BYTE, start + 4 * WORD_BYTES);
+    int[] checksums = stage.checksums;
+    IntVector sums = IntVector.zero(INTS);
+    int expectedChecksum = 0;
+    for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
+      var salts0 = IntVector.fromArray(INTS, WORD_SALTS, lane / 2);
+      var salts1 = IntVector.fromArray(INTS, WORD_SALTS, (BLOCK_SIZE + lane) / 2);
+      var salts2 = IntVector.fromArray(INTS, WORD_SALTS, (2 * BLOCK_SIZE + lane) / 2);
+      var salts3 = IntVector.fromArray(INTS, WORD_SALTS, (3 * BLOCK_SIZE + lane) / 2);
+      var salts4 = IntVector.fromArray(INTS, WORD_SALTS, (4 * BLOCK_SIZE + lane) / 2);
+      // Each pass over the lanes computes the same value.
+      expectedChecksum = 0;
+      for (int position = 0; position < blockCount; position++) {
+        expectedChecksum += checksums[blocks[position]];
+        var chunkSalt = IntVector.broadcast(INTS, getChunkSalt(blocks[position]));
+        long start = blocks[position] * BLOCK_BYTES + (long) lane * Short.BYTES;
+        var word = IntVector.fromMemorySegment(INTS, codes, start, LITTLE_ENDIAN);
+        sums = word.lanewise(XOR, salts0).lanewise(XOR, chunkSalt).add(sums);
+        word = IntVector.fromMemorySegment(INTS, codes, start + WORD_BYTES, LITTLE_ENDIAN);
+        sums = word.lanewise(XOR, salts1).lanewise(XOR, chunkSalt).add(sums);
+        word = IntVector.fromMemorySegment(INTS, codes, start + 2 * WORD_BYTES, LITTLE_ENDIAN);
+        sums = word.lanewise(XOR, salts2).lanewise(XOR, chunkSalt).add(sums);
+        word = IntVector.fromMemorySegment(INTS, codes, start + 3 * WORD_BYTES, LITTLE_ENDIAN);
+        sums = word.lanewise(XOR, salts3).lanewise(XOR, chunkSalt).add(sums);
+        word = IntVector.fromMemorySegment(INTS, codes, start + 4 * WORD_BYTES, LITTLE_ENDIAN);
+        sums = word.lanewise(XOR, salts4).lanewise(XOR, chunkSalt).add(sums);
+      }
     }
-    return sum;
+    return sums.reduceLanes(ADD) == expectedChecksum;
   }
 
   /**
    * Does as {@link ScoreKernels#scoreBlocks} for {@code blocks[0..blockCount)}.
    *
+   * @param stage blocks that {@link #verifyBlocks} has accepted
    * @param multipliers one per field, in the form of {@link ScoreKernels#packPair}
    * @param addsToScores whether to add to the elements of {@code scores} instead of replacing them
    */
-  public static boolean scoreBlocks(
+  public static void scoreBlocks(
       CheckedChunks stage,
       int[] multipliers,
       short bias,
@@ -78,48 +94,28 @@ public final class ShortCodeKernel {
     var multiplier11 = IntVector.broadcast(INTS, multipliers[11]).reinterpretAsShorts();
     var multiplier12 = IntVector.broadcast(INTS, multipliers[12]).reinterpretAsShorts();
     var multiplier13 = IntVector.broadcast(INTS, multipliers[13]).reinterpretAsShorts();
-    ShortVector biases = ShortVector.broadcast(SHORTS, bias);
     MemorySegment codes = stage.data;
-    int[] checksums = stage.checksums;
-    IntVector wordSums = IntVector.zero(INTS);
-    int expectedChecksum = 0;
+    ShortVector biases = ShortVector.broadcast(SHORTS, bias);
     for (int position = 0; position < blockCount; position++) {
-      expectedChecksum += checksums[blocks[position]];
-      var chunkSalt = IntVector.broadcast(INTS, getChunkSalt(blocks[position]));
       for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
         long start = blocks[position] * BLOCK_BYTES + (long) lane * Short.BYTES;
         int target = position * BLOCK_SIZE + lane;
         var word = ShortVector.fromMemorySegment(SHORTS, codes, start, LITTLE_ENDIAN);
-        var salts = IntVector.fromArray(INTS, WORD_SALTS, lane / 2);
-        IntVector blockSums =
-            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt);
         ShortVector low = word.mul(multiplier0).add(biases);
         ShortVector middle = word.lanewise(LSHR, 9).mul(multiplier1);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + WORD_BYTES, LITTLE_ENDIAN);
-        salts = IntVector.fromArray(INTS, WORD_SALTS, (BLOCK_SIZE + lane) / 2);
-        blockSums =
-            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(blockSums);
         low = word.mul(multiplier2).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier3).add(middle);
         ShortVector high = word.lanewise(LSHR, 11).mul(multiplier4);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + 2 * WORD_BYTES, LITTLE_ENDIAN);
-        salts = IntVector.fromArray(INTS, WORD_SALTS, (2 * BLOCK_SIZE + lane) / 2);
-        blockSums =
-            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(blockSums);
         low = word.mul(multiplier5).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier6).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier7).add(high);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + 3 * WORD_BYTES, LITTLE_ENDIAN);
-        salts = IntVector.fromArray(INTS, WORD_SALTS, (3 * BLOCK_SIZE + lane) / 2);
-        blockSums =
-            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(blockSums);
         low = word.mul(multiplier8).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier9).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier10).add(high);
         word = ShortVector.fromMemorySegment(SHORTS, codes, start + 4 * WORD_BYTES, LITTLE_ENDIAN);
-        salts = IntVector.fromArray(INTS, WORD_SALTS, (4 * BLOCK_SIZE + lane) / 2);
-        blockSums =
-            word.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(blockSums);
         low = word.mul(multiplier11).add(low);
         middle = word.lanewise(LSHR, 6).mul(multiplier12).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier13).add(high);
@@ -127,9 +123,7 @@ public final class ShortCodeKernel {
           high = ShortVector.fromArray(SHORTS, scores, target).add(high);
         }
         low.add(middle).add(high).intoArray(scores, target);
-        wordSums = wordSums.add(blockSums);
       }
     }
-    return wordSums.reduceLanes(ADD) == expectedChecksum;
   }
 }

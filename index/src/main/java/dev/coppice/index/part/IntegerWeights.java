@@ -90,13 +90,16 @@ final class IntegerWeights {
 
   /**
    * Evaluates the function modulo 2^16 on the rows of {@code blocks[0..blockCount)}, and returns
-   * whether they are intact. Only a short stage can add to {@code scores}.
+   * false on damage. The caller verifies a short stage, and only a short stage can add to {@code
+   * scores}.
    */
   boolean scoreBlocks(
       CheckedChunks codes, int[] blocks, int blockCount, boolean addsToScores, short[] scores) {
-    return isShort
-        ? ShortCodeKernel.scoreBlocks(codes, terms, bias, blocks, blockCount, addsToScores, scores)
-        : scoreBlockRange(codes, blocks, 0, blockCount, scores);
+    if (isShort) {
+      ShortCodeKernel.scoreBlocks(codes, terms, bias, blocks, blockCount, addsToScores, scores);
+      return true;
+    }
+    return scoreBlockRange(codes, blocks, 0, blockCount, scores);
   }
 
   /** Does the same for {@code blocks[from..to)} of a code with one stage. */

@@ -23,7 +23,7 @@ public final class RowScorer {
   private static final int USABLE_SCORE_RANGE = 65_500;
 
   private final PartQuery query;
-  private final BlockPrefetcher prefetcher;
+  private final BlockVerifier blockVerifier;
   private final double[] realWeights;
   private final IntegerWeights[] weights = new IntegerWeights[Codebook.MAX_STAGE_COUNT];
   private final IntegerWeights fractionWeights;
@@ -50,8 +50,8 @@ public final class RowScorer {
   private double expectedSlack;
 
   /** Creates the buffers for queries of one dimension. */
-  public RowScorer(int dimension, PartQuery query, BlockPrefetcher prefetcher) {
-    this.prefetcher = prefetcher;
+  public RowScorer(int dimension, PartQuery query, BlockVerifier blockVerifier) {
+    this.blockVerifier = blockVerifier;
     this.query = query;
     realWeights = new double[dimension + 1];
     Arrays.setAll(weights, _ -> new IntegerWeights(dimension + 1));
@@ -181,8 +181,9 @@ public final class RowScorer {
       if (stage == preparedStageCount) {
         prepareStage(model);
       }
-      if (model.codebook().stages()[stage].layout().isShort()) {
-        prefetcher.loadBlocks(stage, codes[stage], blocks, count);
+      if (model.codebook().stages()[stage].layout().isShort()
+          && !blockVerifier.verifyBlocks(stage, codes[stage], blocks, count)) {
+        return DAMAGED;
       }
       boolean isIntact =
           fractionShift == 0

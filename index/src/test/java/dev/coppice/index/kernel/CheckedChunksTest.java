@@ -22,9 +22,7 @@ class CheckedChunksTest {
 
   @Test
   void shortCodeKernelDetectsDamage() {
-    assertDetectsDamage(
-        5 * WORD_BYTES,
-        codes -> ShortCodeKernel.scoreBlocks(codes, terms, (short) 0, CHUNKS, 2, false, scores));
+    assertDetectsDamage(5 * WORD_BYTES, codes -> ShortCodeKernel.verifyBlocks(codes, CHUNKS, 2));
   }
 
   @Test

@@ -7,33 +7,29 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
- * Loads the blocks of short stages into the cache, once for all the queries that share a part. The
- * scoring loop is too long to keep many cache misses in flight, and a sequential read takes half
- * the time of a scattered one (journal/scan-kernel.md). Affects only speed.
+ * Verifies the blocks of short stages, once for all the queries that share a part. That also loads
+ * them into the cache: the scoring loop is too long to keep many cache misses in flight, and a
+ * sequential read takes half the time of a scattered one (journal/scan-kernel.md).
  */
-public final class BlockPrefetcher {
+public final class BlockVerifier {
   /** A stage is read whole if the queries are expected to score each block this many times. */
   private static final double MIN_STREAMED_SCORE_COUNT = 1.2;
 
-  /** By stage and block: 1 until the block has been loaded. */
-  private final byte[][] absentFlags = new byte[Codebook.MAX_STAGE_COUNT][0];
+  /** By stage and block: 1 until the block has been verified. */
+  private final byte[][] pendingFlags = new byte[Codebook.MAX_STAGE_COUNT][0];
 
   private final boolean[] isStreamed = new boolean[Codebook.MAX_STAGE_COUNT];
-  private int[] absentBlocks = IntArrays.EMPTY_ARRAY;
+  private int[] pendingBlocks = IntArrays.EMPTY_ARRAY;
   private int partBlockCount;
   private int remainingQueryCount;
 
-  /** Keeps the compiler from removing the loads. */
-  @SuppressWarnings("UnusedVariable")
-  private int loadedSum;
-
-  /** Starts on a part of which nothing is assumed to be cached. */
+  /** Starts on a part of which nothing has been verified. */
   public void startPart(PartModel model) {
     partBlockCount = model.getBlockCount();
-    absentBlocks = IntArrays.grow(absentBlocks, partBlockCount);
+    pendingBlocks = IntArrays.grow(pendingBlocks, partBlockCount);
     for (int stage = 0; stage < model.codebook().stages().length; stage++) {
-      absentFlags[stage] = ByteArrays.grow(absentFlags[stage], partBlockCount);
-      Arrays.fill(absentFlags[stage], 0, partBlockCount, (byte) 1);
+      pendingFlags[stage] = ByteArrays.grow(pendingFlags[stage], partBlockCount);
+      Arrays.fill(pendingFlags[stage], 0, partBlockCount, (byte) 1);
       isStreamed[stage] = false;
     }
   }
@@ -43,25 +39,25 @@ public final class BlockPrefetcher {
     remainingQueryCount = queryCount;
   }
 
-  /** Loads {@code blocks[0..blockCount)} of a short stage, or all of its blocks. */
-  void loadBlocks(int stage, CheckedChunks codes, int[] blocks, int blockCount) {
+  /** Verifies {@code blocks[0..blockCount)} of a short stage, or more; returns false on damage. */
+  boolean verifyBlocks(int stage, CheckedChunks codes, int[] blocks, int blockCount) {
     if (isStreamed[stage]) {
-      return;
+      return true;
     }
     int count = 0;
     if (blockCount * remainingQueryCount > MIN_STREAMED_SCORE_COUNT * partBlockCount) {
       isStreamed[stage] = true;
       for (; count < partBlockCount; count++) {
-        absentBlocks[count] = count;
+        pendingBlocks[count] = count;
       }
     } else {
-      byte[] flags = absentFlags[stage];
+      byte[] flags = pendingFlags[stage];
       for (int position = 0; position < blockCount; position++) {
-        absentBlocks[count] = blocks[position];
+        pendingBlocks[count] = blocks[position];
         count += flags[blocks[position]];
         flags[blocks[position]] = 0;
       }
     }
-    loadedSum += ShortCodeKernel.prefetchBlocks(codes, absentBlocks, count);
+    return ShortCodeKernel.verifyBlocks(codes, pendingBlocks, count);
   }
 }
