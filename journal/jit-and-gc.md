@@ -34,3 +34,19 @@ and JDK would need a training run and a 40 MB file.
 | The serial collector: 117 against 116 us per query, and a longest pause of 155 ms | None |
 
 Pauses during a bulk import still reach 40 to 170 ms.
+
+## The tail at 10 million points
+
+At 17,000 `drives` queries/s on 4 nodes, p99 was 37 ms and then 16 ms in two runs. In most of the slowest seconds, segment builds took
+17 to 32% of a core, G1's concurrent threads 13 to 16%, or C2 10 to 16%. `HeapTrimmer` kept shrinking a busy node's heap to 256 MB,
+which G1 then marked and expanded again. Two clusters ran side by side for 96 s, and the priorities alternated every 4 s.
+
+| One-second p99 in ms: 80th percentile, highest | Trimming above 400 MB | **Above 1 GiB** |
+|---|---|---|
+| Builds at nice 4 | 13, 39 | 8, 26 |
+| **Builds at nice 10** | 6, 32 | 5, 11 |
+| C2 at nice 10 too | 6, 12 | 8, 12 |
+| p99 and p99.9 of the whole run | 8.3, 23 | 6.1, 15 |
+| G1 marking, share of a core | 0.9% | 0.3% |
+
+The heap of a busy node stays at 500 to 700 MB instead of 256 to 360. An idle node still trims above 400 MB.

@@ -124,8 +124,6 @@ until the end pays them for k rows. Together with a one-pass search for the firs
 gave 0.86 at k = 1,000, 0.83 at 16 dimensions and 0.91 on `SHEETS`, cached, and nothing on `BLOBS`. Those ratios include the
 row checksums, about 70 ns per result, which are affordable only on the final rows.
 
-Verifying the codes too would take a checksum word per row and stage, which is a fifth more bytes in a short stage.
-
 ## Probes
 Rows written as small perturbations of a few thousand points have near duplicates. Probes taken from them saw a tiny radius,
 so the planner chose 31 to 35 axes for isotropic data, and queries re-ranked much of the cell. Mixing half of the probes with
@@ -148,6 +146,68 @@ Synthetic builds and searches took 4.7 to 6 s on one core, and compiled the scan
 
 C2's profiled loop predicates discarded `scoreBoxes` and `combineRows` four times after warm-up. With
 `-XX:-UseProfiledLoopPredicate`, and loop conditions that need no overflow check, three runs of 23,000 searches discarded no kernel.
+
+## Verifying what a scan reads
+Damage to the codes of an open file could hide a row until the scrubber reached the file. A stored checksum per row and stage
+would add a fifth to a short stage, and a private copy of the codes takes 44 bytes per row that cannot be evicted. Sums on the
+heap take 5 bytes per row and no new format.
+
+- Plain sums of words cost 4 to 9% in paired runs on a busy host with the JVM options of a node. On a quieter one, with default
+  options, `BLOBS` lost about 20%, and `photos` 12 to 44% together with the next change.
+- Plain sums were wrong: two blocks that changed places passed, and a fault test got two wrong answers. Words are now XORed
+  with salts of their chunk and index.
+- Short stages are verified once per batch, in the loop that loads them, instead of once per query.
+
+| Time relative to no verification; paired runs on a busy host | Salts in every kernel | **Short stages once per batch** |
+|---|---|---|
+| `BLOBS`, hot and cold | 1.08, 1.16 | the same code |
+| `SHEETS`, hot, cold and 8 per batch | 1.15, 0.97, 0.95 | 1.09, 0.92, 0.90 |
+| `photos`, 3 and 10 per batch | 1.03, 1.00 | 0.93, 0.93 |
+
+The last two rows include the early loads of the next section.
+
+## Memory latency on `photos`
+In C, one core of a busy host read a block of 320 bytes in 32 to 52 ns sequentially, and in 78 to 150 ns at densities of 55% or
+less. Huge pages changed little. A prefetch instruction gave 40 to 100 ns, but Java has none. Paired runs at 3 to 10 queries per batch:
+
+| Change, by itself | Time |
+|---|---|
+| Touch all five lines of the needed blocks before scoring them | 0.85 to 1.00; `SHEETS` 0.91 to 0.97 cold and 1.05 hot |
+| Read a stage whole when the batch needs each block 1.2 times | 0.90 to 0.99 |
+| **Both** | 0.83 to 0.97 |
+| Touch only three lines | 1.21 |
+| Stages for more parts | 1.01 |
+
+Axes from 4,096 samples instead of 768 scored as many blocks. In a NumPy model, the triangle inequality in place of Cauchy-Schwarz
+passed 2% fewer blocks, and 16 features of 4 bits per stage passed 20% fewer but doubled the re-ranked rows. Even at 64 queries
+per batch a search took 560 to 860 us, so deeper batches cannot reach four times FAISS flat search.
+
+## Other shapes, in release 0.2.0
+One thread on a shared AMD EPYC (Zen 5, 2.6 GHz) virtual machine, Temurin 25, files mapped from the page cache. A time covers
+all six filters, with k = 20 and 64 dimensions unless stated, and is the median of 7 to 91 runs of 256 queries, in
+microseconds per query. In parentheses is the `baseline` commit, run at the same time on another core. **Other load on the
+host changes times by up to a factor of 2**, so compare within a cell of the table, and take 15% as noise. *Hot* repeats one
+cell; *cold* picks one of 40 cells of 50,000 rows at random.
+
+| Store | Rows scanned | Hot | Cold | Cold, 8 per batch |
+|---|---|---|---|---|
+| `BLOBS`: one isotropic cluster | 50,000 | 56 (70) | 94 (113) | 63 (81) |
+| `SHEETS`: one 10-dimensional sheet, like `drives`; fastest runs | 12,600 | 18 (21) | 35 (37) | 24 (28) |
+| `BLOBS`, 40 clusters in 100,000 rows, 20 cells | 2,600 | 13 (15) | 18 (20) | 17 (19) |
+| `BLOBS`, k = 1 | 50,000 | 46 (45) | 81 (75) | 51 (49) |
+| `BLOBS`, k = 1,000 | 50,000 | 400 (531) | 543 (593) | 483 (598) |
+| `BLOBS`, 16 dimensions | 45,000 | 26 (29) | 51 (55) | 31 (36) |
+| `BLOBS`, 768 dimensions, 20,000 rows, 3 cells; busy host | 20,000 | 1,492 (2,184) | 1,719 (2,384) | 867 (1,374) |
+| `SHEETS`, 768 dimensions, 20,000 rows, 6 cells | 12,200 | 45 (59) | 50 (63) | 51 (65) |
+| `BLOBS`, 90% deleted and not yet compacted | 50,000 | 60 (81) | 140 (126) | 74 (93) |
+| `BLOBS` after 3,000 more writes under queries | 53,000 | 65 (79) | 120 (138) | 74 (97) |
+| `BLOBS`, `-XX:UseAVX=2` | 50,000 | 103 (103) | 160 (147) | 111 (111) |
+| `SHEETS`, `-XX:UseAVX=2` | 12,500 | 29 (32) | 72 (75) | 45 (50) |
+
+| Roofline of `BLOBS` | Limit, measured in C | Filter 4 alone | Whole search |
+|---|---|---|---|
+| Cached: the same instructions from a C compiler | 0.53 ns per row | 0.77 (69%) | 1.12 (47%) |
+| From memory: 34-byte codes at the read bandwidth of one core | 1.1 ns per row | 1.20 (92%) | 1.87 (59%) |
 
 ## Not tried
 - Sharing loads and shifts between queries in registers. Boxes and stages give each query different blocks, so it would help
