@@ -62,16 +62,32 @@ final class MembershipTest {
   void replacesDestroyedReplica(int nodeCount) {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(5, nodeCount, 6);
     SimulatedGroup cell = cluster.getCells().get(2);
-    cell.replicas.stream()
-            .filter(replica -> replica.node != cell.leader)
-            .findFirst()
-            .orElseThrow()
-            .isDestroyed =
-        true;
+    destroyFollower(cell);
     cluster.runFor(25);
     assertThat(cell.replicas)
         .hasSize(3)
         .allMatch(replica -> replica.isVoter && replica.isServing(cluster.nowNanos));
+  }
+
+  @Test
+  void repairsDroppedReplicaAfterShortDelay() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, 8, 6);
+    destroyFollower(cluster.getCells().get(2));
+    cluster.runFor(1);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isZero();
+    cluster.runFor(3);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isOne();
+  }
+
+  @Test
+  void waitsFullDelayForReplicaThatHasNeverServed() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, 8, 6);
+    destroyFollower(cluster.getCells().get(2));
+    cluster.replacePlanner(true, PlannerOptions.createDefault());
+    cluster.runFor(14);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isZero();
+    cluster.runFor(4);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isOne();
   }
 
   @Test
@@ -135,6 +151,15 @@ final class MembershipTest {
             group ->
                 group.getNodes(true).stream().map(node -> node.record.zone()).distinct().count()
                     == 3);
+  }
+
+  private static void destroyFollower(SimulatedGroup group) {
+    SimulatedGroup.Replica follower =
+        group.replicas.stream()
+            .filter(replica -> replica.node != group.leader)
+            .findFirst()
+            .orElseThrow();
+    follower.isDestroyed = true;
   }
 
   private static void assertFullyReplicated(SimulatedCluster cluster) {
