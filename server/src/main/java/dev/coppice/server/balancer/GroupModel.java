@@ -116,6 +116,11 @@ final class GroupModel {
     return reconfiguration != null && reconfiguration.kind == EventKind.ADD_READ_REPLICA;
   }
 
+  /** Returns whether the cell is the recipient of a split or merge in flight. */
+  boolean isReceiving() {
+    return handoff != null && equals(handoff.recipient);
+  }
+
   /** Returns whether the cell is the donor of a split in flight. */
   boolean isSplitting() {
     return handoff != null && handoff.message instanceof Split split && split.groupId() == id;

@@ -150,7 +150,6 @@ final class MergePolicy {
   }
 
   private boolean isSuitable(GroupModel donor, GroupModel recipient) {
-
     return model.getRelativeSize(donor) + recipient.weight <= MAX_MERGED_SIZE
         && donor.demand.getCores() + recipient.demand.getCores()
             <= MAX_MERGED_UTILIZATION * recipient.members.sumVoterCapacities()
@@ -166,10 +165,14 @@ final class MergePolicy {
         && recipient.members.voters().stream().allMatch(voter -> hasBudget.test(voter.node));
   }
 
-  /** An aborted split leaves its new cell without leaves. An empty merge retires it. */
+  /**
+   * An aborted split leaves its new cell without leaves. An empty merge retires it. Only an
+   * incoming handoff restarts the timer: other operations could postpone the retirement forever.
+   */
   private void retireLeaflessCells(RoutingTree tree) {
     for (GroupModel cell : model.cells) {
-      boolean isLeafless = cell.isIdle() && cell.leafCount == 0 && !leafOwners.ownsLeaf(cell, tree);
+      boolean isLeafless =
+          !cell.isReceiving() && cell.leafCount == 0 && !leafOwners.ownsLeaf(cell, tree);
       if (cell.leaflessTimer.update(isLeafless, model.nowNanos, model.options.settleTimeNanos())
           && cell.isReady()
           && cell.mergeBackoff.isElapsed(model.nowNanos)
