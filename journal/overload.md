@@ -39,3 +39,10 @@ Each row adds to the previous one, in a single run of seed 1. The hotspot is abo
 |---|---|
 | 40,000 queries/s and 5,000 writes/s | Over 20 read replicas after 3 s, and no failed write. Shedding ended after 11 and 27 s: the limit of 40 replicas is about what this load needs on these machines, and the cell split meanwhile. |
 | 22,000 queries/s and 1,100 writes/s | Shedding ended after 4 and 5 s. From 10 s on, one-second p99 was 24 to 76 ms, against about 20 ms for uniform load. |
+
+On 224 nodes with 50 million points (`docs/capacity.md`), every hot cell had dozens of read replicas within 5 s. The second hotspot was still
+shed for 45 s, because about four cells each received all of its 100,000 queries/s. The answers fell to 42% of the demand at 74% mean CPU.
+
+**Not solved:** admission sees only the local scan queue. A coordinator admits queries whose remote scans then wait for seconds, and
+that work is wasted when they time out. A limit on a node's waiting queries was not built, because queries that wait for a cell
+without a majority would then displace healthy ones. It needs a limit per remote cell, checked before the home scan.

@@ -7,6 +7,8 @@ import dev.coppice.index.Searcher;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.protocol.net.NettyTransport;
@@ -29,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,7 +187,12 @@ public final class NodeProcess implements AutoCloseable {
     @Override
     public CompletableFuture<NodeStats> getStats() {
       Run current = run;
-      return CompletableFuture.supplyAsync(current.node()::getStats, current.loop());
+      try {
+        return CompletableFuture.supplyAsync(current.node()::getStats, current.loop());
+      } catch (RejectedExecutionException _) {
+        return CompletableFuture.failedFuture(
+            new CoppiceException(ErrorCode.UNAVAILABLE, "the node is stopping or rejoining"));
+      }
     }
 
     @Override
