@@ -1,6 +1,7 @@
 package dev.coppice.cli;
 
 import static dev.coppice.cli.format.Counts.formatCount;
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
 import dev.coppice.cli.format.Json;
 import dev.coppice.client.CoppiceClient;
@@ -31,7 +32,6 @@ import picocli.CommandLine.Spec;
     footer = {"  coppice drain db4:7400 --seeds db1:7400", "  coppice drain db4:7400 --cancel"})
 final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final int REPLICATION_FACTOR = 3;
 
   private record Report(String address, boolean drained) {}
 
@@ -81,11 +81,11 @@ final class DrainCommand implements Callable<Integer> {
         status.nodes().stream()
             .filter(node -> node.state() == NodeState.UP && !node.address().equals(address))
             .count();
-    if (otherCount < REPLICATION_FACTOR) {
+    if (otherCount < CELL_VOTER_COUNT) {
       throw new CoppiceException(
           ErrorCode.UNAVAILABLE,
           "a drain needs %d other nodes that are up, but there are %d; add a node first"
-              .formatted(REPLICATION_FACTOR, otherCount));
+              .formatted(CELL_VOTER_COUNT, otherCount));
     }
   }
 

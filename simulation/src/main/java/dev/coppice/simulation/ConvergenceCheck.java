@@ -1,5 +1,7 @@
 package dev.coppice.simulation;
 
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,8 +27,6 @@ final class ConvergenceCheck {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(120);
 
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(80);
-  private static final int CELL_VOTER_COUNT = 3;
-  private static final int METADATA_VOTER_COUNT = 5;
 
   private final Environment environment;
   private final SimulatedCluster cluster;

@@ -1,5 +1,7 @@
 package dev.coppice.simulation;
 
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -34,7 +36,6 @@ final class Operator {
     DROP_UNUSED_BALLS
   }
 
-  private static final int CELL_VOTER_COUNT = 3;
   private static final int MAX_CELL_COUNT = 10;
 
   private final Environment environment;

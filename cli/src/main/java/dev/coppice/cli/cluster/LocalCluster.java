@@ -1,5 +1,7 @@
 package dev.coppice.cli.cluster;
 
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -109,7 +111,7 @@ public final class LocalCluster implements Closeable {
     int startedCount = spawnStoppedNodes(nodes).size();
     awaitServing(
         clientOptions,
-        ReadinessProbe.CELL_VOTER_COUNT,
+        CELL_VOTER_COUNT,
         BASE_START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size())));
     return startedCount;
   }
@@ -120,7 +122,7 @@ public final class LocalCluster implements Closeable {
    * @throws IOException if a node is not running or the cluster does not serve in time
    */
   public void awaitFullRedundancy(Duration timeout) throws IOException, InterruptedException {
-    awaitServing(createClientOptions(), ReadinessProbe.METADATA_VOTER_COUNT, timeout);
+    awaitServing(createClientOptions(), METADATA_VOTER_COUNT, timeout);
   }
 
   /** Starts one node unless it is running, and returns without waiting for it. */

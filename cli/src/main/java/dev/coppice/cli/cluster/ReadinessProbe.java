@@ -1,5 +1,7 @@
 package dev.coppice.cli.cluster;
 
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.protocol.cluster.NodeState;
@@ -18,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * Checks that the given nodes are members, that all groups are replicated and that search works.
  */
 final class ReadinessProbe implements AutoCloseable {
-  static final int CELL_VOTER_COUNT = 3;
-  static final int METADATA_VOTER_COUNT = 5;
-
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   private final ClientOptions options;

@@ -1,5 +1,7 @@
 package dev.coppice.cli.demo;
 
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+
 import dev.coppice.bench.data.Family;
 import dev.coppice.bench.data.Rows;
 import dev.coppice.bench.load.BaseLoader;
@@ -51,7 +53,6 @@ public final class Demo {
   private static final int MAX_WARM_UP_SECONDS = 10;
   private static final int START_DELAY_SECONDS = 3;
   private static final int MIN_QUERY_RATE = 50;
-  private static final int VOTER_COUNT = 3;
   private static final int WRITE_RATE = 50;
   private static final int CHECK_COUNT = 1000;
 
@@ -197,7 +198,7 @@ public final class Demo {
         isPinned ? PINNED_SCAN_UTILIZATION : SHARED_SCAN_UTILIZATION * coreCount / nodeCount;
     return Math.max(
         MIN_QUERY_RATE,
-        Math.ceil(VOTER_COUNT * coresPerVoter / HOT_QUERY_SHARE / minCoresPerQuery));
+        Math.ceil(CELL_VOTER_COUNT * coresPerVoter / HOT_QUERY_SHARE / minCoresPerQuery));
   }
 
   /** Keeps few queries in flight, so that no node is overloaded before the demo starts. */

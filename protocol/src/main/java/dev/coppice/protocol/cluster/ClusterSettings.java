@@ -15,4 +15,10 @@ public record ClusterSettings(
     boolean isLeaseEnabled) {
   public static final int DEFAULT_SHARD_COUNT = 64;
   public static final int DEFAULT_MAX_CELL_SIZE = 130_000;
+
+  /** The voters of a cell, in a cluster with at least as many nodes. */
+  public static final int CELL_VOTER_COUNT = 3;
+
+  /** The voters of the directory and of an ID shard, in a cluster with at least as many nodes. */
+  public static final int METADATA_VOTER_COUNT = 5;
 }

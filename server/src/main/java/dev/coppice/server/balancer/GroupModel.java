@@ -1,5 +1,8 @@
 package dev.coppice.server.balancer;
 
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
+
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.message.Operation.Split;
@@ -11,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the planner knows about one Raft group, and the policies' memory of it. */
 final class GroupModel {
-  private static final int CELL_VOTER_COUNT = 3;
-  private static final int SHARD_VOTER_COUNT = 5;
-
   final long id;
 
   /**
@@ -91,7 +91,7 @@ final class GroupModel {
   }
 
   int getDesiredVoterCount() {
-    return isCell() ? CELL_VOTER_COUNT : SHARD_VOTER_COUNT;
+    return isCell() ? CELL_VOTER_COUNT : METADATA_VOTER_COUNT;
   }
 
   int getPlannedCellCount() {

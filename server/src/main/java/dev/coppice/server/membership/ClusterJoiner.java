@@ -1,5 +1,7 @@
 package dev.coppice.server.membership;
 
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -34,8 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class ClusterJoiner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
-  private static final int CELL_VOTER_COUNT = 3;
-  private static final int METADATA_VOTER_COUNT = 5;
 
   private final Rpc rpc;
   private final NodeRecord self;
