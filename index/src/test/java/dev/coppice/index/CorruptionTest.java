@@ -91,7 +91,9 @@ class CorruptionTest {
       NeighborCollector[] collectors = {new NeighborCollector(3)};
       assertThatThrownBy(() -> new Searcher().search(snapshot, queries, collectors, 1))
           .isInstanceOf(CorruptSegmentException.class)
-          .hasMessageMatching("fileId=1 is corrupt: (row=0|a vector) fails its checksum");
+          .hasMessage(
+              "fileId=1 is corrupt: %s fails its checksum",
+              offset == HEADER_BYTES ? "a vector" : "row=0");
       assertThatThrownBy(() -> cursor.copyVector(new float[DIMENSION], 0))
           .isInstanceOf(CorruptSegmentException.class);
       assertThatThrownBy(() -> store.find(id)).isInstanceOf(CorruptSegmentException.class);

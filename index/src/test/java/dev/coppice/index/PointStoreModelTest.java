@@ -180,8 +180,12 @@ class PointStoreModelTest {
     }
     pendingSteps.add(
         () -> {
-          Selection selection = model.store().reselect(first);
-          first.release();
+          // Without a reselection, the extraction must classify every change since the start.
+          Selection selection = first;
+          if (random.nextBoolean()) {
+            selection = model.store().reselect(first);
+            first.release();
+          }
           boolean isAborted = random.nextInt(4) == 0;
           if (!isAborted) {
             var extracted =

@@ -15,7 +15,8 @@ final class ReplicaScripts {
   /** A witness saves a position within this time. */
   static final long WITNESS_SAVE_NANOS = MILLISECONDS.toNanos(700);
 
-  private static final long LAG_NANOS = MILLISECONDS.toNanos(4000);
+  private static final long SHORT_LAG_NANOS = MILLISECONDS.toNanos(2500);
+  private static final long LONG_LAG_NANOS = MILLISECONDS.toNanos(4000);
   private static final long DOWNTIME_NANOS = MILLISECONDS.toNanos(50);
   private static final DurationRange SILENCE_DURATION = new DurationRange(3000, 12_000);
   private static final DurationRange BURST_INTERVAL = new DurationRange(50, 600);
@@ -93,7 +94,8 @@ final class ReplicaScripts {
    * would elect a leader that lacks the writes.
    */
   static void loseDiskWhileReplicaLags(Simulation simulation) {
-    Voters voters = writeWhileVoterLags(simulation);
+    long lagNanos = simulation.events.choose(List.of(SHORT_LAG_NANOS, LONG_LAG_NANOS));
+    Voters voters = writeWhileVoterLags(simulation, lagNanos);
     String witnessAddress = voters.witness().getAddress();
     simulation.faults.inject(
         simulation.events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.OLD_SNAPSHOT)),
@@ -132,6 +134,10 @@ final class ReplicaScripts {
 
   /** Saves the target's disk, and then writes all points while the lagging voter is cut off. */
   static Voters writeWhileVoterLags(Simulation simulation) {
+    return writeWhileVoterLags(simulation, LONG_LAG_NANOS);
+  }
+
+  private static Voters writeWhileVoterLags(Simulation simulation, long lagNanos) {
     EventQueue events = simulation.events;
     simulation.convergence.waitUntilConverged();
     Placement cell = events.choose(simulation.cluster.getCellPlacements());
@@ -139,11 +145,11 @@ final class ReplicaScripts {
     Collections.shuffle(machines, events.getRandom());
     var voters = new Voters(machines.get(0), machines.get(1), machines.get(2));
 
-    simulation.faults.inject(Fault.ISOLATION, voters.lagging(), LAG_NANOS);
+    simulation.faults.inject(Fault.ISOLATION, voters.lagging(), lagNanos);
     events.runFor(DOWNTIME_NANOS);
     simulation.faults.saveDisk(voters.target());
     simulation.workload.upsertAll();
-    events.runFor(LAG_NANOS - 2 * DOWNTIME_NANOS);
+    events.runFor(lagNanos - 2 * DOWNTIME_NANOS);
     return voters;
   }
 

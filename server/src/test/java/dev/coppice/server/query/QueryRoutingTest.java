@@ -73,6 +73,19 @@ class QueryRoutingTest {
   }
 
   @Test
+  void sendsEveryQueryToABusyCellWhileAnotherRefuses() {
+    var cluster = new ScriptedCluster(2);
+    cluster.nodes.forEach(node -> node.loadMicros = 8000);
+    cluster.nodes.subList(0, 3).forEach(node -> node.isOverloaded = true);
+    assertThat(cluster.searchRepeatedly(0, 100).getFirst()).isCompletedExceptionally();
+    cluster.searchRepeatedly(1, 20);
+
+    var results = Stream.generate(() -> cluster.search(1)).limit(10_000).toList();
+    cluster.scheduler.advanceMillis(5);
+    assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+  }
+
+  @Test
   void movesRefusedQueriesToAReplicaThatIsKnownToHaveRoom() {
     var cluster = new ScriptedCluster(2);
     cluster.searchRepeatedly(0, 1000);
