@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * docs/rebalancing.md} describes the policies and their constants.
  *
  * <p>The planner is deterministic and holds only soft state: the directory leader creates one when
- * it is elected and calls it from its event loop. It decides nothing until every node that is up
- * has sent a complete report, or three retry intervals have passed.
+ * it is elected and calls it through a {@link PlannerRunner}, from one thread at a time. It decides
+ * nothing until every node that is up has sent a complete report, or three retry intervals have
+ * passed.
  */
 public final class Planner {
   private static final int WARM_UP_RETRY_INTERVALS = 3;
