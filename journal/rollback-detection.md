@@ -56,3 +56,11 @@ committed its own entry. No group halted in 20,000 seeds of the Raft simulator.
 unsafe, because a leader would stop waiting for lease holders early. Nodes read `CLOCK_BOOTTIME` instead: 46 ns per call against
 39 ns in a loop on one virtual CPU of an AMD EPYC. Passing a heap array cost 49 ns and 64 bytes of garbage, so the buffer is reused.
 No real suspend was tested; `LinuxTest` compares the clock with `/proc/uptime`.
+
+## A restore that only deletes files
+
+One of 100,000 simulator seeds restored a copy that was taken just before the WAL started a new file. A restore that skips
+unchanged files then only deleted the newer files, so no ctime revealed it, and acknowledged writes were lost. The range file's
+ctime cannot serve as evidence, because each rename changes it. A file now gets a closing sync marker once its successor holds a
+record, which costs one more `fdatasync` per 32 MB. The marker is not written at the roll itself: a copy could then hold the closed
+file and an empty successor.

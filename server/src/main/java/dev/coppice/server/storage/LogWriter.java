@@ -18,9 +18,13 @@ final class LogWriter {
 
   private record OpenFile(LogFormat format, Disk.Writer writer) {}
 
+  /** A synced file that ends at {@code offset}, and whose successor holds no record yet. */
+  private record CompleteFile(OpenFile file, long offset) {}
+
   private final Disk disk;
   private LogRange range;
   private @Nullable OpenFile file;
+  private @Nullable CompleteFile previousFile;
   private long offset;
 
   LogWriter(Disk disk, LogRange range) {
@@ -43,7 +47,8 @@ final class LogWriter {
         return failure;
       }
     }
-    Disk.Writer writer = Objects.requireNonNull(file).writer();
+    OpenFile currentFile = Objects.requireNonNull(file);
+    Disk.Writer writer = currentFile.writer();
     List<MemorySegment> parts = new ArrayList<>(2 * payloads.size());
     long sequence = firstSequence;
     long endOffset = offset;
@@ -62,23 +67,40 @@ final class LogWriter {
     }
     offset = endOffset;
     writer.sync();
-    appendSyncMarker(format, writer, sequence);
+    offset += appendSyncMarker(currentFile, offset, sequence);
+    closePreviousFile(firstSequence);
     return Optional.empty();
   }
 
-  /** The marker needs no sync of its own: the next batch or the kernel's writeback persists it. */
-  private void appendSyncMarker(LogFormat format, Disk.Writer writer, long nextSequence) {
+  /**
+   * Returns the bytes appended. The marker needs no sync of its own: the next batch or the kernel's
+   * writeback persists it.
+   */
+  private static int appendSyncMarker(OpenFile target, long markerOffset, long nextSequence) {
     var marker = new EntryHeader(nextSequence, LogFormat.SYNC_MARKER_LENGTH, 0);
     try {
-      writer.append(List.of(format.encodeEntryHeader(offset, marker)));
-      offset += LogFormat.ENTRY_HEADER_BYTES;
+      target.writer().append(List.of(target.format().encodeEntryHeader(markerOffset, marker)));
+      return LogFormat.ENTRY_HEADER_BYTES;
     } catch (UncheckedIOException failure) {
       LOGGER.debug("Omitted a sync marker; the batch before it is durable", failure);
+      return 0;
+    }
+  }
+
+  /**
+   * Makes the previous file differ from every copy in which it holds the last record. A restore
+   * that skips unchanged files must then replace it, which {@link LogRecovery} detects.
+   */
+  private void closePreviousFile(long nextSequence) {
+    if (previousFile != null) {
+      appendSyncMarker(previousFile.file(), previousFile.offset(), nextSequence);
+      previousFile.file().writer().close();
+      previousFile = null;
     }
   }
 
   private Optional<UncheckedIOException> startFile(LogFormat format) {
-    closeFile();
+    completeFile();
     Disk.Writer writer = null;
     try {
       writer = disk.create(TEMPORARY_NAME);
@@ -108,10 +130,12 @@ final class LogWriter {
     firstSequences.forEach(firstSequence -> disk.delete(LogFormat.getFileName(firstSequence)));
   }
 
-  private void closeFile() {
+  private void completeFile() {
     if (file != null) {
-      file.writer().close();
+      // The closing marker declares the marker before it durable.
+      file.writer().sync();
       disk.evictFromCache(LogFormat.getFileName(file.format().firstSequence()));
+      previousFile = new CompleteFile(file, offset);
       file = null;
     }
   }
