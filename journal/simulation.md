@@ -54,8 +54,23 @@ Seeds 200,000 to 259,999 at 72f06ac had three failures. In 235,072 the final com
 the node's map, which can be ahead of the replica. It now uses the cell's own paths, and the seed passes. Seeds 213,704
 (`FULL_DISK`) and 250,031 (`CUT_LINKS`) each [refused a write](refused-writes.md) on three nodes with one impaired.
 
-Seeds 500,000 to 505,999 at e8952d2 had one failure, which is **open**. Seed 501,436 (`LATE_MESSAGES`, with planner churn) does not
-converge: two cells end with an open handoff and one learner each. It takes about 25 s of real time, so something probably loops.
+Seed 501,436 at e8952d2, and 2,001,636 and 2,004,003 at 863088e, did not converge under planner churn (the last row below). Two of
+them were reported as an open handoff, which suggested a loop. No handoff was stuck: the check names only the first defect at its
+deadline, and the lasting one was a cell without leaves. All three pass with the fix, as do seeds 2,100,000 to 2,105,999 at 111e00a.
+
+Seed 800,110 at d641ae6 was a bug of the simulator. The final comparison was the first to read a damaged segment, the node stopped
+as it may, and the check waited for that node's read. It now compares all replicas again after the restart.
+
+Seeds 5,022,423, 5,079,739 and 5,095,734 (`SPLIT_BURST`) at 44e2e48 time out a write, which is **open**. A node keeps two calls in
+flight per cell, each of at most `chunkBytes`. These seeds draw 256 bytes, or 2 to 5 changes, and a call takes 0.3 s when the slow node
+holds a lease. The 13 to 33 changes per second are fewer than the clients offer, so the queue grows. Production has 512 KiB per call.
+The table shows the slowest write of each of 80 seeds, all with `chunkBytes=256`:
+
+| Variant | Median | Seeds above 5 s | Failed | The three seeds |
+|---|---|---|---|---|
+| Unchanged | 2.0 s | 8 | 0 | Fail |
+| A queued step is routed again if its leaf has changed (not adopted) | 1.8 s | 3 | 1 | Two pass |
+| 2,048 bytes per call, as a control | 1.9 s | 0 | 0 | Pass |
 
 ## Bugs found
 
@@ -78,6 +93,7 @@ converge: two cells end with an open handoff and one learner each. It takes abou
 | `CUT_LINKS` | The same | A client without hedge tokens stayed on a coordinator that was cut off | One hedge after 3 s needs no token |
 | `RANDOM_FAULTS` | A learner stayed on its node without ever serving | The entry that added it was lost with its leader | A leader contacts a learner only after that entry has committed |
 | `CELL_OUTAGE` | A needless partial result, in 1 of the first 100,000 seeds | A bound from an earlier, larger ball put a lost cell within rounding of the k-th distance | After a failed read, the final ball decides |
+| `LATE_MESSAGES` | The empty cell of an aborted split was never retired | Each leader transfer or move of it restarted its timer | Only an incoming handoff does |
 
 The first simulator reported 7 followed departures per query under faults. That was the counter: it grew on every pass over
 a pending departure, not once per scan. Counted per scan it is 0.11 per query. Each of those scans also waited for a
@@ -85,42 +101,41 @@ needless map sync, which is gone.
 
 ## Inserted bugs
 
-`simulation/run --mutations` at 4b1c074. The count is the first failing seed plus one; every seed draws its own scenario.
+`simulation/run --mutations` at 4d62069. The count is the first failing seed plus one; every seed draws its own scenario.
 
 | Inserted bug | Seeds | Scenario | Symptom |
 |---|---|---|---|
-| `acknowledge-before-fsync` | 2 | `POWER_CUTS` | Wrong answer |
-| `wal-without-fsync` | 2 | `POWER_CUTS` | Synced data missing at boot |
-| `segment-without-fsync` | 12 | `RANDOM_FAULTS` | No recovery |
-| `no-departure-record` | 21 | `MOVING_POINTS` | Wrong answer |
-| `no-departure-record-within-cell` | 6,871 | `MOVING_POINTS` | Wrong answer |
-| `departure-records-stay-with-donor` | 608 | `MOVING_POINTS` | Wrong answer |
-| `no-restart-after-departure-gap` | 626 | `LATE_MESSAGES` | Wrong answer |
-| `read-after-lease-expiry` | 2 | `POWER_CUTS` | Wrong answer |
-| `read-without-read-index` | 1 | `CORRUPTION` | Wrong answer |
-| `acknowledge-before-lease-holders-apply` | 18 | `CUT_OFF_REPLICA` | Wrong answer |
-| `no-retry-deduplication` | 485 | `LATE_MESSAGES` | Wrong answer |
-| `accept-abandoned-sequence` | 67 | `LATE_MESSAGES` | Wrong answer |
-| `no-fence-for-late-insertions` | 36 | `RANDOM_FAULTS` | Wrong answer |
-| `watermarks-stay-with-donor` | 402 | `DEPOSED_SHARD_LEADER` | Wrong answer |
-| `open-intents-not-resumed` | 4 | `POWER_CUTS` | Wrong answer |
-| `drop-points-before-activate` | 84 | `LOST_DISK` | Wrong answer |
-| `handoff-omits-concurrent-writes` | 1 | `CORRUPTION` | Wrong answer |
-| `recipient-discards-without-asking` | 387 | `LATE_MESSAGES` | No recovery |
-| `query-trusts-stale-tree` | 1 | `CORRUPTION` | Wrong answer |
-| `partial-result-not-flagged` | 9 | `CELL_OUTAGE` | Wrong partial flag |
-| `write-to-lost-cell-not-refused` | 9 | `CELL_OUTAGE` | Wrong answer |
-| `vote-from-old-disk` | 14 | `LOST_DISK` | Two owners of a leaf |
-| `vote-from-wiped-disk` | 14 | `LOST_DISK` | Wrong answer |
-| `segment-checksum-ignored` | 469 | `BULK_IMPORT` | A row fails its own checksum |
-| `no-restart-after-dropped-ball` | 57 | `MOVING_POINTS` | Wrong answer |
+| `acknowledge-before-fsync` | 49 | `POWER_CUTS` | Wrong answer |
+| `wal-without-fsync` | 2 | `FAULT_AT_STEP` | Synced data missing at boot |
+| `segment-without-fsync` | 23 | `RANDOM_FAULTS` | No recovery |
+| `no-departure-record` | 15 | `REQUESTS_AT_STEPS` | Wrong answer |
+| `no-departure-record-within-cell` | 1,020 | `MOVING_POINTS` | Wrong answer |
+| `departure-records-stay-with-donor` | 158 | `MOVING_POINTS` | Wrong answer |
+| `no-restart-after-departure-gap` | 672 | `REQUESTS_AT_STEPS` | Wrong answer |
+| `read-after-lease-expiry` | 2 | `FAULT_AT_STEP` | Wrong answer |
+| `read-without-read-index` | 1 | `OVERLAPPING_ORDERS` | Wrong answer |
+| `acknowledge-before-lease-holders-apply` | 12 | `CUT_OFF_REPLICA` | Wrong answer |
+| `no-retry-deduplication` | 24 | `RANDOM_FAULTS` | Wrong answer |
+| `accept-abandoned-sequence` | 24 | `RANDOM_FAULTS` | Wrong answer |
+| `no-fence-for-late-insertions` | 19 | `RANDOM_FAULTS` | An old version in a replica |
+| `watermarks-stay-with-donor` | 174 | `DEPOSED_SHARD_LEADER` | Wrong answer |
+| `open-intents-not-resumed` | 3 | `LATE_MESSAGES` | Wrong answer |
+| `drop-points-before-activate` | 10 | `LATE_MESSAGES` | Wrong answer |
+| `handoff-omits-concurrent-writes` | 1 | `OVERLAPPING_ORDERS` | Wrong answer |
+| `recipient-discards-without-asking` | 257 | `LATE_MESSAGES` | No recovery |
+| `query-trusts-stale-tree` | 2 | `FAULT_AT_STEP` | Wrong answer |
+| `partial-result-not-flagged` | 13 | `CUT_OFF_REPLICA` | Wrong answer |
+| `write-to-lost-cell-not-refused` | 20 | `DIRECTORY_OUTAGE` | A refused write is seen |
+| `vote-from-old-disk` | 123 | `LOST_DISK` | Wrong answer |
+| `copied-files-not-recognized` | 329 | `SILENT_WITNESS` | A node throws an exception |
+| `replaced-wal-not-recognized` | 673 | `SILENT_WITNESS` | Wrong answer |
+| `copy-forgotten-at-restart` | 329 | `SILENT_WITNESS` | A node throws an exception |
+| `vote-from-wiped-disk` | 38 | `LOST_DISK` | A node throws an exception |
+| `segment-checksum-ignored` | 30 | `RANDOM_FAULTS` | A row fails its own checksum |
+| `no-restart-after-dropped-ball` | 745 | `MOVING_POINTS` | Wrong answer |
 
-All of these were caught again at 3934191 or e8952d2, with the three about copied directories. `copied-files-not-recognized` needed
-329 seeds. Four were run only with one scenario: `replaced-wal-not-recognized` (9 seeds) and `copy-forgotten-at-restart` (5) with
-`SILENT_WITNESS`, `segment-checksum-ignored` (1) with `CORRUPTION`, and `no-restart-after-dropped-ball` (24) with `MOVING_POINTS`.
-
-For `no-departure-record-within-cell` the script stopped at seed 1,865, on an unrelated bug that the changed timing had exposed
-(the last `CUT_LINKS` row above). The count is that of the next failure. Read the symptom before trusting a detection.
+In an earlier run, `no-departure-record-within-cell` stopped at seed 1,865, on an unrelated bug that the changed timing had exposed
+(the last `CUT_LINKS` row above). Read the symptom before trusting a detection.
 
 Four of these showed gaps. `watermarks-stay-with-donor` survived 1,500 seeds, and the two bugs about retries needed over
 1,100: random traffic overwrote the damage before a read saw it, and a shard remembers eight completed requests. `LATE_RETRY`
