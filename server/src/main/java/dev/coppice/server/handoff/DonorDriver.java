@@ -125,7 +125,7 @@ final class DonorDriver {
             context,
             cell.getPoints(),
             requireNonNull(cell.getMovingPoints()).getPredicate(),
-            cell::reportCorruptFile);
+            this::handleCorruptFile);
     cell.setChangeListener(this::recordChanges);
     warmUp = new HandoffWarmUp(context, cell, handoff.recipient(), learnerNodeIds);
     stage();
@@ -146,8 +146,7 @@ final class DonorDriver {
     // Until the seal is reportable, a lease holder may still serve the leaves.
     replica.whenReportable(
         () -> {
-          stream =
-              new PointStream(context, cell.getHandoffPoints(), _ -> true, cell::reportCorruptFile);
+          openSealedStream();
           stage();
         });
   }
@@ -157,6 +156,29 @@ final class DonorDriver {
     cell.setChangeListener(_ -> {});
     if (stream != null) {
       stream.close();
+    }
+  }
+
+  private void openSealedStream() {
+    stream = new PointStream(context, cell.getHandoffPoints(), _ -> true, this::handleCorruptFile);
+  }
+
+  /**
+   * The replica is dropped, which stops this driver, unless a compaction has replaced {@code
+   * fileId} since the stream's snapshot. A sealed copy then restarts; the recipient ignores the
+   * rows that it has already staged.
+   */
+  private void handleCorruptFile(long fileId) {
+    cell.reportCorruptFile(fileId);
+    if (isStopped) {
+      return;
+    }
+    if (isSealed) {
+      requireNonNull(stream).close();
+      openSealedStream();
+      copyPoints();
+    } else {
+      end(new Abort(handoff.handoffId()));
     }
   }
 
