@@ -15,7 +15,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +141,18 @@ final class ClusterModel {
     summarizeNodes();
   }
 
+  /**
+   * Removes the cells without a placement whose last operation has ended in this round. A policy
+   * that started another operation on such a cell would keep it in the model forever.
+   */
+  void removeReleasedCells() {
+    if (cells.removeIf(this::isRetired)) {
+      groups.stream().filter(this::isRetired).forEach(group -> group.addToNodeTotals(-1));
+      nodes.forEach(node -> node.votedGroups.removeIf(this::isRetired));
+      removeRetiredGroups();
+    }
+  }
+
   /** Returns whether every node that the directory considers up has sent a complete report. */
   boolean hasAllReports() {
     return nodes.stream().allMatch(node -> node.hasCompleteReport || node.state != NodeState.UP);
@@ -242,10 +253,17 @@ final class ClusterModel {
       }
     }
     if (groups.size() > placements.size()) {
-      Predicate<GroupModel> isRetired = group -> group.lastPlacedRound < round && group.isIdle();
-      groups.stream().filter(isRetired).forEach(group -> groupsById.remove(group.id));
-      groups.removeIf(isRetired);
+      removeRetiredGroups();
     }
+  }
+
+  private void removeRetiredGroups() {
+    groups.stream().filter(this::isRetired).forEach(group -> groupsById.remove(group.id));
+    groups.removeIf(this::isRetired);
+  }
+
+  private boolean isRetired(GroupModel group) {
+    return group.lastPlacedRound < round && group.isIdle();
   }
 
   private List<ReplicaModel> getReplicas(GroupModel group, long[] nodeIds) {

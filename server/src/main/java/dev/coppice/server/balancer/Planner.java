@@ -134,6 +134,7 @@ public final class Planner {
   /** Runs the policies, the most urgent first: the first one to choose a group locks it. */
   private void runPolicies(ClusterView view) {
     tracker.startRound(view.getTree());
+    model.removeReleasedCells();
     if (model.settings.isBalancerEnabled()) {
       loadModel.update();
     }

@@ -91,6 +91,20 @@ final class MembershipTest {
   }
 
   @Test
+  void stopsRepairOfCellThatRetires() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, 8, 6);
+    SimulatedGroup cell = cluster.getCells().get(2);
+    destroyFollower(cell);
+    for (int step = 0; step < 20 && cluster.countEvents(EventKind.REPAIR) == 0; step++) {
+      cluster.runFor(0.2);
+    }
+    cluster.retire(cell);
+    cluster.runFor(30);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isOne();
+    assertThat(cluster.planner.getGroupLoad(cell.id)).isEqualTo(GroupLoad.UNKNOWN);
+  }
+
+  @Test
   void abandonsCopiesThatNeverEnd() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(6, 8, 24);
     cluster.addNodes(1, "");

@@ -138,6 +138,7 @@ final class SimulatedCluster implements ClusterView {
   }
 
   void retire(SimulatedGroup group) {
+    group.reconfiguration = null;
     group.replicas.forEach(replica -> replica.node.groups.remove(group));
     groups.remove(group.id);
     placements.remove(group.id);
