@@ -211,3 +211,15 @@ The bugs that we found in Raft libraries are tests of the `raft` module:
 | A write to a lost cell is admitted | `CELL_OUTAGE` | `write-to-lost-cell-not-refused` |
 | Writes during a copy; a crash between `Seal` and `Activate`; an abort that races with the seal | `REQUESTS_AT_STEPS`, `FAULT_AT_STEP`, `LATE_MESSAGES` | `handoff-omits-concurrent-writes`, `drop-points-before-activate`, `recipient-discards-without-asking` |
 | A node votes from an empty or old disk | `LOST_DISK`, `SILENT_WITNESS`, `RollbackWitnessTest` | `vote-from-wiped-disk`, `vote-from-old-disk` and the three about copies |
+
+## Three runs of 100,000 seeds
+
+| Commit | First seed | Failures |
+|---|---|---|
+| 44e2e48 | 5000000 | 1 lost write after a restore (fixed in 8cbe93d); 2 endless repairs (69b3005); 1 stuck handoff (8b2780f); 3 `SPLIT_BURST` timeouts |
+| 8cbe93d | 7000000 | 3 ID shards left without a replica, as in the endless repairs; 1 `SPLIT_BURST` timeout; 1 cell without a majority (7070524) |
+| 69b3005 | 8000000 | 1 cell without a majority (8035958) |
+
+The two cells without a majority are open. In 7070524, a cell was created while its third node was cut off. In 8035958, a slow link made
+repair remove the third voter before it could add it again. A disk loss then left one replica. On three nodes, a split could wait for all
+three replicas before it seals, and repair could add the new member before it removes the old one.

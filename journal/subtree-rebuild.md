@@ -47,3 +47,14 @@ Rebuilds doubled the points moved per inserted point, from 0.63 to 1.2.
 - Waiting for a low write rate would miss the period in which the root is small enough, so a growing cluster does not.
 - Starting with bisectors at the very first split, for `drives` with 1,000 clusters in random order, made 31 nodes there
   in place of 10,574. Later splits still reached 14,000, and an overloaded run visited 5.5 cells. It was reverted.
+
+## A regression in random order
+
+`drives` with 1,000 clusters in random order, on three nodes of two cores, one run each:
+
+| Code | Tree nodes | Cells per query | Mean cores per node at 400 queries/s, once settled |
+|---|---|---|---|
+| b704e0d, before rebuilds | 9,690 | 2.18 | 0.21 |
+| 44e2e48 | 20,620 | 2.75 | 0.38 |
+
+Both are within twice the reference of 1.94. The cause was not isolated; the repeated fan-out repairs are the first suspect.
