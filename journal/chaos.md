@@ -80,3 +80,10 @@ more than its busy peers report, so it probably does not keep queries away. Noth
 | `--duration 3600` | 5dba492 | 391 | 373,217 | 538,407 | 2 [refused writes](refused-writes.md) |
 | `--duration 840` | 4c9241c | 82 | 94,682 | 128,785 | 0 |
 | `--duration 780 --no-leases` | 4c9241c | 79 | 90,844 | 123,044 | 0 |
+
+## A missing segment file
+
+After 31 minutes of `--no-leases --seed 305801985` at 958a18d, a restarted node exited at every start, because a recovered checkpoint named a
+segment file that did not exist. Promises 1 to 4 held. The kind of the preceding fault was not kept. A torn WAL would explain it: the fault
+destroys synced bytes, so it can remove a checkpoint whose predecessor's files are already deleted. A premature deletion is not ruled out.
+A missing file now counts as corrupt, so the replica is dropped and copied again. The run was not repeated.

@@ -213,3 +213,9 @@ cell; *cold* picks one of 40 cells of 50,000 rows at random.
 - Sharing loads and shifts between queries in registers. Boxes and stages give each query different blocks, so it would help
   only isotropic cells, by at most a third of the kernel.
 - One kernel for both passes at 768 dimensions, where the codes alone are 10 MB per 20,000 rows.
+
+## A rerun on a busy machine
+
+Commit 69b3005 with seed 83, while fault tests used the other cores (load average up to 100): `blobs` 1,632, 1,787 and 1,256 queries/s per core,
+and `drives` 7,340 and 5,409. Commit 958a18d, which lacks the salts, gave 1,820 on `blobs` beside the third run. These runs do not separate the
+cost of the salts from the load; a quiet alternating comparison is still needed.

@@ -1,5 +1,6 @@
 package dev.coppice.server.storage;
 
+import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.SegmentStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,6 +81,10 @@ public final class DiskSegmentStorage implements SegmentStorage {
 
   @Override
   public synchronized MemorySegment map(long fileId) {
+    // A log that has lost its end can name a file that a later checkpoint made obsolete.
+    if (!fileSizes.containsKey(fileId)) {
+      throw new CorruptSegmentException(fileId, "the file is missing");
+    }
     return mappings.computeIfAbsent(fileId, _ -> disk.map(getFileName(fileId))).getContents();
   }
 
