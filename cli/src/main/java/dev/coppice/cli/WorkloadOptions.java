@@ -14,9 +14,9 @@ import picocli.CommandLine.Option;
 /** The parameters of a generated workload. Use it as a picocli mixin. */
 final class WorkloadOptions {
   static final String NAMES =
-      "blobs or drives (steady skewed load), or a scenario: steady, uniform, hotspot, hotspot-ramp,"
-          + " hotspot-alternating, repeated-query, identical-vectors, moving-cell, stale-routers,"
-          + " growth, shrink, churn.";
+      "blobs, drives or towns (steady skewed load), or a scenario: steady, uniform, hotspot,"
+          + " hotspot-ramp, hotspot-alternating, repeated-query, identical-vectors, moving-cell,"
+          + " stale-routers, growth, shrink, churn.";
 
   private static final long DEFAULT_COUNT = 1_000_000;
   private static final double DEFAULT_QUERY_RATE = 2_000;
@@ -53,8 +53,8 @@ final class WorkloadOptions {
   @Option(
       names = "--cluster-size",
       paramLabel = "POINTS",
-      description = "The mean size of a family's clusters (default: ${DEFAULT-VALUE}).")
-  private int clusterSize = 50_000;
+      description = "The mean size of a family's clusters (default: 50000; 1500 for towns).")
+  private @Nullable Integer clusterSize;
 
   @Option(
       names = "--base",
@@ -129,16 +129,17 @@ final class WorkloadOptions {
       throw new IllegalArgumentException("--family=%s contradicts name=%s".formatted(family, name));
     }
     Scenario scenario = namedFamily.isPresent() ? Scenario.STEADY : Scenario.parseName(name);
+    Family chosenFamily = namedFamily.orElse(requireNonNullElse(family, Family.BLOBS));
     return new WorkloadSpec(
         scenario,
-        namedFamily.orElse(requireNonNullElse(family, Family.BLOBS)),
+        chosenFamily,
         baseFile == null || queryFile == null
             ? null
             : new WorkloadSpec.DataFiles(baseFile.toString(), queryFile.toString()),
         requireNonNullElse(count, baseFile == null ? DEFAULT_COUNT : WorkloadSpec.MAX_COUNT),
         seed,
         dimension,
-        clusterSize,
+        requireNonNullElse(clusterSize, chosenFamily.getDefaultClusterSize()),
         k,
         requireNonNullElse(durationSeconds, scenario.getDefaultDurationSeconds()),
         requireNonNullElse(queryRate, DEFAULT_QUERY_RATE),

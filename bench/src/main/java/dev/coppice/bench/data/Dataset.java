@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * The vectors from which scenarios are composed. Queries are never stored points.
+ * The vectors from which scenarios are composed. Queries are sampled independently of the base.
  *
  * @param shuffledBase the base distribution in random order
  * @param orderedBase the base distribution, one cluster after another

@@ -10,10 +10,9 @@ import java.util.stream.IntStream;
 
 /** The synthetic data families. A row depends only on the parameters, the seed and its index. */
 public enum Family {
-  BLOBS,
-  DRIVES;
-
-  private static final double LOG_WEIGHT_STANDARD_DEVIATION = 0.75;
+  BLOBS(50_000),
+  DRIVES(50_000),
+  TOWNS(1_500);
 
   /**
    * New data fills this many clusters at a time, and reuses them after {@link #NEW_CLUSTER_COUNT}.
@@ -22,26 +21,36 @@ public enum Family {
 
   private static final int NEW_CLUSTER_COUNT = 512;
 
+  private final int defaultClusterSize;
+
+  Family(int defaultClusterSize) {
+    this.defaultClusterSize = defaultClusterSize;
+  }
+
+  public int getDefaultClusterSize() {
+    return defaultClusterSize;
+  }
+
   /** Returns {@code count} base rows in clusters of {@code clusterSize} points on average. */
   public Dataset createDataset(long count, int dimension, int clusterSize, long seed) {
     var stream = new RandomStream(seed);
+    int clusterCount = Math.toIntExact(Math.max(1, count / clusterSize));
+    RandomGenerator modelRandom = stream.derive("model").createGenerator(0);
     ClusterModel model =
         switch (this) {
           case BLOBS -> new BlobsModel(dimension);
-          case DRIVES -> new DrivesModel(dimension, stream.derive("model").createGenerator(0));
+          case DRIVES -> new DrivesModel(dimension, modelRandom);
+          case TOWNS -> new TownsModel(dimension, clusterCount, modelRandom);
         };
-    List<Cluster> clusters =
-        createClusters(
-            model, Math.toIntExact(Math.max(1, count / clusterSize)), stream.derive("clusters"));
+    List<Cluster> clusters = createClusters(model, clusterCount, stream.derive("clusters"));
     RandomStream weights = stream.derive("weights");
-    var bySize =
+    IntToDoubleFunction getWeight = index -> model.sampleWeight(weights.createGenerator(index));
+    var bySize = new Mixture(dimension, clusters, getWeight);
+    var byZipfRank =
         new Mixture(
             dimension,
             clusters,
-            index ->
-                StrictMath.exp(
-                    LOG_WEIGHT_STANDARD_DEVIATION * weights.createGenerator(index).nextGaussian()));
-    var byZipfRank = new Mixture(dimension, clusters, index -> 1.0 / (index + 1));
+            index -> model.getPopularityFactor(getWeight.applyAsDouble(index)) / (index + 1));
     Rows base = bySize.createRandomRows(stream.derive("base")).limit(count);
     return new Dataset(
         base,

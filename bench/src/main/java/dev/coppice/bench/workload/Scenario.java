@@ -35,7 +35,7 @@ public enum Scenario {
         .orElseThrow(
             () ->
                 new IllegalArgumentException(
-                    "name=%s is not blobs, drives or one of %s"
+                    "name=%s is not blobs, drives, towns or one of %s"
                         .formatted(name, List.of(values()))));
   }
 

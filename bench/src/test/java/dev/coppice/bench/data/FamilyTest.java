@@ -37,6 +37,18 @@ class FamilyTest {
   }
 
   @Test
+  void townsHaveDuplicatesAndFarOutliers() {
+    Rows base = Family.TOWNS.createDataset(100_000, 16, 1_500, 5).base();
+    double[] squaredNorms =
+        LongStream.range(0, base.count())
+            .mapToDouble(row -> Distance.computeSquaredDistance(base.readRow(row), new float[16]))
+            .sorted()
+            .toArray();
+    assertThat(base.count() - Arrays.stream(squaredNorms).distinct().count()).isBetween(200L, 600L);
+    assertThat(squaredNorms[99_999]).isGreaterThan(25 * squaredNorms[99_900]);
+  }
+
+  @Test
   void regionHoldsRequestedFractionOfBase() {
     Dataset dataset = Family.DRIVES.createDataset(20_000, 16, 2_000, 4);
     Rows region = dataset.findRegion(0.005, new SplittableRandom(4));
