@@ -1,21 +1,33 @@
 # One codec derived from records
-Every message, log command and checkpoint needs an encoding, and a query may spend 20 us outside the scan.
+Every message, log command and checkpoint needs an encoding, and a query may spend 20 us outside the scan. Jackson JSON took
+4,900 ns to encode and decode a `SearchRequest` of zeros, against 290 ns for a codec derived from the record's declaration. Protobuf
+was not measured: it needs a schema and a conversion for each record.
 
-Encode plus decode, a hand-written loop on a busy shared machine, three rounds in order (the first includes warm-up):
+## Reaching the components
+A generator of bytecode (190 lines) had been kept without a measurement of its own. Encode plus decode in ns, with the envelope, into a
+direct buffer: the best of 12 rounds, the range of 3 to 6 alternating runs, on a shared machine.
 
-| | SearchRequest, 64 floats | SearchReply, 20 neighbors |
-|---|---|---|
-| Record codec, with envelope, direct buffer | 796, 327, 292 ns | 1413, 507, 480 ns |
-| Jackson 3.3 JSON, all values zero | 18779, 14099, 4894 ns | 13580, 6551, 5446 ns |
+| | `SearchRequest` | `SearchReply` | `WriteRequest` | A fact of a `MapDelta` |
+|---|---|---|---|---|
+| Generated class | 100 to 122 | 161 to 189 | 195 to 248 | 71 to 88 |
+| Core reflection | 251 to 261 | 365 to 384 | 329 to 354 | 152 to 157 |
+| One composed method handle per record (chosen) | 108 to 190 | 274 to 284 | 226 to 261 | 73 to 76 |
 
-JSON would take half of the budget even on its easiest input. Protobuf was not measured: it needs a schema and a
-conversion for each record, which deriving the codec from the declaration avoids.
+The generator gains about 100 ns per query over composed handles, which take 60 lines. That is under 0.1% of a query, so it is deleted.
 
-Components first passed through one method handle each, as boxed values, and the codec took 7 to 9% of a loaded node. Each
-record now gets a generated class that holds its handles as constants. In a hot loop that gains nothing measurable: a request
-and a reply, encoded and decoded, took 715 to 1,028 ns before and 527 to 995 ns after, on a busy machine. In a node's profile
-the codec fell to about 3%, but the Raft traffic fell at the same time, so the gain of this change alone is unknown. It was
-kept because the JIT compiles two methods per record instead of one per component.
+## Added components and records
+A reader could already give defaults to components that the writer lacked, but it could not skip one that it did not know, so every
+change of a message stopped the cluster for an upgrade.
+
+| Option | Cost |
+|---|---|
+| A tag and a size per component, as in Protobuf | Larger and slower for all messages, and a second decoder for stored data |
+| A size per record | 4 bytes per record or a copy to shorten it, and a second decoder |
+| A size only for components marked `@Added` (chosen) | None today: the bytes are unchanged. The annotation can be forgotten, so `SchemaTest` requires it. |
+
+Messages drop what they do not know. Stored records do not: a replica that ignored part of a command would diverge, and a downgrade
+would lose data. A default encodes as zeros, so an earlier release accepts an unknown stored component exactly if it is all zeros, which
+holds until the cluster's feature level lets a node set it.
 
 ## Detecting incompatible declarations
 A fixture contains only the record types that its short run wrote, and no messages. `SchemaTest` therefore compares declarations

@@ -1,5 +1,6 @@
 package dev.coppice.cli;
 
+import dev.coppice.protocol.codec.Added;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What determines the encoding of a set of records. A type is referred to by its name, with the
- * prefix {@code ?} if it is nullable and {@code *} for a list of it. A name without an entry is
- * built in.
+ * prefix {@code ?} if it is nullable, {@code *} for a list of it and {@code +} if it is {@link
+ * Added}. A name without an entry is built in.
  *
  * @param records the types of the components
  * @param alternatives the type of each tag of a sealed interface; an enum constant has none
@@ -34,11 +35,21 @@ record Schema(
 
   /** Returns the reasons why this schema cannot read all that {@code writer} can write. */
   List<String> findUnreadableValues(Schema writer) {
-    var comparison = new Comparison(writer, this, new HashSet<>(), new ArrayList<>());
+    return compare(writer, false);
+  }
+
+  /** The same for a later {@code writer}, whose {@link Added} values this schema need only skip. */
+  List<String> findUnskippableValues(Schema writer) {
+    return compare(writer, true);
+  }
+
+  private List<String> compare(Schema writer, boolean isWriterLater) {
+    var comparison =
+        new Comparison(writer, this, isWriterLater, new HashSet<>(), new ArrayList<>());
     for (String root : writer.roots) {
       if (roots.contains(root)) {
         comparison.compareTypes(root, root, root);
-      } else {
+      } else if (!isWriterLater) {
         comparison.problems.add(root + " is missing");
       }
     }
@@ -56,7 +67,9 @@ record Schema(
     if (type.isRecord()) {
       records.put(name, new ArrayList<>());
       for (RecordComponent component : type.getRecordComponents()) {
-        records.get(name).add(addMember(component.getAnnotatedType()));
+        boolean isAdded =
+            type.isAnnotationPresent(Added.class) || component.isAnnotationPresent(Added.class);
+        records.get(name).add((isAdded ? "+" : "") + addMember(component.getAnnotatedType()));
       }
       return name;
     }
@@ -85,10 +98,14 @@ record Schema(
   }
 
   private record Comparison(
-      Schema writer, Schema reader, Set<List<String>> visitedPairs, List<String> problems) {
+      Schema writer,
+      Schema reader,
+      boolean isWriterLater,
+      Set<List<String>> visitedPairs,
+      List<String> problems) {
 
     void compareTypes(String usage, String written, String read) {
-      if (written.matches("[?*].*") && read.startsWith(written.substring(0, 1))) {
+      if (written.matches("[+?*].*") && read.startsWith(written.substring(0, 1))) {
         compareTypes(usage, written.substring(1), read.substring(1));
       } else if (writer.records.containsKey(written) && reader.records.containsKey(read)) {
         if (visitedPairs.add(List.of(written, read))) {
@@ -103,14 +120,14 @@ record Schema(
     }
 
     private void compareRecords(String name, List<String> written, List<String> read) {
-      if (written.size() > read.size()) {
+      if (written.size() > read.size() && !canSkip(written.subList(read.size(), written.size()))) {
         problems.add("%s has %d of %d components".formatted(name, read.size(), written.size()));
       }
       for (int index = 0; index < read.size(); index++) {
         String usage = "%s[%d]".formatted(name, index);
         if (index < written.size()) {
           compareTypes(usage, written.get(index), read.get(index));
-        } else if (reader.isDeclared(read.get(index))) {
+        } else if (reader.isDeclared(read.get(index).replace("+", ""))) {
           problems.add(usage + " is not written and has no default");
         }
       }
@@ -122,10 +139,14 @@ record Schema(
           (tag, type) -> {
             if (read.containsKey(tag)) {
               compareTypes(tag, type, read.get(tag));
-            } else {
+            } else if (!canSkip(writer.records.getOrDefault(type, List.of()))) {
               problems.add("%s lacks %s".formatted(name, tag));
             }
           });
+    }
+
+    private boolean canSkip(List<String> components) {
+      return isWriterLater && components.stream().allMatch(component -> component.startsWith("+"));
     }
   }
 

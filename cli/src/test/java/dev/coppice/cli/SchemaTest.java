@@ -82,12 +82,13 @@ class SchemaTest {
 
   @ParameterizedTest
   @MethodSource("listReleasedSchemas")
-  void changedMessagesHaveAHigherProtocolVersion(Path file) {
+  void aReleaseWithTheSameProtocolCanSkipWhatWasAdded(Path file) {
     Formats released = Json.MAPPER.readValue(file, Formats.class);
     assertThat(current.protocolVersion()).isGreaterThanOrEqualTo(released.protocolVersion());
     if (current.protocolVersion() == released.protocolVersion()) {
       assertThat(current.messages().findUnreadableValues(released.messages())).isEmpty();
-      assertThat(released.messages().findUnreadableValues(current.messages())).isEmpty();
+      assertThat(released.messages().findUnskippableValues(current.messages())).isEmpty();
+      assertThat(released.storedRecords().findUnskippableValues(current.storedRecords())).isEmpty();
     }
   }
 
@@ -111,6 +112,14 @@ class SchemaTest {
                             .findUnreadableValues(schema))
                     .as("%s", components)
                     .hasSize(problemCount));
+    Map.of("int", 1, "+int", 0)
+        .forEach(
+            (component, problemCount) -> {
+              var components = List.of("long", "*" + color, "?" + sample, component);
+              var later =
+                  new Schema(schema.roots(), Map.of(sample, components), schema.alternatives());
+              assertThat(schema.findUnskippableValues(later)).hasSize(problemCount);
+            });
     var renamed = new Schema(schema.roots(), schema.records(), Map.of(color, Map.of("BLUE", "")));
     assertThat(renamed.findUnreadableValues(schema)).containsExactly(color + " lacks RED");
   }

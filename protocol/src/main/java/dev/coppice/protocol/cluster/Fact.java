@@ -8,12 +8,35 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * the record with the highest version.
  */
 public sealed interface Fact {
-  /** A node. The directory writes it. */
+  /**
+   * A node. The directory writes it.
+   *
+   * @param machineId equal for the nodes of one machine; empty if unknown
+   * @param featureLevel the {@link FeatureLevel} of the node's release
+   */
   record NodeRecord(
-      long nodeId, long version, String address, String httpUrl, String zone, NodeState state)
+      long nodeId,
+      long version,
+      String address,
+      String httpUrl,
+      String zone,
+      NodeState state,
+      String machineId,
+      int featureLevel)
       implements Fact {
+    /** Creates the record of a node of this release whose machine is unknown. */
+    public NodeRecord(
+        long nodeId, long version, String address, String httpUrl, String zone, NodeState state) {
+      this(nodeId, version, address, httpUrl, zone, state, "", FeatureLevel.CURRENT);
+    }
+
     public NodeRecord withState(NodeState newState) {
-      return new NodeRecord(nodeId, version + 1, address, httpUrl, zone, newState);
+      return withVersion(version + 1, newState);
+    }
+
+    public NodeRecord withVersion(long newVersion, NodeState newState) {
+      return new NodeRecord(
+          nodeId, newVersion, address, httpUrl, zone, newState, machineId, featureLevel);
     }
   }
 

@@ -79,21 +79,24 @@ final class CodecBuilder {
       RecordComponent component = components[index];
       members[index] =
           buildMember(
-              type.getSimpleName() + "." + component.getName(), component.getAnnotatedType());
+              type.getSimpleName() + "." + component.getName(),
+              component.getAnnotatedType(),
+              type.isAnnotationPresent(Added.class) || component.isAnnotationPresent(Added.class));
     }
     return codec;
   }
 
-  private Member buildMember(String name, AnnotatedType type) {
+  private Member buildMember(String name, AnnotatedType type, boolean isAdded) {
     boolean isNullable = type.isAnnotationPresent(Nullable.class);
     if (type.getType() instanceof Class<?> plainType) {
-      return new Member(name, getCodec(plainType, name), isNullable);
+      return new Member(name, getCodec(plainType, name), isNullable, isAdded);
     }
     if (type.getType() instanceof ParameterizedType genericType
         && genericType.getRawType().equals(List.class)) {
       AnnotatedType elementType =
           ((AnnotatedParameterizedType) type).getAnnotatedActualTypeArguments()[0];
-      return new Member(name, new ListCodec(buildMember(name + "[]", elementType)), isNullable);
+      return new Member(
+          name, new ListCodec(buildMember(name + "[]", elementType, false)), isNullable, isAdded);
     }
     throw createUnsupportedType(name, type.getType().getTypeName());
   }

@@ -7,11 +7,8 @@ final class ComponentsCodec implements ValueCodec {
   private final Class<?> type;
   private final Member[] members;
 
-  /**
-   * Generated on first use, because most processes use few of the types. A race is benign: the
-   * object has no state.
-   */
-  private @Nullable ComponentAccessor accessor;
+  /** Composed on first use, because most processes use few of the types. A race is benign. */
+  private @Nullable RecordHandles handles;
 
   /** The caller fills {@code members} afterwards, so that they can refer to this codec. */
   ComponentsCodec(Class<?> type, Member[] members) {
@@ -25,7 +22,13 @@ final class ComponentsCodec implements ValueCodec {
       throw new IllegalArgumentException(describeExcessDepth());
     }
     output.writeLength(members.length);
-    getAccessor().writeComponents(value, members, output, depth + 1);
+    try {
+      getHandles().writer().invokeExact(value, output, depth + 1);
+    } catch (RuntimeException | Error unchecked) {
+      throw unchecked;
+    } catch (Throwable cause) {
+      throw createAccessFailure(cause);
+    }
   }
 
   @Override
@@ -34,31 +37,36 @@ final class ComponentsCodec implements ValueCodec {
       throw new MalformedDataException(describeExcessDepth());
     }
     int componentCount = input.readLength();
-    if (componentCount > members.length) {
-      throw new MalformedDataException(
-          "%s has componentCount=%d, but this version knows %d components"
-              .formatted(type.getSimpleName(), componentCount, members.length));
-    }
-    ComponentAccessor current = getAccessor();
+    Object value;
     try {
-      return current.readRecord(componentCount, members, input, depth + 1);
-    } catch (MalformedDataException malformed) {
-      throw malformed;
+      value = (Object) getHandles().reader().invokeExact(input, depth + 1, componentCount);
+    } catch (MalformedDataException | Error unchecked) {
+      throw unchecked;
     } catch (RuntimeException cause) {
       throw new MalformedDataException(
           "invalid %s: %s".formatted(type.getSimpleName(), cause.getMessage()), cause);
+    } catch (Throwable cause) {
+      throw createAccessFailure(cause);
     }
+    if (componentCount > members.length) {
+      input.skipAddedComponents(componentCount - members.length, type.getSimpleName());
+    }
+    return value;
   }
 
   private String describeExcessDepth() {
     return "%s is nested in more than %d records".formatted(type.getSimpleName(), MAX_DEPTH);
   }
 
-  private ComponentAccessor getAccessor() {
-    ComponentAccessor current = accessor;
+  private IllegalStateException createAccessFailure(Throwable cause) {
+    return new IllegalStateException("cannot access the components of " + type.getName(), cause);
+  }
+
+  private RecordHandles getHandles() throws ReflectiveOperationException {
+    RecordHandles current = handles;
     if (current == null) {
-      current = AccessorGenerator.generateAccessor(type);
-      accessor = current;
+      current = RecordHandles.compose(type, members);
+      handles = current;
     }
     return current;
   }

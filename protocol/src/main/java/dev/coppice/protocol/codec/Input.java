@@ -7,16 +7,24 @@ import java.nio.ByteOrder;
 /** Untrusted bytes. Every read is checked against what remains. */
 final class Input {
   private final ByteBuffer bytes;
+  private final boolean isMessage;
   private int remainingElementCount;
 
   /**
    * Views the readable bytes of {@code buffer}, without advancing it.
    *
    * @param maxElementCount the limit on the elements of all lists together
+   * @param isMessage whether values of a later release may be skipped; stored ones may not, because
+   *     a replica that ignored one would diverge from the others
    */
-  Input(ByteBuf buffer, int maxElementCount) {
+  Input(ByteBuf buffer, int maxElementCount, boolean isMessage) {
+    this.isMessage = isMessage;
     bytes = buffer.nioBuffer().slice().order(ByteOrder.LITTLE_ENDIAN);
     remainingElementCount = Math.min(maxElementCount, bytes.remaining());
+  }
+
+  boolean isMessage() {
+    return isMessage;
   }
 
   int getPosition() {
@@ -47,6 +55,10 @@ final class Input {
 
   int readInt() {
     return require(Integer.BYTES).getInt();
+  }
+
+  int peekInt() {
+    return require(Integer.BYTES).getInt(bytes.position());
   }
 
   long readLong() {
@@ -97,6 +109,23 @@ final class Input {
     }
     remainingElementCount -= elementCount;
     return elementCount;
+  }
+
+  /**
+   * Skips {@link Added} components. Stored ones must have their defaults, which encode as zeros.
+   */
+  void skipAddedComponents(int componentCount, String typeName) {
+    for (int index = 0; index < componentCount; index++) {
+      long byteCount = Integer.toUnsignedLong(readInt());
+      int end = require(byteCount).position() + (int) byteCount;
+      while (!isMessage && bytes.position() < end) {
+        if (bytes.get() != 0) {
+          throw new MalformedDataException(
+              typeName + " has a value in a component that only a later release knows");
+        }
+      }
+      bytes.position(end);
+    }
   }
 
   void checkConsumed() {

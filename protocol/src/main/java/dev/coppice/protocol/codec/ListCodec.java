@@ -5,7 +5,10 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Lists: the size, then the elements. A decoded list is unmodifiable. */
+/**
+ * Lists: the size, then the elements. A decoded list is unmodifiable. In a message, it lacks the
+ * records that only a later release knows.
+ */
 record ListCodec(Member element) implements ValueCodec {
   @Override
   public void write(Object value, Output output, int depth) {
@@ -21,7 +24,9 @@ record ListCodec(Member element) implements ValueCodec {
     int elementCount = input.readElementCount();
     List<@Nullable Object> elements = new ArrayList<>(elementCount);
     for (int index = 0; index < elementCount; index++) {
-      elements.add(element.read(input, depth));
+      if (element.isNullable() || !element.codec().skipUnknownValue(input)) {
+        elements.add(element.read(input, depth));
+      }
     }
     return Collections.unmodifiableList(elements);
   }

@@ -1,7 +1,7 @@
 package dev.coppice.protocol.codec;
 
 /** The input is not a valid encoding of the expected type. */
-public final class MalformedDataException extends RuntimeException {
+public sealed class MalformedDataException extends RuntimeException permits UnknownTagException {
   private static final long serialVersionUID = 1;
 
   public MalformedDataException(String message) {

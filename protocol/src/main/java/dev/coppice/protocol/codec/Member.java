@@ -2,9 +2,20 @@ package dev.coppice.protocol.codec;
 
 import org.jspecify.annotations.Nullable;
 
-/** A record component or the elements of a list. A nullable one starts with a presence byte. */
-record Member(String name, ValueCodec codec, boolean isNullable) {
+/**
+ * A record component or the elements of a list. An {@link Added} one starts with its size as an
+ * {@code i32}, and a nullable one with a presence byte.
+ */
+record Member(String name, ValueCodec codec, boolean isNullable, boolean isAdded) {
   void write(@Nullable Object value, Output output, int depth) {
+    if (isAdded) {
+      output.writeWithSize(() -> writeValue(value, output, depth));
+    } else {
+      writeValue(value, output, depth);
+    }
+  }
+
+  private void writeValue(@Nullable Object value, Output output, int depth) {
     if (isNullable) {
       output.writeBoolean(value != null);
     }
@@ -16,7 +27,15 @@ record Member(String name, ValueCodec codec, boolean isNullable) {
   }
 
   @Nullable Object read(Input input, int depth) {
+    if (isAdded) {
+      input.readInt();
+    }
     return !isNullable || input.readBoolean() ? codec.read(input, depth) : null;
+  }
+
+  /** Reads component {@code index} of a record whose writer had {@code componentCount} of them. */
+  @Nullable Object readComponent(int index, Input input, int depth, int componentCount) {
+    return index < componentCount ? read(input, depth) : getDefault();
   }
 
   /** Returns the value to use when the writer's version of the record ended before this member. */

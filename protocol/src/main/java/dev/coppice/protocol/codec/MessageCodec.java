@@ -54,20 +54,30 @@ public final class MessageCodec {
   }
 
   /**
-   * Consumes all of {@code frame}.
+   * Consumes all of {@code frame}. {@link Added} components and list elements that this release
+   * does not know are skipped. Any other unknown tag makes the message an {@link
+   * UnsupportedMessage}.
    *
    * @throws MalformedDataException unless it is exactly one valid envelope
    */
   public Envelope read(ByteBuf frame) {
-    var input = new Input(frame, MAX_LIST_ELEMENT_COUNT);
+    var input = new Input(frame, MAX_LIST_ELEMENT_COUNT, true);
     long requestId = input.readLong();
     boolean isReply = input.readBoolean();
     long clusterId = input.readLong();
     int load = input.readInt();
-    var envelope =
-        new Envelope(requestId, isReply, clusterId, load, (Message) messages.read(input, 0));
-    input.checkConsumed();
-    frame.skipBytes(input.getPosition());
-    return envelope;
+    Message message = readMessage(input);
+    frame.skipBytes(frame.readableBytes());
+    return new Envelope(requestId, isReply, clusterId, load, message);
+  }
+
+  private Message readMessage(Input input) {
+    try {
+      var message = (Message) messages.read(input, 0);
+      input.checkConsumed();
+      return message;
+    } catch (UnknownTagException unknown) {
+      return new UnsupportedMessage(String.valueOf(unknown.getMessage()));
+    }
   }
 }

@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
  */
 final class Output {
   /** Room for the scalars after a large array, so that they do not cause another reallocation. */
-  private static final int SPARE_BYTES = 256;
+  private static final int HEADROOM_BYTES = 256;
 
   private final ByteBuf target;
   private ByteBuffer view;
@@ -44,10 +44,18 @@ final class Output {
   private void grow(int byteCount) {
     finish();
     long capacity =
-        Math.max((long) target.writerIndex() + byteCount + SPARE_BYTES, 2L * target.capacity());
+        Math.max((long) target.writerIndex() + byteCount + HEADROOM_BYTES, 2L * target.capacity());
     target.capacity((int) Math.min(capacity, target.maxCapacity()));
     target.ensureWritable(byteCount);
     view = createView(target);
+  }
+
+  /** Writes the size of what {@code writeValue} appends, and then that. */
+  void writeWithSize(Runnable writeValue) {
+    writeInt(0);
+    int start = target.writerIndex() + view.position();
+    writeValue.run();
+    target.setIntLE(start - Integer.BYTES, target.writerIndex() + view.position() - start);
   }
 
   /** Writes unsigned LEB128: seven bits per byte, lowest first, the top bit set if more follow. */

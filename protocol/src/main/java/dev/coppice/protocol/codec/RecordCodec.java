@@ -14,6 +14,8 @@ import io.netty.buffer.Unpooled;
  * <p>Old data stays readable after adding or reordering enum constants and permitted records,
  * renaming components, and appending a component that has a default: null, zero, false or empty.
  * Renaming an enum constant or a permitted record changes its tag.
+ *
+ * <p>An earlier release reads new data as long as each {@link Added} component has its default.
  */
 public final class RecordCodec<T> {
   private final Class<T> type;
@@ -46,7 +48,7 @@ public final class RecordCodec<T> {
    * @throws MalformedDataException unless they are exactly one valid value
    */
   public T decode(byte[] bytes) {
-    var input = new Input(Unpooled.wrappedBuffer(bytes), Integer.MAX_VALUE);
+    var input = new Input(Unpooled.wrappedBuffer(bytes), Integer.MAX_VALUE, false);
     T value = type.cast(codec.read(input, 0));
     input.checkConsumed();
     return value;
@@ -65,7 +67,7 @@ public final class RecordCodec<T> {
    * @throws MalformedDataException unless the readable bytes start with a valid value
    */
   public T read(ByteBuf buffer) {
-    var input = new Input(buffer, Integer.MAX_VALUE);
+    var input = new Input(buffer, Integer.MAX_VALUE, false);
     T value = type.cast(codec.read(input, 0));
     buffer.skipBytes(input.getPosition());
     return value;

@@ -28,10 +28,17 @@ final class TagTable<V> {
   }
 
   V read(Input input) {
-    int tag = input.readInt();
+    return get(input.readInt());
+  }
+
+  boolean contains(int tag) {
+    return alternatives.containsKey(tag);
+  }
+
+  V get(int tag) {
     V alternative = alternatives.get(tag);
     if (alternative == null) {
-      throw new MalformedDataException("tag=0x%08x is not a known %s".formatted(tag, typeName));
+      throw new UnknownTagException(tag, typeName);
     }
     return alternative;
   }

@@ -41,6 +41,16 @@ final class UnionCodec implements ValueCodec {
   }
 
   @Override
+  public boolean skipUnknownValue(Input input) {
+    if (!input.isMessage() || alternativesByTag.contains(input.peekInt())) {
+      return false;
+    }
+    input.readInt();
+    input.skipAddedComponents(input.readLength(), typeName);
+    return true;
+  }
+
+  @Override
   public Object read(Input input, int depth) {
     return alternativesByTag.read(input).codec().read(input, depth);
   }

@@ -12,6 +12,11 @@ interface ValueCodec {
 
   Object read(Input input, int depth);
 
+  /** Consumes the next value if it is a record of a later release, and returns whether it was. */
+  default boolean skipUnknownValue(Input input) {
+    return false;
+  }
+
   /** Returns the value of a component that the writer did not have, or null if there is none. */
   default @Nullable Object getDefault() {
     return null;

@@ -14,7 +14,7 @@ import io.netty.buffer.ByteBuf;
  */
 final class Handshake {
   static final int MAGIC = 0x43505043;
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   /** The frame limit until the handshake has succeeded. */
   static final int MAX_FRAME_BYTES = 1024;

@@ -1,9 +1,11 @@
 package dev.coppice.protocol.net;
 
 import dev.coppice.protocol.codec.MalformedDataException;
+import dev.coppice.protocol.codec.UnsupportedMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Role;
@@ -147,9 +149,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
                 length,
                 transport.getLimits().maxFrameBytes());
     LOGGER.error("Cannot send to {}: {}", getConnection(), message);
-    var reply =
-        new Envelope(
-            envelope.requestId(), true, 0, 0, new ErrorReply(ErrorCode.TOO_LARGE, message));
+    Envelope reply = createReply(envelope, new ErrorReply(ErrorCode.TOO_LARGE, message));
     if (envelope.isReply()) {
       enqueue(reply);
     } else if (envelope.requestId() != 0) {
@@ -217,7 +217,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
       for (ByteBuf frame; !isEnded() && (frame = decoder.readFrame(input)) != null; ) {
         progressBytes = MIN_PROGRESS_BYTES;
         if (isOpen()) {
-          onEnvelope(transport.getCodec().read(frame));
+          dispatch(transport.getCodec().read(frame));
         } else {
           onHandshakeFrame(frame);
         }
@@ -233,6 +233,22 @@ abstract class Session extends ChannelInboundHandlerAdapter {
     if (stallTimer == null) {
       watchPartialFrame();
     }
+  }
+
+  /** A message of a later release fails its own request, and leaves the connection open. */
+  private void dispatch(Envelope envelope) {
+    if (!(envelope.message() instanceof UnsupportedMessage(String reason))) {
+      onEnvelope(envelope);
+    } else if (envelope.isReply()) {
+      // An ErrorReply would claim that the request had no effect, so the call times out instead.
+      LOGGER.warn("Ignoring a reply from {}: {}", getConnection(), reason);
+    } else if (envelope.requestId() != 0) {
+      enqueue(createReply(envelope, new ErrorReply(ErrorCode.INVALID_ARGUMENT, reason)));
+    }
+  }
+
+  private static Envelope createReply(Envelope envelope, Message reply) {
+    return new Envelope(envelope.requestId(), true, 0, 0, reply);
   }
 
   private void watchPartialFrame() {

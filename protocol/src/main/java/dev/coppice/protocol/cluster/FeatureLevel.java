@@ -1,0 +1,24 @@
+package dev.coppice.protocol.cluster;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import java.util.Collection;
+
+/**
+ * Numbers the behaviors that all nodes must support before any node uses them. A release that adds
+ * one, such as a log command, raises {@link #CURRENT}, and uses the behavior only once {@link
+ * #getClusterLevel} has reached the new value. Level 0 is that of the records of 0.3.0 and earlier.
+ */
+public final class FeatureLevel {
+  public static final int CURRENT = 1;
+
+  private FeatureLevel() {}
+
+  /** Returns the lowest level of the nodes that are up or may return. */
+  public static int getClusterLevel(Collection<NodeRecord> nodes) {
+    return nodes.stream()
+        .filter(node -> node.state() != NodeState.REPLACED)
+        .mapToInt(NodeRecord::featureLevel)
+        .min()
+        .orElse(0);
+  }
+}
