@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BulkImporter {
   private static final int MIN_BATCH_ROW_COUNT = 2048;
+  private static final int MAX_SAMPLE_COMPONENT_COUNT = 1 << 27;
   private static final int ROWS_PER_TREE_NODE = 16;
   private static final Duration PARTITION_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -64,7 +65,9 @@ public final class BulkImporter {
     if (!isUndivided || totalCount <= client.getSettings().maxCellSize()) {
       return 0;
     }
-    return (int) Math.min(totalCount, BulkPlanner.getSampleSize(totalCount, getTargetCellSize()));
+    return Math.min(
+        MAX_SAMPLE_COMPONENT_COUNT / dimension,
+        BulkPlanner.getSampleSize(totalCount, getTargetCellSize()));
   }
 
   /**
@@ -102,12 +105,12 @@ public final class BulkImporter {
   /** Copies the rows and sends them in the background. Blocks while too many are in flight. */
   public void add(long[] ids, float[] vectors) {
     if (vectors.length != (long) ids.length * dimension) {
-      Limits.checkPoints(ids, vectors, dimension);
+      Limits.checkVectors(ids, vectors, dimension);
     }
     batcher.add(ids, vectors);
   }
 
-  /** Returns when every added row is durable. */
+  /** Returns when every added row is durable. More rows may be added afterwards. */
   public void finish() {
     batcher.flush();
     uploads.awaitAll();

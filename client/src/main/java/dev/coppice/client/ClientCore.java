@@ -57,6 +57,10 @@ public final class ClientCore {
     return map.getSettings();
   }
 
+  long getClusterId() {
+    return map.getClusterId();
+  }
+
   public ClientStats getStats() {
     return new ClientStats(
         map.getVersion(),

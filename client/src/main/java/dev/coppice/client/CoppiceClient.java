@@ -5,11 +5,13 @@ import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +89,11 @@ public final class CoppiceClient implements AutoCloseable {
     return core.getSettings();
   }
 
+  /** Returns the random number that the cluster drew when it was created. */
+  public long getClusterId() {
+    return core.getClusterId();
+  }
+
   /** Returns the exact {@code k} nearest points, or all points if there are fewer. */
   public List<SearchResult.Neighbor> search(float[] vector, int k) {
     return search(Query.create(vector, k)).neighbors();
@@ -98,6 +105,18 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<SearchResult> searchAsync(Query query) {
     return submit(() -> core.search(query));
+  }
+
+  /**
+   * Returns the result of each query, in order, or throws the first failure. The list may have any
+   * length: the timeout of a query starts when it is sent.
+   */
+  public List<SearchResult> searchBatch(List<Query> queries) {
+    return callBlocking(() -> searchBatchAsync(queries));
+  }
+
+  public CompletableFuture<List<SearchResult>> searchBatchAsync(List<Query> queries) {
+    return submit(new BatchSearch(queries, core::search)::start);
   }
 
   /** Searches around a stored point, which is then one of its own neighbors. */
@@ -125,7 +144,8 @@ public final class CoppiceClient implements AutoCloseable {
 
   /**
    * Inserts or replaces points, and returns when all are durable. If an id repeats, its last row
-   * wins.
+   * wins. More points than one request holds are sent as consecutive requests, unless the write has
+   * a {@link WriteIdentity}, which names a single request.
    *
    * @param vectors the rows, concatenated in the order of {@code ids}
    */
@@ -139,10 +159,20 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> upsertAsync(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
-    return submit(() -> core.upsert(ids, vectors, identity));
+    if (identity != null || !DividedWrite.exceedsRequestLimits(ids.length, vectors.length)) {
+      return submit(() -> core.upsert(ids, vectors, identity));
+    }
+    try {
+      Limits.checkVectors(ids, vectors, getSettings().dimension());
+    } catch (CoppiceException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return submit(
+        new DividedWrite(ids, vectors, batch -> core.upsert(batch.ids(), batch.vectors(), null))
+            ::start);
   }
 
-  /** Deletes points. Deleting an absent id succeeds. */
+  /** Deletes points. Deleting an absent id succeeds. Many ids are divided as in an upsert. */
   public void delete(long... ids) {
     this.<@Nullable Void>callBlocking(() -> deleteAsync(ids));
   }
@@ -153,7 +183,11 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> deleteAsync(
       long[] ids, @Nullable WriteIdentity identity) {
-    return submit(() -> core.delete(ids, identity));
+    if (identity != null || !DividedWrite.exceedsRequestLimits(ids.length, 0)) {
+      return submit(() -> core.delete(ids, identity));
+    }
+    return submit(
+        new DividedWrite(ids, new float[0], batch -> core.delete(batch.ids(), null))::start);
   }
 
   public Optional<float[]> get(long id) {
@@ -170,7 +204,19 @@ public final class CoppiceClient implements AutoCloseable {
    */
   public void export(Consumer<PointBatch> consumer) {
     checkCanBlock();
-    new Exporter(this, consumer).exportAllShards();
+    new Exporter(this).exportAllShards(consumer);
+  }
+
+  /**
+   * Like {@link #export}, for the points of one ID shard and in constant memory. If it throws,
+   * discard the points that it has delivered and call it again.
+   *
+   * @param shardIndex from 0 to below {@link ClusterSettings#shardCount}
+   */
+  public void exportShard(int shardIndex, Consumer<PointBatch> consumer) {
+    checkCanBlock();
+    new Exporter(this)
+        .exportSnapshot(Objects.checkIndex(shardIndex, getSettings().shardCount()), consumer);
   }
 
   public ClusterStatus getStatus() {

@@ -7,50 +7,62 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Reads a snapshot of each ID shard. If a node fails in the middle of a shard, the export opens a
- * new snapshot and skips the ids that it has already delivered.
- */
+/** Reads snapshots of ID shards. */
 final class Exporter {
   private static final int MAX_ATTEMPTS_PER_SHARD = 10;
 
   private final CoppiceClient client;
-  private final Consumer<PointBatch> consumer;
 
-  Exporter(CoppiceClient client, Consumer<PointBatch> consumer) {
+  Exporter(CoppiceClient client) {
     this.client = client;
-    this.consumer = consumer;
   }
 
-  void exportAllShards() {
+  void exportAllShards(Consumer<PointBatch> consumer) {
     for (int shardIndex = 0; shardIndex < client.getSettings().shardCount(); shardIndex++) {
-      exportShard(shardIndex);
+      exportShard(shardIndex, consumer);
     }
   }
 
-  private void exportShard(int shardIndex) {
+  /** Reads one snapshot, and throws if the node that holds it fails. */
+  void exportSnapshot(int shardIndex, Consumer<PointBatch> consumer) {
+    AdminSender.ExportPage page = null;
+    do {
+      page = readPage(shardIndex, page);
+      if (page.reply().ids().length > 0) {
+        consumer.accept(new PointBatch(page.reply().ids(), page.reply().vectors()));
+      }
+    } while (page.reply().cursorId() != 0);
+  }
+
+  /** After a failure in the middle, opens a new snapshot and skips the ids already delivered. */
+  private void exportShard(int shardIndex, Consumer<PointBatch> consumer) {
     var deliveredIds = new LongOpenHashSet();
     AdminSender.ExportPage page = null;
     int attemptCount = 1;
     while (page == null || page.reply().cursorId() != 0) {
-      AdminSender.ExportPage previous = page;
       try {
-        page =
-            CoppiceClient.await(
-                client.submitAdmin(admin -> admin.readExportPage(shardIndex, previous)));
+        page = readPage(shardIndex, page);
       } catch (CoppiceException e) {
-        if (previous == null || attemptCount++ == MAX_ATTEMPTS_PER_SHARD) {
+        if (page == null || attemptCount++ == MAX_ATTEMPTS_PER_SHARD) {
           throw e;
         }
         page = null;
         continue;
       }
-      deliverNewRows(page.reply(), deliveredIds);
+      deliverNewRows(page.reply(), deliveredIds, consumer);
     }
   }
 
-  private void deliverNewRows(ExportReply reply, LongSet deliveredIds) {
+  private AdminSender.ExportPage readPage(
+      int shardIndex, AdminSender.@Nullable ExportPage previous) {
+    return CoppiceClient.await(
+        client.submitAdmin(admin -> admin.readExportPage(shardIndex, previous)));
+  }
+
+  private void deliverNewRows(
+      ExportReply reply, LongSet deliveredIds, Consumer<PointBatch> consumer) {
     int dimension = client.getSettings().dimension();
     var ids = new LongArrayList(reply.ids().length);
     var vectors = new FloatArrayList(reply.vectors().length);

@@ -27,7 +27,7 @@ public final class Limits {
     }
   }
 
-  /** Throws a {@link CoppiceException} unless {@code vectors} has one valid row per id. */
+  /** Throws a {@link CoppiceException} unless the points are valid and fit in one request. */
   public static void checkPoints(long[] ids, float[] vectors, int dimension) {
     checkPointCount(ids.length);
     if (vectors.length > MAX_COMPONENTS_PER_REQUEST) {
@@ -36,6 +36,11 @@ public final class Limits {
           "the request has %d vector components; the limit is %d"
               .formatted(vectors.length, MAX_COMPONENTS_PER_REQUEST));
     }
+    checkVectors(ids, vectors, dimension);
+  }
+
+  /** Throws a {@link CoppiceException} unless {@code vectors} has one valid row per id. */
+  public static void checkVectors(long[] ids, float[] vectors, int dimension) {
     if (vectors.length != (long) ids.length * dimension) {
       throw createInvalidArgument(
           "vectors has %d components for %d ids, but the cluster has dimension=%d"

@@ -1,0 +1,77 @@
+package dev.coppice.client;
+
+import dev.coppice.protocol.message.CoppiceException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs any number of searches, with few enough in flight that they cannot overload a node. It ends
+ * at the first failure. Confined to the client's I/O thread.
+ */
+final class BatchSearch {
+  static final int MAX_IN_FLIGHT_COUNT = 128;
+
+  private final List<Query> queries;
+  private final Function<Query, CompletableFuture<SearchResult>> search;
+  private final SearchResult[] results;
+  private final CompletableFuture<List<SearchResult>> future = new CompletableFuture<>();
+  private int startedCount;
+  private int completedCount;
+
+  /** Prevents recursion when a search completes before it returns. */
+  private boolean isStarting;
+
+  BatchSearch(List<Query> queries, Function<Query, CompletableFuture<SearchResult>> search) {
+    this.queries = List.copyOf(queries);
+    this.search = search;
+    results = new SearchResult[this.queries.size()];
+  }
+
+  CompletableFuture<List<SearchResult>> start() {
+    startSearches();
+    return future;
+  }
+
+  private void startSearches() {
+    if (isStarting) {
+      return;
+    }
+    isStarting = true;
+    while (!future.isDone()
+        && startedCount < results.length
+        && startedCount - completedCount < MAX_IN_FLIGHT_COUNT) {
+      int index = startedCount++;
+      try {
+        var _ =
+            search
+                .apply(queries.get(index))
+                .whenComplete((result, failure) -> recordOutcome(index, result, failure));
+      } catch (RuntimeException e) {
+        failBatch(index, e);
+      }
+    }
+    isStarting = false;
+    if (completedCount == results.length) {
+      future.complete(List.of(results));
+    }
+  }
+
+  private void recordOutcome(int index, SearchResult result, @Nullable Throwable failure) {
+    if (failure != null) {
+      failBatch(index, CoppiceException.unwrapFailure(failure));
+      return;
+    }
+    results[index] = result;
+    completedCount++;
+    startSearches();
+  }
+
+  private void failBatch(int index, Throwable failure) {
+    future.completeExceptionally(
+        failure instanceof CoppiceException e
+            ? new CoppiceException(e.getCode(), "queries[%d]: %s".formatted(index, e.getMessage()))
+            : failure);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.coppice.client;
+
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write that exceeds the limits of one request. It is sent as consecutive requests, each with its
+ * own timeout, and ends at the first that fails.
+ */
+final class DividedWrite {
+  /** Well below the limits, so that a small cluster finishes a request within the timeout. */
+  private static final int MAX_ROW_COUNT = 16_384;
+
+  private static final int MAX_COMPONENT_COUNT = 1 << 20;
+
+  private final long[] ids;
+  private final float[] vectors;
+  private final int rowLength;
+  private final Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest;
+  private final CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
+
+  /** The index of the last row of each id, so that an id has one request and one outcome. */
+  private final int[] rows;
+
+  /** Prepares an upsert of validated points, or a delete if {@code vectors} is empty. */
+  DividedWrite(
+      long[] ids,
+      float[] vectors,
+      Function<PointBatch, CompletableFuture<@Nullable Void>> sendRequest) {
+    this.ids = ids;
+    this.vectors = vectors;
+    this.sendRequest = sendRequest;
+    rowLength = vectors.length / ids.length;
+    var seenIds = new LongOpenHashSet(ids.length);
+    var lastRows = new IntArrayList(ids.length);
+    for (int row = ids.length - 1; row >= 0; row--) {
+      if (seenIds.add(ids[row])) {
+        lastRows.add(row);
+      }
+    }
+    rows = IntArrays.reverse(lastRows.toIntArray());
+  }
+
+  static boolean exceedsRequestLimits(int pointCount, int componentCount) {
+    return pointCount > Limits.MAX_POINTS_PER_REQUEST
+        || (pointCount > 0 && componentCount > Limits.MAX_COMPONENTS_PER_REQUEST);
+  }
+
+  CompletableFuture<@Nullable Void> start() {
+    sendFrom(0);
+    return result;
+  }
+
+  private void sendFrom(int startIndex) {
+    int maxRowCount = Math.min(MAX_ROW_COUNT, MAX_COMPONENT_COUNT / Math.max(1, rowLength));
+    int endIndex = startIndex + Math.min(maxRowCount, rows.length - startIndex);
+    var requestVectors = new float[(endIndex - startIndex) * rowLength];
+    for (int index = startIndex; index < endIndex; index++) {
+      System.arraycopy(
+          vectors,
+          rows[index] * rowLength,
+          requestVectors,
+          (index - startIndex) * rowLength,
+          rowLength);
+    }
+    var _ =
+        sendRequest
+            .apply(new PointBatch(streamIds(startIndex, endIndex).toArray(), requestVectors))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    result.completeExceptionally(
+                        addUnsentIds(CoppiceException.unwrapFailure(failure), endIndex));
+                  } else if (endIndex == rows.length) {
+                    result.complete(null);
+                  } else {
+                    sendFrom(endIndex);
+                  }
+                })
+            .exceptionally(
+                failure -> {
+                  // Also reached if sendFrom throws, which would otherwise leave the write open.
+                  result.completeExceptionally(
+                      new CoppiceException(ErrorCode.OUTCOME_UNKNOWN, failure.toString()));
+                  return null;
+                });
+  }
+
+  private Throwable addUnsentIds(Throwable failure, int startIndex) {
+    if (!(failure instanceof WriteException e) || startIndex == rows.length) {
+      return failure;
+    }
+    return new WriteException(
+        e.getCode(),
+        "%s; %d further ids were not sent".formatted(e.getMessage(), rows.length - startIndex),
+        LongStream.concat(Arrays.stream(e.getRefusedIds()), streamIds(startIndex, rows.length))
+            .toArray(),
+        e.getUnknownIds());
+  }
+
+  private LongStream streamIds(int startIndex, int endIndex) {
+    return Arrays.stream(rows, startIndex, endIndex).mapToLong(row -> ids[row]);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.coppice.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class DividedWriteTest {
+  @Test
+  void sendsTheLastRowOfEachIdOnce() {
+    long[] ids = LongStream.range(0, 150_000).map(row -> row % 120_000).toArray();
+    var vectors = new float[2 * ids.length];
+    for (int index = 0; index < vectors.length; index++) {
+      vectors[index] = index;
+    }
+    var stored = new HashMap<Long, Float>();
+    var write =
+        new DividedWrite(
+            ids,
+            vectors,
+            batch -> {
+              Limits.checkPoints(batch.ids(), batch.vectors(), 2);
+              for (int row = 0; row < batch.ids().length; row++) {
+                assertThat(stored.put(batch.ids()[row], batch.vectors()[2 * row + 1])).isNull();
+              }
+              return CompletableFuture.completedFuture(null);
+            });
+    assertThat(write.start()).isCompleted();
+    assertThat(stored).hasSize(120_000).containsEntry(0L, 240_001f).containsEntry(30_000L, 60_001f);
+  }
+
+  @Test
+  void failureReportsUnsentIdsAsRefused() {
+    long[] ids = LongStream.range(0, 150_000).toArray();
+    var requests = new ArrayList<long[]>();
+    var write =
+        new DividedWrite(
+            ids,
+            new float[0],
+            batch -> {
+              requests.add(batch.ids());
+              long lastId = batch.ids()[batch.ids().length - 1];
+              return requests.size() == 1
+                  ? CompletableFuture.completedFuture(null)
+                  : CompletableFuture.failedFuture(
+                      new WriteException(
+                          ErrorCode.OUTCOME_UNKNOWN,
+                          "",
+                          new long[] {lastId},
+                          new long[] {lastId - 1}));
+            });
+    var failure = (WriteException) write.start().exceptionNow();
+    assertThat(requests).hasSize(2);
+    int sentCount = requests.getFirst().length + requests.getLast().length;
+    assertThat(failure.getUnknownIds()).containsExactly(sentCount - 2);
+    assertThat(failure.getRefusedIds())
+        .isEqualTo(Arrays.copyOfRange(ids, sentCount - 1, ids.length));
+  }
+}
