@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,6 +168,13 @@ public final class PointStore {
   /** Returns the size of the segment files and write buffers, including any that are shared. */
   public long getByteCount() {
     return members.stream().mapToLong(member -> member.source.getByteCount()).sum();
+  }
+
+  /** Returns the ids of the segment files. */
+  public LongStream getFileIds() {
+    return members.stream()
+        .filter(member -> !member.isBuffer())
+        .mapToLong(member -> ((Segment) member.source).getFileId());
   }
 
   /** Returns the number of rows that are in no file yet. */

@@ -243,11 +243,9 @@ final class FaultInjector {
     String name = events.choose(names);
     int offset = random.nextInt((int) disk.getSize(name));
     environment.trace("file=" + name + " offset=" + offset);
-    if (fault == Fault.CORRUPT_OPEN_SEGMENT) {
-      target.allowExitForCorruptSegment();
-    } else if (fault == Fault.CORRUPT_LOG) {
+    if (fault == Fault.CORRUPT_LOG) {
       restartWithDisk(target, disk, downtimeNanos);
-    } else {
+    } else if (fault == Fault.CORRUPT_SEGMENT) {
       target.crash(downtimeNanos, /* isPowerLoss= */ false);
     }
     disk.corruptByte(name, offset);

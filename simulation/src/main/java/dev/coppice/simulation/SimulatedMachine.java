@@ -2,7 +2,6 @@ package dev.coppice.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.Node;
 import dev.coppice.server.NodeConfig;
@@ -28,7 +27,6 @@ final class SimulatedMachine {
   private @Nullable StepDetector stepDetector;
   private @Nullable Consumer<StepDetector.Occurrence> stepListener;
   private boolean isResetAllowed;
-  private boolean hasCorruptOpenSegment;
 
   SimulatedMachine(Environment environment, NodeConfig config) {
     this.environment = environment;
@@ -134,11 +132,6 @@ final class SimulatedMachine {
     isResetAllowed = true;
   }
 
-  /** Lets the node exit once, for a segment that is damaged while the node may have it open. */
-  void allowExitForCorruptSegment() {
-    hasCorruptOpenSegment = true;
-  }
-
   /** Adds the counters of the running node to the coverage. Call it once per process. */
   void recordCounters() {
     if (isReady()) {
@@ -155,7 +148,6 @@ final class SimulatedMachine {
     workers = new SimulatedWorkers(environment, newProcess);
     var transport = environment.network().createTransport(getAddress(), newProcess, Role.NODE);
     newProcess.setTurnListener(this::reportSteps);
-    newProcess.setExceptionHandler(this::handleException);
     newProcess.execute(
         () -> {
           try {
@@ -175,16 +167,6 @@ final class SimulatedMachine {
             resetDisk("corrupt_logs_detected");
           }
         });
-  }
-
-  /** A node may stop once for a segment that was damaged under it. Its restart repairs that. */
-  private void handleException(RuntimeException exception) {
-    if (!(exception instanceof CorruptSegmentException) || !hasCorruptOpenSegment) {
-      throw exception;
-    }
-    hasCorruptOpenSegment = false;
-    environment.coverage().increment("exits_for_corrupt_segment");
-    crash(0, /* isPowerLoss= */ false);
   }
 
   private void reportSteps() {

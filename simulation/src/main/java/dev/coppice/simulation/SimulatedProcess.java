@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The owner thread of one run of a node or client. Its clock has its own origin and drift. */
@@ -20,10 +19,6 @@ final class SimulatedProcess implements Scheduler {
   private final Queue<Runnable> inputTasks = new ArrayDeque<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private Runnable turnListener = () -> {};
-  private Consumer<RuntimeException> exceptionHandler =
-      e -> {
-        throw e;
-      };
   private long clockOffsetNanos;
   private long wallClockOffsetNanos;
   private long busyUntilNanos;
@@ -65,18 +60,9 @@ final class SimulatedProcess implements Scheduler {
     this.turnListener = turnListener;
   }
 
-  /** Sets the handler of uncaught exceptions. By default they fail the run. */
-  void setExceptionHandler(Consumer<RuntimeException> exceptionHandler) {
-    this.exceptionHandler = exceptionHandler;
-  }
-
   /** Runs {@code task} now, as any thread of this process. */
   void runTask(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException e) {
-      exceptionHandler.accept(e);
-    }
+    task.run();
   }
 
   /** Runs {@code task} in a later turn. Any code may call it. */

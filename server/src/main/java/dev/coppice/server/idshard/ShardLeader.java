@@ -3,6 +3,7 @@ package dev.coppice.server.idshard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
@@ -270,17 +271,27 @@ public final class ShardLeader implements LeaderRole {
       return;
     }
     var round = new AdmissionRound(context, this);
-    for (int count = waitingWrites.size(); count > 0; count--) {
-      PendingWrite write = waitingWrites.remove();
-      if (write.isAnswered() || (!round.isFull() && round.offer(write))) {
-        waitingRowCount -= write.message.ids().length;
-        admittedWrites.add(write);
-      } else {
-        waitingWrites.add(write);
-      }
+    try {
+      offerWaitingWrites(round);
+    } catch (CorruptSegmentException corruption) {
+      replica.dropAsCorrupt(corruption);
+      return;
     }
     if (!round.admissions.isEmpty() || isCompletionDue) {
       proposeBatch(round);
+    }
+  }
+
+  private void offerWaitingWrites(AdmissionRound round) {
+    for (int count = waitingWrites.size(); count > 0; count--) {
+      // The write stays queued during the offer, so that close() answers it after an exception.
+      PendingWrite write = waitingWrites.element();
+      if (write.isAnswered() || (!round.isFull() && round.offer(write))) {
+        waitingRowCount -= write.message.ids().length;
+        admittedWrites.add(waitingWrites.remove());
+      } else {
+        waitingWrites.add(waitingWrites.remove());
+      }
     }
   }
 

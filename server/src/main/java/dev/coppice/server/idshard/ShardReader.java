@@ -2,6 +2,7 @@ package dev.coppice.server.idshard;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
 import dev.coppice.index.RowCursor;
@@ -88,8 +89,22 @@ public final class ShardReader {
     if (replica == null) {
       request.reply(replicas.createRedirect(groupId));
     } else {
-      replica.read(request, () -> onReady.accept(((IdShard) replica.getMachine()).getRows()));
+      replica.read(
+          request,
+          () -> {
+            try {
+              onReady.accept(((IdShard) replica.getMachine()).getRows());
+            } catch (CorruptSegmentException corruption) {
+              reportCorruption(corruption, request);
+            }
+          });
     }
+  }
+
+  private void reportCorruption(CorruptSegmentException corruption, Request request) {
+    // Deferred, because a read may complete inside a call of the Raft node.
+    context.scheduler().defer(() -> replicas.getScrubber().removeUsers(corruption.getFileId()));
+    request.replyError(ErrorCode.UNAVAILABLE, "a replica is damaged: " + corruption.getMessage());
   }
 
   private void readPage(Snapshot snapshot, RowCursor cursor, Request request) {
@@ -98,27 +113,42 @@ public final class ShardReader {
     long nextCursorId = context.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
     context
         .workers()
-        .submit(
+        .<Runnable>submit(
             Workers.Lane.COPY,
             () -> {
-              var ids = new LongArrayList();
-              float[] vectors = new float[maxCount * dimension];
-              while (ids.size() < maxCount && cursor.next()) {
-                cursor.copyVector(vectors, ids.size() * dimension);
-                ids.add(cursor.getId());
+              try {
+                ExportReply page = copyRows(cursor, dimension, maxCount, nextCursorId);
+                return () -> sendPage(page, snapshot, cursor, request);
+              } catch (CorruptSegmentException corruption) {
+                return () -> {
+                  snapshot.release();
+                  reportCorruption(corruption, request);
+                };
               }
-              return new ExportReply(
-                  ids.size() < maxCount ? 0 : nextCursorId,
-                  ids.toLongArray(),
-                  Arrays.copyOf(vectors, ids.size() * dimension));
             },
-            page -> {
-              if (page.cursorId() == 0) {
-                snapshot.release();
-              } else {
-                exports.put(page.cursorId(), new Export(snapshot, cursor, context.nanoTime()));
-              }
-              request.reply(page);
-            });
+            Runnable::run);
+  }
+
+  private static ExportReply copyRows(
+      RowCursor cursor, int dimension, int maxCount, long nextCursorId) {
+    var ids = new LongArrayList();
+    float[] vectors = new float[maxCount * dimension];
+    while (ids.size() < maxCount && cursor.next()) {
+      cursor.copyVector(vectors, ids.size() * dimension);
+      ids.add(cursor.getId());
+    }
+    return new ExportReply(
+        ids.size() < maxCount ? 0 : nextCursorId,
+        ids.toLongArray(),
+        Arrays.copyOf(vectors, ids.size() * dimension));
+  }
+
+  private void sendPage(ExportReply page, Snapshot snapshot, RowCursor cursor, Request request) {
+    if (page.cursorId() == 0) {
+      snapshot.release();
+    } else {
+      exports.put(page.cursorId(), new Export(snapshot, cursor, context.nanoTime()));
+    }
+    request.reply(page);
   }
 }

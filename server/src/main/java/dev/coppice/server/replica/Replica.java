@@ -2,6 +2,7 @@ package dev.coppice.server.replica;
 
 import static dev.coppice.server.runtime.Invariants.checkState;
 
+import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -164,6 +165,15 @@ public final class Replica {
     return isClosed ? owner.createRedirect(groupId) : GroupCaller.createUnavailableError(groupId);
   }
 
+  /**
+   * Removes this replica, and all others that use the same file. Call it in the turn that caught
+   * {@code corruption}, because the state machine may have applied only a part of a command.
+   */
+  public void dropAsCorrupt(CorruptSegmentException corruption) {
+    owner.getScrubber().removeCorruptReplica(this);
+    owner.getScrubber().removeUsers(corruption.getFileId());
+  }
+
   void handleLeaderRequest(Request request) {
     leadership.handleRequest(request);
   }
@@ -257,7 +267,12 @@ public final class Replica {
     }
     leadership.closeIfOutdated();
     proposals.submitWaiting();
-    raft.flush();
+    try {
+      raft.flush();
+    } catch (CorruptSegmentException corruption) {
+      dropAsCorrupt(corruption);
+      return;
+    }
     reportHalt();
     leadership.update();
     if (getLeaderRole() != null) {

@@ -44,7 +44,12 @@ final class ReplicaRecovery {
   }
 
   private void dropReplica(ReplicaCheckpoint checkpoint) {
-    replicas.checkRepairable(checkpoint.groupId(), checkpoint.raft().snapshot().configuration());
+    replicas
+        .getScrubber()
+        .reportCorruption(
+            checkpoint.groupId(),
+            checkpoint.raft().snapshot().configuration(),
+            checkpoint.image().getFileIds());
     Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::releaseFile);
     replicas.store.removeReplica(checkpoint.groupId(), checkpoint.memberId());
   }

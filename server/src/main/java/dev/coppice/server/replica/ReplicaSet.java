@@ -1,7 +1,5 @@
 package dev.coppice.server.replica;
 
-import static dev.coppice.server.runtime.Invariants.checkState;
-
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.StoreManifest;
@@ -285,18 +283,6 @@ public final class ReplicaSet {
       context.counters().increment(Counter.REPLICAS_REMOVED);
       onStructureChanged();
     }
-  }
-
-  /** Stops the node, with its files untouched, if a corrupt replica is the group's only copy. */
-  void checkRepairable(long groupId, Configuration configuration) {
-    context.counters().increment(Counter.CORRUPT_SEGMENTS);
-    checkState(
-        configuration.voters().length != 1,
-        "a segment file is corrupt and no other replica exists; restore an export (groupId)",
-        groupId);
-    LOGGER.error(
-        "A segment file of {} is corrupt. The replica is dropped, and a peer replaces it.",
-        Ids.formatGroup(groupId));
   }
 
   /** Verifies and opens the stores of {@code image} off the owner thread. */

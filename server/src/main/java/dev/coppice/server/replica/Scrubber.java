@@ -1,15 +1,24 @@
 package dev.coppice.server.replica;
 
 import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.raft.Configuration;
+import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Verifies the checksums of segment files, one file per interval, and drops a replica that has a
  * corrupt one.
  */
 public final class Scrubber {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+
   private final ReplicaSet replicas;
   private final NodeContext context;
   private final LongArrayList remainingFileIds = new LongArrayList();
@@ -63,14 +72,40 @@ public final class Scrubber {
    */
   public void removeUsers(long fileId) {
     for (Replica replica : replicas.getAll()) {
-      boolean usesFile;
-      try (var pinned = new PinnedImage(replica.getMachine())) {
-        usesFile = LongArrayList.wrap(pinned.getImage().getFileIds()).contains(fileId);
-      }
-      if (usesFile) {
-        replicas.checkRepairable(replica.getGroupId(), replica.getRaft().getConfiguration());
-        replicas.remove(replica);
+      if (getFileIds(replica).anyMatch(id -> id == fileId)) {
+        removeCorruptReplica(replica);
       }
     }
+  }
+
+  void removeCorruptReplica(Replica replica) {
+    if (!replica.isClosed()) {
+      reportCorruption(
+          replica.getGroupId(),
+          replica.getRaft().getConfiguration(),
+          getFileIds(replica).toArray());
+      replicas.remove(replica);
+    }
+  }
+
+  /** Logs that a replica is about to be dropped, and preserves its files if no voter has a copy. */
+  void reportCorruption(long groupId, Configuration configuration, long[] fileIds) {
+    context.counters().increment(Counter.CORRUPT_SEGMENTS);
+    if (configuration.voters().length == 1) {
+      replicas.store.getSegments().preserveFiles(fileIds);
+      LOGGER.error(
+          "A segment file of {} is corrupt, and the group has no other voter. The replica is"
+              + " dropped and its files are renamed to *.dropped. Run `coppice recover` to rebuild"
+              + " it.",
+          Ids.formatGroup(groupId));
+    } else {
+      LOGGER.error(
+          "A segment file of {} is corrupt. The replica is dropped, and a peer replaces it.",
+          Ids.formatGroup(groupId));
+    }
+  }
+
+  private static LongStream getFileIds(Replica replica) {
+    return replica.getMachine().getStores().stream().flatMapToLong(PointStore::getFileIds);
   }
 }

@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,11 +26,13 @@ import org.jspecify.annotations.Nullable;
  * exceed the id of every file that exists.
  */
 public final class DiskSegmentStorage implements SegmentStorage {
-  private static final Pattern FILE_NAME = Pattern.compile("segment-([0-9]{1,18})\\.(seg|tmp)");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("segment-([0-9]{1,18})\\.(seg|tmp|dropped)");
 
   private final Disk disk;
-  private final SortedMap<Long, Long> fileSizes = new TreeMap<>();
+  private final NavigableMap<Long, Long> fileSizes = new TreeMap<>();
   private final Map<Long, Disk.Mapping> mappings = new HashMap<>();
+  private final Set<Long> preservedFileIds = ConcurrentHashMap.newKeySet();
   private long lastFileId;
   private long totalBytes;
   private volatile LongConsumer deletionListener = this::unlink;
@@ -42,7 +47,7 @@ public final class DiskSegmentStorage implements SegmentStorage {
         lastFileId = Math.max(lastFileId, fileId);
         if (name.equals(getFileName(fileId))) {
           addFile(fileId, disk.getSize(name));
-        } else {
+        } else if (matcher.group(2).equals("tmp")) {
           disk.delete(name);
         }
       }
@@ -94,10 +99,19 @@ public final class DiskSegmentStorage implements SegmentStorage {
     deletionListener.accept(fileId);
   }
 
+  /** Makes {@link #unlink} rename these files to {@code *.dropped}, which nothing deletes. */
+  public synchronized void preserveFiles(long[] fileIds) {
+    Arrays.stream(fileIds).filter(fileSizes::containsKey).forEach(preservedFileIds::add);
+  }
+
   /** Removes a file from the disk, if it exists. The file may reappear after a crash. */
   public void unlink(long fileId) {
     unmap(fileId);
-    disk.delete(getFileName(fileId));
+    if (preservedFileIds.remove(fileId)) {
+      disk.rename(getFileName(fileId), "segment-" + fileId + ".dropped");
+    } else {
+      disk.delete(getFileName(fileId));
+    }
     synchronized (this) {
       totalBytes -= fileSizes.getOrDefault(fileId, 0L);
       fileSizes.remove(fileId);

@@ -9,6 +9,21 @@ import org.junit.jupiter.api.Test;
 
 class DiskSegmentStorageTest {
   @Test
+  void preservedFileSurvivesUnlinkAndRestart() {
+    var disk = new InMemoryDisk();
+    var storage = new DiskSegmentStorage(disk);
+    long fileId = storage.write(MemorySegment.ofArray(new byte[8]));
+    storage.preserveFiles(new long[] {fileId});
+    storage.unlink(fileId);
+
+    var reopened = new DiskSegmentStorage(disk);
+
+    assertThat(disk.list()).containsExactly("segment-" + fileId + ".dropped");
+    assertThat(reopened.listFileIds()).isEmpty();
+    assertThat(reopened.write(MemorySegment.ofArray(new byte[8]))).isGreaterThan(fileId);
+  }
+
+  @Test
   void reportsAMissingFileAsCorrupt() {
     var disk = new InMemoryDisk();
     var storage = new DiskSegmentStorage(disk);
