@@ -8,6 +8,8 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
@@ -29,7 +31,7 @@ final class RequestValidator {
     Role required =
         switch (message) {
           case WriteRequest _, RelayedWrite _, PartitionRequest _ -> Role.READ_WRITE;
-          case DrainRequest _ -> Role.ADMIN;
+          case DrainRequest _, RecoverRequest _, RecoverPoll _ -> Role.ADMIN;
           case ClientMessage _ -> Role.READ_ONLY;
           default -> Role.NODE;
         };

@@ -34,6 +34,16 @@ public sealed interface Fact {
       return withVersion(version + 1, newState);
     }
 
+    /** Returns the final record of a node that was absent during a recovery. */
+    public NodeRecord createEvicted() {
+      return withVersion(Long.MAX_VALUE, NodeState.REPLACED);
+    }
+
+    /** Returns whether the node must set its data aside, and rejoin with a new id. */
+    public boolean isEvicted() {
+      return version == Long.MAX_VALUE;
+    }
+
     public NodeRecord withVersion(long newVersion, NodeState newState) {
       return new NodeRecord(
           nodeId, newVersion, address, httpUrl, zone, newState, machineId, featureLevel);
@@ -59,4 +69,22 @@ public sealed interface Fact {
 
   /** A node of the routing tree. The log of the cell that owns its region writes it. */
   record Region(TreeNode node) implements Fact {}
+
+  /**
+   * The state of the latest recovery of lost groups. Its coordinator writes it.
+   *
+   * @param groupIds the groups that are being rebuilt; no handoff begins unless it is empty
+   * @param readOnlyGroupIds the ID shards that have recently lost their client sessions
+   */
+  record Recovery(long version, long[] groupIds, long[] readOnlyGroupIds) implements Fact {
+    public static final Recovery NONE = new Recovery(0, new long[0], new long[0]);
+
+    public boolean isRunning() {
+      return groupIds.length > 0;
+    }
+
+    public boolean isRebuilding(long groupId) {
+      return LongArrayList.wrap(groupIds).contains(groupId);
+    }
+  }
 }

@@ -6,6 +6,7 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.protocol.status.RecoveryReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -158,6 +159,20 @@ public sealed interface ClientMessage extends Message {
 
   /** Starts or cancels moving all replicas off the node at {@code address}. */
   record DrainRequest(String address, boolean isDraining) implements ClientMessage {}
+
+  /**
+   * Makes the receiver coordinate a recovery. A repeated {@code runId} only asks for its report.
+   *
+   * @param isDryRun whether to stop after the plan
+   */
+  record RecoverRequest(long runId, boolean isDryRun, boolean trustsDisks, boolean acceptsDataLoss)
+      implements ClientMessage {}
+
+  /** Asks the coordinator of a recovery for its report. */
+  record RecoverPoll(long runId) implements ClientMessage {}
+
+  /** The state of a recovery. */
+  record RecoverReply(RecoveryReport report) implements ClientMessage {}
 
   /** Divides an empty cluster into the cells of a bulk import, before the points arrive. */
   record PartitionRequest(long label, List<TreeNode> nodes, List<long[]> leafGroups)

@@ -8,6 +8,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
@@ -47,7 +48,8 @@ public final class ClusterMap {
   public enum Kind {
     NODE,
     PLACEMENT,
-    REGION
+    REGION,
+    RECOVERY
   }
 
   /** Identifies the subject of a fact. */
@@ -67,6 +69,7 @@ public final class ClusterMap {
   private Consumer<List<Fact>> changeListener = _ -> {};
   private @Nullable NodeRecord localNode;
   private @Nullable MapPageRequest nextPageRequest;
+  private Recovery recovery = Recovery.NONE;
   private long version;
   private long treeChangeCount;
   private long mergeCount;
@@ -166,6 +169,10 @@ public final class ClusterMap {
     return placements.values().stream().filter(placement -> !placement.isRetired()).toList();
   }
 
+  public Recovery getRecovery() {
+    return recovery;
+  }
+
   /** Sets the listener that receives the facts that changed the map. */
   public void setChangeListener(Consumer<List<Fact>> changeListener) {
     this.changeListener = changeListener;
@@ -249,6 +256,8 @@ public final class ClusterMap {
         changedFacts.add(fact);
         if (fact instanceof Placement placement) {
           placements.put(placement.groupId(), placement);
+        } else if (fact instanceof Recovery newRecovery) {
+          recovery = newRecovery;
         } else if (fact instanceof NodeRecord node && nodes.put(node.nodeId(), node) == null) {
           nodeIds.add(node.nodeId());
         }
@@ -299,6 +308,7 @@ public final class ClusterMap {
     return switch (key.kind()) {
       case NODE -> nodes.get(key.id());
       case PLACEMENT -> placements.get(key.id());
+      case RECOVERY -> recovery;
       case REGION -> {
         TreeNode node = tree.getNode(key.id());
         yield node == null ? null : new Region(node);
@@ -311,6 +321,7 @@ public final class ClusterMap {
       case NodeRecord node -> new Key(Kind.NODE, node.nodeId());
       case Placement placement -> new Key(Kind.PLACEMENT, placement.groupId());
       case Region region -> new Key(Kind.REGION, region.node().id());
+      case Recovery _ -> new Key(Kind.RECOVERY, 0);
     };
   }
 
@@ -319,6 +330,7 @@ public final class ClusterMap {
       case NodeRecord node -> node.version();
       case Placement placement -> placement.version();
       case Region region -> region.node().version();
+      case Recovery state -> state.version();
     };
   }
 }

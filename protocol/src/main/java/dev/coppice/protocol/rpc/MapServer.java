@@ -100,6 +100,9 @@ public final class MapServer {
   private List<MapDelta> splitMap() {
     var facts = new ArrayList<Fact>(map.getNodes());
     map.getPlacements().stream().filter(group -> !Ids.isCell(group.groupId())).forEach(facts::add);
+    if (map.getRecovery().version() > 0) {
+      facts.add(map.getRecovery());
+    }
     int rootIndex = facts.size();
     map.getTree().getNodes().forEach(node -> facts.add(new Region(node)));
     map.getPlacements().stream().filter(group -> Ids.isCell(group.groupId())).forEach(facts::add);

@@ -2,8 +2,10 @@ package dev.coppice.server.directory;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
@@ -50,9 +52,29 @@ public final class Directory implements StateMachine {
     }
   }
 
+  /** Returns the first entry of a directory that replaces a lost one. */
+  public static byte[] createFirstCommand(List<Fact> facts, long minMapVersion, long labelLimit) {
+    long[] drainingNodeIds =
+        facts.stream()
+            .filter(fact -> fact instanceof NodeRecord node && node.state() == NodeState.DRAINING)
+            .mapToLong(fact -> ((NodeRecord) fact).nodeId())
+            .toArray();
+    return DirectoryUpdate.CODEC.encode(
+        new DirectoryUpdate(facts, List.of(), labelLimit, drainingNodeIds, minMapVersion));
+  }
+
   @Override
   public Message apply(long index, byte[] command) {
     DirectoryUpdate update = DirectoryUpdate.CODEC.decode(command);
+    if (update.minMapVersion() > 0) {
+      map.merge(
+          new MapDelta(
+              map.getClusterId(),
+              map.getSettings(),
+              update.minMapVersion(),
+              List.of(),
+              new long[0]));
+    }
     for (Fact fact : update.facts()) {
       if (fact instanceof Placement placement
           && Ids.isCell(placement.groupId())

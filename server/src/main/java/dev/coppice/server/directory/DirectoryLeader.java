@@ -112,7 +112,7 @@ public final class DirectoryLeader implements LeaderRole {
     long nodeId = report.node().nodeId();
     for (Fact fact : report.facts()) {
       if (fact instanceof NodeRecord node) {
-        if (!nodes.containsKey(node.nodeId())) {
+        if (!nodes.containsKey(node.nodeId()) || node.isEvicted()) {
           updateNode(node);
         }
       } else if (directory.map.isNewer(fact)) {
@@ -140,6 +140,9 @@ public final class DirectoryLeader implements LeaderRole {
     NodeRecord known = nodes.get(reported.nodeId());
     NodeState state =
         drainingNodeIds.contains(reported.nodeId()) ? NodeState.DRAINING : NodeState.UP;
+    if (known != null && known.isEvicted()) {
+      return;
+    }
     long version = known == null ? 0 : known.version();
     var current =
         new NodeRecord(

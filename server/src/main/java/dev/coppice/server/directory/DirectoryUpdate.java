@@ -11,11 +11,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labelLimit labels below this value are reserved by the proposing leader or an earlier one
  * @param drainingNodeIds replaces the set of nodes that are being drained, unless null
+ * @param minMapVersion in the first entry of a rebuilt directory, above every cached map version
  */
 record DirectoryUpdate(
     List<Fact> facts,
     List<ClusterStatus.Event> events,
     long labelLimit,
-    long @Nullable [] drainingNodeIds) {
+    long @Nullable [] drainingNodeIds,
+    long minMapVersion) {
+  DirectoryUpdate(
+      List<Fact> facts,
+      List<ClusterStatus.Event> events,
+      long labelLimit,
+      long @Nullable [] drainingNodeIds) {
+    this(facts, events, labelLimit, drainingNodeIds, 0);
+  }
+
   static final RecordCodec<DirectoryUpdate> CODEC = RecordCodec.of(DirectoryUpdate.class);
 }

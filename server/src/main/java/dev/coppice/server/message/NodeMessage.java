@@ -215,6 +215,18 @@ public sealed interface NodeMessage extends Message {
   record ReportReply(MapDelta delta, boolean needsCompleteReport, List<Operation> orders)
       implements NodeMessage {}
 
+  /**
+   * A call of a recovery's coordinator.
+   *
+   * @param groupId 0 in a call to a node
+   * @param recoveryVersion that of the coordinator's {@link Fact.Recovery}, or 0 while it plans
+   */
+  record RecoveryRequest(long groupId, long recoveryVersion, RecoveryCall call)
+      implements LeaderRequest {}
+
+  /** The reply to a {@link RecoveryRequest}. */
+  record RecoveryReply(RecoveryResult result) implements NodeMessage {}
+
   /** Forwards an operator's request to the directory. */
   record DirectoryRequest(ClientMessage request) implements LeaderRequest {
     @Override

@@ -1,0 +1,40 @@
+package dev.coppice.protocol.status;
+
+import java.util.List;
+
+/**
+ * The plan and the progress of one recovery.
+ *
+ * @param absentNodes the addresses of the nodes that do not answer, or that have lost their
+ *     identity; a rebuild evicts them
+ * @param groups the unavailable groups
+ * @param isDataAtRisk a cell and an ID shard are both lost
+ * @param steps what the recovery has done so far
+ * @param error why the state is {@code FAILED}; otherwise empty
+ */
+public record RecoveryReport(
+    State state,
+    List<String> absentNodes,
+    List<UnavailableGroup> groups,
+    boolean isDataAtRisk,
+    List<String> steps,
+    String error) {
+  /** The states of a recovery. The plan is empty while it is {@code PLANNING}. */
+  public enum State {
+    PLANNING,
+    RUNNING,
+    SUCCEEDED,
+    FAILED
+  }
+
+  /** What makes a group available again. */
+  public enum Action {
+    /** Replaces the group, from the state of the other groups. */
+    REBUILD,
+    /** Lets a majority that has restarted go on without the other voters. */
+    TRUST_DISKS
+  }
+
+  /** A group that cannot commit, and why. */
+  public record UnavailableGroup(long groupId, Action action, String reason) {}
+}

@@ -1,0 +1,53 @@
+package dev.coppice.server.message;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import java.util.List;
+
+/** A request of a recovery's coordinator. Each is safe to repeat, except {@link ReadRows}. */
+public sealed interface RecoveryCall {
+  /** Asks a node for its map since {@code mapVersion}, and its replicas of {@code groupIds}. */
+  record InspectNode(long mapVersion, long[] groupIds) implements RecoveryCall {}
+
+  /** Ends the restart rule of a node's replicas of {@code groupIds} for this run of the node. */
+  record TrustDisks(long[] groupIds) implements RecoveryCall {}
+
+  /**
+   * Makes a node durably halt its replicas of {@code haltedGroupIds}, merge {@code facts}, and
+   * start its replicas of the new groups among them.
+   */
+  record UpdateNode(long[] haltedGroupIds, List<Fact> facts) implements RecoveryCall {}
+
+  /**
+   * Makes a node durably replace its replica of an ID shard or the directory by that of a new Raft
+   * group, or by none if it is not a voter.
+   *
+   * @param firstCommand starts the new group's log, unless it is empty
+   */
+  record ReplaceGroup(Placement placement, byte[] firstCommand) implements RecoveryCall {}
+
+  /** Asks a cell's leader for the state after all its proposals, and its map. */
+  record InspectCell(long mapVersion) implements RecoveryCall {}
+
+  /**
+   * Reads the first page of a snapshot of a cell or an ID shard.
+   *
+   * @param shardIndexes selects the rows of these ID shards; sorted
+   * @param pathNodes selects the rows in these leaves; empty for all of space
+   * @param isHalted reads a halted replica, which may be behind; otherwise the read is linearizable
+   */
+  record OpenRows(int[] shardIndexes, List<TreeNode> pathNodes, boolean isHalted)
+      implements RecoveryCall {}
+
+  /** Reads the next page from the node that sent the previous one. */
+  record ReadRows(long cursorId) implements RecoveryCall {}
+
+  /**
+   * An entry for the log of an ID shard that is being rebuilt. The removals apply first; an
+   * insertion applies only if its id is absent.
+   *
+   * @param maxVersion the shard assigns only higher versions afterwards
+   */
+  record Refill(PointChanges changes, long maxVersion) implements RecoveryCall {}
+}
