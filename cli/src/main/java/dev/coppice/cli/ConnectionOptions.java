@@ -27,6 +27,12 @@ public final class ConnectionOptions {
   private List<String> seeds = List.of();
 
   @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description = "Connect only to the cluster with this id (default: that of most seeds).")
+  private String clusterId = "0";
+
+  @Option(
       names = "--ca-certificate",
       paramLabel = "FILE",
       description = "The CA certificate of a cluster with credentials. Turns on TLS.")
@@ -49,7 +55,9 @@ public final class ConnectionOptions {
     Ranges.checkRange("--timeout", timeoutSeconds, 0.001, Limits.MAX_TIMEOUT_MILLIS / 1000.0);
     long timeoutMillis = Math.round(timeoutSeconds * 1000);
     ClientOptions options =
-        ClientOptions.create(seeds).withTimeout(Duration.ofMillis(timeoutMillis));
+        ClientOptions.create(seeds)
+            .withTimeout(Duration.ofMillis(timeoutMillis))
+            .withClusterId(parseClusterId());
     if (caCertificate != null) {
       return options.withCredentials(caCertificate, readToken());
     }
@@ -62,6 +70,14 @@ public final class ConnectionOptions {
 
   public CoppiceClient connect() {
     return CoppiceClient.connect(toClientOptions());
+  }
+
+  private long parseClusterId() {
+    if (!clusterId.matches("\\p{XDigit}{1,16}")) {
+      throw new IllegalArgumentException(
+          "--cluster-id=%s is not up to 16 hexadecimal digits".formatted(clusterId));
+    }
+    return Long.parseUnsignedLong(clusterId, 16);
   }
 
   private String readToken() {

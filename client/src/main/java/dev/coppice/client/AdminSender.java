@@ -12,6 +12,7 @@ import dev.coppice.protocol.message.ClientMessage.ExportReply;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.StatsReply;
 import dev.coppice.protocol.message.ClientMessage.StatsRequest;
 import dev.coppice.protocol.message.ClientMessage.StatusReply;
@@ -148,6 +149,7 @@ final class AdminSender {
         reply -> {
           boolean isRetried =
               reply instanceof NoReply
+                  || reply instanceof RedirectReply
                   || (reply instanceof ErrorReply error && error.code() == ErrorCode.UNAVAILABLE);
           if (isRetried && scheduler.nanoTime() < deadlineNanos) {
             scheduler.schedule(

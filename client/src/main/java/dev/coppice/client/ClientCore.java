@@ -47,8 +47,17 @@ public final class ClientCore {
   /** Fetches the cluster map from one of {@code seeds}. */
   public static CompletableFuture<ClientCore> connect(
       Scheduler scheduler, Transport transport, List<String> seeds, Duration timeout) {
+    return connect(scheduler, transport, seeds, timeout, 0);
+  }
+
+  static CompletableFuture<ClientCore> connect(
+      Scheduler scheduler,
+      Transport transport,
+      List<String> seeds,
+      Duration timeout,
+      long clusterId) {
     var rpc = new Rpc(scheduler, transport, null);
-    return new SeedConnector(rpc, seeds, timeout.toNanos())
+    return new SeedConnector(rpc, seeds, timeout.toNanos(), clusterId)
         .fetchMap()
         .thenApply(map -> new ClientCore(rpc, map, seeds, timeout));
   }

@@ -11,8 +11,10 @@ import java.util.List;
  *
  * @param seeds the addresses ({@code host:port}) of any nodes; one reachable node is enough
  * @param timeout the deadline of each request, retries included
+ * @param clusterId the only cluster to connect to, or 0 for that of most seeds
  */
-public record ClientOptions(List<String> seeds, Duration timeout, TransportSecurity security) {
+public record ClientOptions(
+    List<String> seeds, Duration timeout, TransportSecurity security, long clusterId) {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
   public ClientOptions {
@@ -23,17 +25,27 @@ public record ClientOptions(List<String> seeds, Duration timeout, TransportSecur
     seeds = List.copyOf(seeds);
   }
 
+  public ClientOptions(List<String> seeds, Duration timeout, TransportSecurity security) {
+    this(seeds, timeout, security, 0);
+  }
+
   /** Returns the options for a cluster without credentials. */
   public static ClientOptions create(List<String> seeds) {
     return new ClientOptions(seeds, DEFAULT_TIMEOUT, TransportSecurity.createPlaintext());
   }
 
   public ClientOptions withTimeout(Duration newTimeout) {
-    return new ClientOptions(seeds, newTimeout, security);
+    return new ClientOptions(seeds, newTimeout, security, clusterId);
+  }
+
+  /** Returns options that accept only the cluster with this {@link CoppiceClient#getClusterId}. */
+  public ClientOptions withClusterId(long newClusterId) {
+    return new ClientOptions(seeds, timeout, security, newClusterId);
   }
 
   /** Returns options that use TLS, trust {@code caCertificate} and present {@code token}. */
   public ClientOptions withCredentials(Path caCertificate, String token) {
-    return new ClientOptions(seeds, timeout, TransportSecurity.forClient(caCertificate, token));
+    return new ClientOptions(
+        seeds, timeout, TransportSecurity.forClient(caCertificate, token), clusterId);
   }
 }

@@ -59,7 +59,11 @@ public final class CoppiceClient implements AutoCloseable {
               submit(
                   () ->
                       ClientCore.connect(
-                          eventLoop, transport, options.seeds(), options.timeout())));
+                          eventLoop,
+                          transport,
+                          options.seeds(),
+                          options.timeout(),
+                          options.clusterId())));
     } catch (RuntimeException e) {
       close();
       throw e;

@@ -10,9 +10,11 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.rpc.SeedVote;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tries the seeds in turn, from a random one, until one sends the first page of the cluster map.
@@ -26,9 +28,13 @@ final class SeedConnector {
   private final long deadlineNanos;
   private final int firstSeedIndex;
   private final CompletableFuture<ClusterMap> future = new CompletableFuture<>();
+  private long clusterId;
   private int attemptCount;
+  private @Nullable ErrorReply rejection;
 
-  SeedConnector(Rpc rpc, List<String> seeds, long timeoutNanos) {
+  /** {@code clusterId} 0 selects the cluster of most seeds. */
+  SeedConnector(Rpc rpc, List<String> seeds, long timeoutNanos, long clusterId) {
+    this.clusterId = clusterId;
     this.rpc = rpc;
     this.seeds = seeds;
     scheduler = rpc.getScheduler();
@@ -37,11 +43,31 @@ final class SeedConnector {
   }
 
   CompletableFuture<ClusterMap> fetchMap() {
-    attempt();
+    startRound();
     return future;
   }
 
+  private void startRound() {
+    rejection = null;
+    if (clusterId != 0 || seeds.size() == 1) {
+      attempt();
+      return;
+    }
+    var _ =
+        SeedVote.findClusterId(rpc, seeds)
+            .whenComplete(
+                (majorityId, failure) -> {
+                  if (failure == null) {
+                    clusterId = majorityId;
+                    attempt();
+                  } else {
+                    future.completeExceptionally(failure);
+                  }
+                });
+  }
+
   private void attempt() {
+    rpc.setClusterId(clusterId);
     String seed = seeds.get((firstSeedIndex + attemptCount) % seeds.size());
     int roundCount = attemptCount++ / seeds.size();
     rpc.call(
@@ -53,12 +79,17 @@ final class SeedConnector {
   }
 
   private void handleReply(Message reply) {
-    ErrorReply rejection = rpc.getLastRejection();
+    if (rpc.getLastRejection() != null) {
+      rejection = rpc.getLastRejection();
+    }
+    boolean isRoundComplete = attemptCount % seeds.size() == 0;
+    boolean isExpired = scheduler.nanoTime() >= deadlineNanos;
     if (reply instanceof MapPage page) {
       future.complete(ClusterMap.create(page));
-    } else if (rejection != null) {
+    } else if (rejection != null
+        && (isExpired || (isRoundComplete && rejection.code() != ErrorCode.UNAVAILABLE))) {
       future.completeExceptionally(rejection.toException());
-    } else if (scheduler.nanoTime() >= deadlineNanos) {
+    } else if (isExpired) {
       String cause =
           reply instanceof ErrorReply error
               ? error.message()
@@ -66,8 +97,10 @@ final class SeedConnector {
       future.completeExceptionally(
           new CoppiceException(
               ErrorCode.UNAVAILABLE, "no node of seeds=" + seeds + " is serving: " + cause));
+    } else if (isRoundComplete) {
+      scheduler.schedule(RETRY_DELAY_NANOS, this::startRound);
     } else {
-      scheduler.schedule(attemptCount % seeds.size() == 0 ? RETRY_DELAY_NANOS : 0, this::attempt);
+      scheduler.schedule(0, this::attempt);
     }
   }
 }

@@ -194,5 +194,10 @@ final class SimulatedNetwork {
     public Role getRole() {
       return remoteEnd.owner.role;
     }
+
+    @Override
+    public Object getOrigin() {
+      return remoteEnd.owner.address;
+    }
   }
 }

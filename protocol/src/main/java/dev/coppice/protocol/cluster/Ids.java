@@ -2,6 +2,7 @@ package dev.coppice.protocol.cluster;
 
 import dev.coppice.geometry.TreeNode;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
 /**
@@ -65,6 +66,11 @@ public final class Ids {
 
   public static long[] getNodeIds(long[] memberIds) {
     return Arrays.stream(memberIds).map(Ids::getNodeId).toArray();
+  }
+
+  /** Returns the form in which users see a cluster id: 16 hexadecimal digits. */
+  public static String formatClusterId(long clusterId) {
+    return HexFormat.of().toHexDigits(clusterId);
   }
 
   public static String formatGroup(long groupId) {

@@ -12,7 +12,7 @@ import java.util.List;
  * client and a node agree on the messages that both know.
  *
  * <pre>
- * i64 requestId | u8 isReply | i64 clusterId | i32 load | i32 tag | the message as a record
+ * i64 requestId | u8 isReply | i64 clusterId | i32 load | i64 sendMillis | i32 tag | the message
  * </pre>
  */
 public final class MessageCodec {
@@ -49,6 +49,7 @@ public final class MessageCodec {
     output.writeBoolean(envelope.isReply());
     output.writeLong(envelope.clusterId());
     output.writeInt(envelope.load());
+    output.writeLong(envelope.sendMillis());
     messages.write(envelope.message(), output, 0);
     output.finish();
   }
@@ -66,9 +67,10 @@ public final class MessageCodec {
     boolean isReply = input.readBoolean();
     long clusterId = input.readLong();
     int load = input.readInt();
+    long sendMillis = input.readLong();
     Message message = readMessage(input);
     frame.skipBytes(frame.readableBytes());
-    return new Envelope(requestId, isReply, clusterId, load, message);
+    return new Envelope(requestId, isReply, clusterId, load, sendMillis, message);
   }
 
   private Message readMessage(Input input) {

@@ -29,8 +29,11 @@ public sealed interface ClientMessage extends Message {
    */
   record RedirectReply(long leaderNodeId, @Nullable Placement placement) implements ClientMessage {}
 
-  /** Asks for an {@link OkReply}, to tell a slow node from a stopped one. */
+  /** Asks for an {@link PingReply}, to tell a slow node from a stopped one. */
   record PingRequest() implements ClientMessage {}
+
+  /** The cluster of the node, or 0 if it has not joined one. */
+  record PingReply(long clusterId) implements ClientMessage {}
 
   /** Asks for a page of the whole cluster map. A new client sends {@link #FIRST}. */
   record MapPageRequest(long snapshotId, int pageIndex) implements ClientMessage {

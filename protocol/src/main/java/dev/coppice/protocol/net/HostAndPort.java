@@ -25,7 +25,13 @@ public record HostAndPort(String host, int port) {
 
   /** Looks up the host, which blocks unless it is an IP literal. */
   public InetSocketAddress resolve() throws UnknownHostException {
-    return new InetSocketAddress(InetAddress.getByName(host), port);
+    return resolve(0);
+  }
+
+  /** The same, but returns the host's address at {@code index}, modulo their number. */
+  InetSocketAddress resolve(int index) throws UnknownHostException {
+    InetAddress[] addresses = InetAddress.getAllByName(host);
+    return new InetSocketAddress(addresses[Math.floorMod(index, addresses.length)], port);
   }
 
   @Override

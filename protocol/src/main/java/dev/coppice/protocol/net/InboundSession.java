@@ -14,18 +14,21 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** A connection that a peer has opened. The listener learns of it only after authentication. */
 final class InboundSession extends Session implements Connection, InputPacer.Source {
   private final String peerAddress;
+  private final Object origin;
   private Role role = Role.READ_ONLY;
   private boolean isPaused;
 
   InboundSession(NettyTransport transport, Channel channel) {
     super(transport);
     peerAddress = String.valueOf(channel.remoteAddress());
+    origin = channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress() : this;
     // A peer without TLS gets as far as the handshake, only to be told why it is refused.
     transport
         .getSecurity()
@@ -42,6 +45,11 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
   @Override
   public Role getRole() {
     return role;
+  }
+
+  @Override
+  public Object getOrigin() {
+    return origin;
   }
 
   @Override

@@ -26,6 +26,10 @@ final class OutboundConnection implements Connection {
   private @Nullable OutboundSession session;
   private @Nullable ErrorReply lastRejection;
   private boolean isReportPending;
+
+  /** Each failed attempt moves on to the next IP address of a host name. */
+  private int failedAttemptCount;
+
   private long backoffNanos;
   private long nextAttemptNanos;
 
@@ -44,7 +48,7 @@ final class OutboundConnection implements Connection {
     } else {
       var newSession = new OutboundSession(transport, this);
       session = newSession;
-      loop.defer(() -> newSession.start(address));
+      loop.defer(() -> newSession.start(address, failedAttemptCount));
       newSession.send(envelope);
     }
   }
@@ -70,6 +74,7 @@ final class OutboundConnection implements Connection {
       LOGGER.info("{}", rejection.message());
     }
     lastRejection = rejection;
+    failedAttemptCount += wasOpen ? 0 : 1;
     backoffNanos = wasOpen ? 0 : Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
     nextAttemptNanos = loop.nanoTime() + backoffNanos;
     scheduleReport();

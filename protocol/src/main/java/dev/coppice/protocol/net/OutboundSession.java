@@ -42,7 +42,8 @@ final class OutboundSession extends Session {
     this.connection = connection;
   }
 
-  void start(String address) {
+  /** Connects to the IP address at {@code addressIndex}, if the name has several. */
+  void start(String address, int addressIndex) {
     HostAndPort endpoint;
     try {
       endpoint = HostAndPort.parse(address);
@@ -51,13 +52,13 @@ final class OutboundSession extends Session {
       return;
     }
     if (NetUtil.isValidIpV4Address(endpoint.host())) {
-      resolve(endpoint).run();
+      resolve(endpoint, 0).run();
       return;
     }
     RESOLVER.execute(
         () -> {
           try {
-            loop.execute(resolve(endpoint));
+            loop.execute(resolve(endpoint, addressIndex));
           } catch (RejectedExecutionException _) {
             LOGGER.debug("The event loop was closed while resolving {}", endpoint);
           }
@@ -65,9 +66,9 @@ final class OutboundSession extends Session {
   }
 
   /** Looks up the host, and returns what the owner thread must do next. */
-  private Runnable resolve(HostAndPort endpoint) {
+  private Runnable resolve(HostAndPort endpoint, int addressIndex) {
     try {
-      InetSocketAddress address = endpoint.resolve();
+      InetSocketAddress address = endpoint.resolve(addressIndex);
       return () -> connect(address);
     } catch (UnknownHostException failure) {
       return () -> close(failure.toString());

@@ -3,10 +3,12 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
@@ -15,14 +17,18 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Pairs requests with replies and watches the peers.
@@ -32,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * whole timeout. A call to the local address skips the transport.
  */
 public final class Rpc implements Transport.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
   private static final long WATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
   private static final long MAX_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
@@ -49,6 +56,8 @@ public final class Rpc implements Transport.Listener {
   private final Map<String, PeerState> peersByAddress = new LinkedHashMap<>();
   private final IdentityHashMap<Connection, PeerState> peersByConnection = new IdentityHashMap<>();
   private final List<PeerState> connectedPeers = new ArrayList<>();
+  private final Set<String> foreignAddresses = new HashSet<>();
+  private final PauseDetector pauseDetector;
   private Consumer<Request> requestHandler = _ -> {};
   private Consumer<String> disconnectListener = _ -> {};
   private IntSupplier loadSupplier = () -> 0;
@@ -68,6 +77,10 @@ public final class Rpc implements Transport.Listener {
     this.localAddress = localAddress;
     // A reply to an earlier run of this process must not match a new request.
     nextRequestId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+    pauseDetector = new PauseDetector(scheduler);
+    if (localAddress != null) {
+      pauseDetector.start();
+    }
     transport.setListener(this);
   }
 
@@ -87,6 +100,11 @@ public final class Rpc implements Transport.Listener {
 
   public void setLoadSupplier(IntSupplier loadSupplier) {
     this.loadSupplier = loadSupplier;
+  }
+
+  /** Returns the detector of a node; that of a client is not started. */
+  public PauseDetector getPauseDetector() {
+    return pauseDetector;
   }
 
   public Scheduler getScheduler() {
@@ -171,7 +189,7 @@ public final class Rpc implements Transport.Listener {
     if (isLocal(address)) {
       Consumer<Message> onLocalReply =
           reply -> scheduler.defer(() -> complete(peer, requestId, reply));
-      scheduler.defer(() -> requestHandler.accept(new LocalRequest(request, onLocalReply)));
+      scheduler.defer(() -> handleRequest(new LocalRequest(request, onLocalReply)));
     } else {
       peer.silentSinceNanos = Math.min(peer.silentSinceNanos, nowNanos);
       peer.lastCallNanos = nowNanos;
@@ -202,19 +220,22 @@ public final class Rpc implements Transport.Listener {
 
   @Override
   public void onEnvelope(Connection connection, Envelope envelope) {
+    boolean isForeign =
+        clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
     if (!envelope.isReply()) {
       var request = new RemoteRequest(connection, envelope);
-      if (envelope.message() instanceof PingRequest) {
-        request.reply(new OkReply());
-      } else if (envelope.clusterId() != 0 && envelope.clusterId() != clusterId) {
+      if (isForeign) {
         request.reply(new RedirectReply(0, null));
       } else {
-        requestHandler.accept(request);
+        pauseDetector.recordSendTime(connection.getOrigin(), envelope.sendMillis());
+        handleRequest(request);
       }
       return;
     }
     PeerState peer = peersByConnection.get(connection);
-    if (peer != null) {
+    if (peer != null && isForeign) {
+      rejectForeignPeer(peer, connection, envelope);
+    } else if (peer != null) {
       peer.reportedLoad = envelope.load();
       peer.unreportedRequestCount = 0;
       peer.lastReceiveNanos = scheduler.nanoTime();
@@ -226,6 +247,32 @@ public final class Rpc implements Transport.Listener {
       peer.isDisconnected = false;
       lastRejection = null;
       complete(peer, envelope.requestId(), envelope.message());
+    }
+  }
+
+  private void handleRequest(Request request) {
+    if (request.getMessage() instanceof PingRequest) {
+      request.reply(new PingReply(clusterId));
+    } else {
+      requestHandler.accept(request);
+    }
+  }
+
+  /** Treats an address that a node of another cluster has taken as unreachable. */
+  private void rejectForeignPeer(PeerState peer, Connection connection, Envelope reply) {
+    String message =
+        "%s belongs to cluster %s, expected %s"
+            .formatted(
+                peer.address,
+                Ids.formatClusterId(reply.clusterId()),
+                Ids.formatClusterId(clusterId));
+    if (foreignAddresses.add(peer.address)) {
+      LOGGER.warn("{}", message);
+    }
+    Call call = peer.calls.remove(reply.requestId());
+    onDisconnect(connection, new ErrorReply(ErrorCode.UNAVAILABLE, message));
+    if (call != null) {
+      call.onReply().accept(new RedirectReply(0, null));
     }
   }
 
@@ -257,7 +304,7 @@ public final class Rpc implements Transport.Listener {
     }
     transport
         .getConnection(peer.address)
-        .send(new Envelope(requestId, false, clusterId, 0, message));
+        .send(new Envelope(requestId, false, clusterId, 0, scheduler.currentTimeMillis(), message));
   }
 
   private static void complete(PeerState peer, long requestId, Message reply) {
@@ -358,7 +405,7 @@ public final class Rpc implements Transport.Listener {
     @Override
     public void reply(Message reply) {
       if (envelope.requestId() != 0) {
-        connection.send(new Envelope(envelope.requestId(), true, 0, getLocalLoad(), reply));
+        connection.send(new Envelope(envelope.requestId(), true, clusterId, getLocalLoad(), reply));
       }
     }
   }

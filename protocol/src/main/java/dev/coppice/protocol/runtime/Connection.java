@@ -7,4 +7,11 @@ public interface Connection {
 
   /** Returns the role that the peer authenticated as; {@code NODE} on an outbound connection. */
   Role getRole();
+
+  /**
+   * Returns a value that is equal for the connections from one machine, as far as that is known.
+   */
+  default Object getOrigin() {
+    return this;
+  }
 }

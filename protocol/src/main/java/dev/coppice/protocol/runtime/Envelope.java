@@ -6,8 +6,13 @@ import dev.coppice.protocol.message.Message;
  * The unit of transmission.
  *
  * @param requestId pairs a reply with its request; 0 for a one-way message
- * @param clusterId the cluster that a request is meant for, or 0 for any
+ * @param clusterId the sender's cluster, or 0 if it has none yet
  * @param load the sender's load, as defined by {@code PeerState}
+ * @param sendMillis the sender's wall-clock time, or 0; see {@code PauseDetector}
  */
 public record Envelope(
-    long requestId, boolean isReply, long clusterId, int load, Message message) {}
+    long requestId, boolean isReply, long clusterId, int load, long sendMillis, Message message) {
+  public Envelope(long requestId, boolean isReply, long clusterId, int load, Message message) {
+    this(requestId, isReply, clusterId, load, 0, message);
+  }
+}

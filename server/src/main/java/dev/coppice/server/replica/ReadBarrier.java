@@ -46,7 +46,7 @@ final class ReadBarrier {
   }
 
   boolean tryReadUnderLease() {
-    if (!isLeaseEnabled || isClosed) {
+    if (!isLeaseEnabled || isClosed || context.rpc().getPauseDetector().mayHaveHiddenPause()) {
       return false;
     }
     if (raft.requestLease()) {

@@ -1,0 +1,95 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Detects that a node has been paused; see journal/pauses.md. Thread-safe, except for {@link
+ * #start}.
+ *
+ * <p>A pause that the monotonic clock shows delays the periodic check. A pause that a hypervisor
+ * hides from that clock makes the wall clock of each sender, and the node's own once it is
+ * corrected, gain on it. A clock that is merely ahead looks like one pause, which costs time only.
+ */
+public final class PauseDetector {
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MIN_PAUSE_NANOS = SECONDS.toNanos(1);
+
+  /** Below the 62 ms by which a leader outwaits a lease, so a shorter hidden pause is harmless. */
+  private static final long MAX_CLOCK_LEAD_MILLIS = 50;
+
+  /** Outlasts every lease that was requested before the pause, and the input queued during it. */
+  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(1100);
+
+  /** A sender whose clock has been set back would otherwise stop revealing pauses. */
+  private static final long LEAD_RETENTION_NANOS = MINUTES.toNanos(10);
+
+  private final Scheduler scheduler;
+  private final Map<Object, Long> leadMillisByOrigin = new ConcurrentHashMap<>();
+
+  /** The wall clock minus the monotonic clock, at the last check. */
+  private volatile long clockOffsetMillis;
+
+  private volatile long lastCheckNanos = Long.MAX_VALUE;
+  private volatile long inputSuspectUntilNanos;
+  private volatile long leaseSuspectUntilNanos;
+
+  public PauseDetector(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Starts the periodic check. Call it on the scheduler's thread, before any other method. */
+  public void start() {
+    clockOffsetMillis = readClockOffsetMillis();
+    lastCheckNanos = scheduler.nanoTime();
+    scheduler.scheduleRepeating(CHECK_INTERVAL_NANOS, this::checkClocks);
+    scheduler.scheduleRepeating(LEAD_RETENTION_NANOS, leadMillisByOrigin::clear);
+  }
+
+  /** Compares the wall-clock time at which the machine {@code origin} sent a request with ours. */
+  public void recordSendTime(Object origin, long sendMillis) {
+    long leadMillis = sendMillis - NANOSECONDS.toMillis(scheduler.nanoTime()) - clockOffsetMillis;
+    if (sendMillis > 0
+        && leadMillis > MAX_CLOCK_LEAD_MILLIS
+        && leadMillis - leadMillisByOrigin.getOrDefault(origin, 0L) > MAX_CLOCK_LEAD_MILLIS) {
+      leaseSuspectUntilNanos = scheduler.nanoTime() + RECOVERY_NANOS;
+      leadMillisByOrigin.put(origin, leadMillis);
+    }
+  }
+
+  /** Returns whether a lease may have expired although the monotonic clock says that it has not. */
+  public boolean mayHaveHiddenPause() {
+    return scheduler.nanoTime() < leaseSuspectUntilNanos;
+  }
+
+  /** Returns whether input that is read now may have waited so long that its sender timed out. */
+  public boolean mayHaveDelayedInput() {
+    long nowNanos = scheduler.nanoTime();
+    return nowNanos - lastCheckNanos > MIN_PAUSE_NANOS || nowNanos < inputSuspectUntilNanos;
+  }
+
+  private void checkClocks() {
+    long nowNanos = scheduler.nanoTime();
+    long offsetMillis = readClockOffsetMillis();
+    long hiddenMillis = offsetMillis - clockOffsetMillis;
+    if (hiddenMillis > MAX_CLOCK_LEAD_MILLIS) {
+      leaseSuspectUntilNanos = nowNanos + RECOVERY_NANOS;
+      leadMillisByOrigin.clear();
+    }
+    if (nowNanos - lastCheckNanos > MIN_PAUSE_NANOS) {
+      inputSuspectUntilNanos = nowNanos + RECOVERY_NANOS;
+    }
+    clockOffsetMillis = offsetMillis;
+    lastCheckNanos = nowNanos;
+  }
+
+  private long readClockOffsetMillis() {
+    return scheduler.currentTimeMillis() - NANOSECONDS.toMillis(scheduler.nanoTime());
+  }
+}
