@@ -44,6 +44,7 @@ public final class PointStore {
 
   private @Nullable Snapshot currentSnapshot;
   private @Nullable MaintenanceTask currentTask;
+  private @Nullable MaintenanceTask flushTask;
   private long rowCount;
 
   /** Creates an empty store with default options. */
@@ -186,6 +187,15 @@ public final class PointStore {
     return count;
   }
 
+  /** Returns the heap that the write buffers take, their removed rows included. */
+  public long getBufferedBytes() {
+    long byteCount = 0;
+    for (StoreMember member : members) {
+      byteCount += member.isBuffer() ? member.source.getByteCount() : 0;
+    }
+    return byteCount;
+  }
+
   /** Returns the number of rows without codes, which are slow to scan. */
   public long getUnindexedRowCount() {
     return members.stream()
@@ -219,15 +229,45 @@ public final class PointStore {
       return null;
     }
     removeMembers(member -> member.getLiveRowCount() == 0);
-    MaintenancePolicy.Plan plan = policy.createPlan(members, isIdle);
-    if (plan == null) {
+    MaintenancePolicy.Plan plan = policy.createPlan(getMembersOutside(flushTask), isIdle);
+    currentTask = plan == null ? null : createTask(plan);
+    return currentTask;
+  }
+
+  /**
+   * Returns a task that writes the buffered rows to a segment without codes, or null if there are
+   * none or such a task is outstanding. It runs beside a task of {@link #startMaintenance}, so that
+   * a long merge does not let the buffers grow. Pass it to {@link #finishMaintenance}.
+   */
+  public @Nullable MaintenanceTask startFlush() {
+    if (flushTask != null) {
       return null;
     }
+    removeMembers(member -> member.isBuffer() && member.getLiveRowCount() == 0);
+    var buffers = new ArrayList<StoreMember>();
+    long flushedRowCount = 0;
+    for (StoreMember member : getMembersOutside(currentTask)) {
+      if (member.isBuffer()
+          && flushedRowCount + member.getLiveRowCount() <= options.maxSegmentRowCount()) {
+        buffers.add(member);
+        flushedRowCount += member.getLiveRowCount();
+      }
+    }
+    flushTask = buffers.isEmpty() ? null : createTask(new MaintenancePolicy.Plan(buffers, false));
+    return flushTask;
+  }
+
+  private List<StoreMember> getMembersOutside(@Nullable MaintenanceTask task) {
+    return task == null
+        ? members
+        : members.stream().filter(member -> !task.getInputs().contains(member)).toList();
+  }
+
+  private MaintenanceTask createTask(MaintenancePolicy.Plan plan) {
     if (plan.inputs().stream().anyMatch(this::isActive)) {
       activeBuffer = null;
     }
-    currentTask = new MaintenanceTask(dimension, isSearchable, catalog, plan);
-    return currentTask;
+    return new MaintenanceTask(dimension, isSearchable, catalog, plan);
   }
 
   /**
@@ -240,10 +280,13 @@ public final class PointStore {
 
   /** Installs the result of a task, or discards a task that failed. Valid after {@link #close}. */
   public void finishMaintenance(MaintenanceTask task) {
-    if (!task.equals(currentTask)) {
-      throw new IllegalArgumentException("task is not the outstanding task of this store");
+    if (task.equals(currentTask)) {
+      currentTask = null;
+    } else if (task.equals(flushTask)) {
+      flushTask = null;
+    } else {
+      throw new IllegalArgumentException("task is not an outstanding task of this store");
     }
-    currentTask = null;
     installResult(task);
   }
 
@@ -358,6 +401,9 @@ public final class PointStore {
   public void close() {
     if (currentTask != null) {
       currentTask.cancel();
+    }
+    if (flushTask != null) {
+      flushTask.cancel();
     }
     removeMembers(_ -> true);
     invalidateSnapshot();

@@ -148,12 +148,14 @@ class PointStoreModelTest {
   }
 
   private void startMaintenance(PointStore store) {
-    MaintenanceTask task = store.startMaintenance(random.nextBoolean());
+    boolean isFlush = random.nextInt(4) == 0;
+    MaintenanceTask task =
+        isFlush ? store.startFlush() : store.startMaintenance(random.nextBoolean());
     if (task == null) {
       return;
     }
     assertThat(task.getRowCount()).isBetween(1, options.maxSegmentRowCount());
-    assertThat(store.startMaintenance(true)).isNull();
+    assertThat(isFlush ? store.startFlush() : store.startMaintenance(true)).isNull();
     pendingSteps.add(
         () -> {
           isDiskFull = store.getRowCount() > 0 && random.nextInt(8) == 0;

@@ -82,6 +82,7 @@ record RunParameters(
         walFileBytes,
         2L * walFileBytes,
         256 << random.nextInt(4),
-        SECONDS.toNanos(1) / random.nextInt(1, 5));
+        SECONDS.toNanos(1) / random.nextInt(1, 5),
+        64L * walFileBytes);
   }
 }

@@ -165,7 +165,8 @@ final class HotspotSimulation {
             defaults.walFileBytes(),
             defaults.minWalBytes(),
             16 << 10,
-            defaults.scrubIntervalNanos()),
+            defaults.scrubIntervalNanos(),
+            defaults.writeMemoryBytes()),
         PlannerOptions.createDefault());
   }
 

@@ -78,6 +78,30 @@ final class WriteAvailabilityTest {
     assertThat(measureUpsertNanos()).isLessThan(SECONDS.toNanos(2));
   }
 
+  /** With a fixed number of calls in flight, these 200 ids would take longer than the timeout. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void latencyOfACellDoesNotLimitItsThroughput(int seed) {
+    long candidateSeed = 1000L * seed;
+    RunParameters parameters;
+    do {
+      simulation = new Simulation(Scenario.SPLIT_BURST, candidateSeed++, _ -> {});
+      parameters = simulation.environment.parameters();
+    } while (parameters.tuning().chunkBytes() > 256
+        || parameters.settings().shardCount() > 1
+        || parameters.settings().maxCellSize() < parameters.idCount());
+    simulation.convergence.waitUntilConverged();
+    simulation.faults.addRule(
+        (_, _, type) ->
+            type.equals("CellWriteReply") || type.equals("RaftBatch")
+                ? MILLISECONDS.toNanos(150)
+                : 0,
+        SECONDS.toNanos(30));
+
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("while the cell was slow");
+  }
+
   /** The first shard's probes fail, and the second shard's idle leader has not stepped down. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})

@@ -48,9 +48,6 @@ import org.jspecify.annotations.Nullable;
 public final class CellLeader implements LeaderRole {
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 
-  /** Writes are refused while this many flushes' worth of rows wait for a segment. */
-  private static final int MAX_BUFFERED_FLUSH_COUNT = 32;
-
   private static final long INQUIRY_DELAY_NANOS = SECONDS.toNanos(2);
 
   private final NodeContext context;
@@ -164,9 +161,7 @@ public final class CellLeader implements LeaderRole {
   }
 
   private void proposeWrite(Write write, Request request) {
-    if (replica.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES
-        || cell.getPoints().getBufferedRowCount()
-            > MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount()) {
+    if (replica.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
       request.replyError(
           ErrorCode.OVERLOADED,
           "cell %d has too many writes in progress".formatted(cell.getLabel()));

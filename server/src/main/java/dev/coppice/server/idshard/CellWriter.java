@@ -34,7 +34,15 @@ import org.jspecify.annotations.Nullable;
 public final class CellWriter {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long REROUTE_DELAY_NANOS = MILLISECONDS.toNanos(3);
-  private static final int MAX_CALLS_PER_CELL = 2;
+
+  /**
+   * A batch that is not full waits while this many calls are in flight, as in Nagle's algorithm. A
+   * full one does not, so that the latency of a cell does not limit its throughput.
+   */
+  private static final int MAX_PARTIAL_CALL_COUNT = 2;
+
+  /** Bounds the messages that retries repeat. With full batches this is 8 MiB. */
+  private static final int MAX_CALL_COUNT = 16;
 
   /** The steps for one cell. It exists while it has queued steps or calls. */
   private static final class Destination {
@@ -75,7 +83,11 @@ public final class CellWriter {
       if (destination.callCount == 0) {
         destinations.remove(label);
       }
-    } else if (!destination.isSendScheduled && destination.callCount < MAX_CALLS_PER_CELL) {
+    } else if (!destination.isSendScheduled
+        && destination.callCount
+            < (destination.tasks.size() < maxChangeCount
+                ? MAX_PARTIAL_CALL_COUNT
+                : MAX_CALL_COUNT)) {
       destination.isSendScheduled = true;
       context.scheduler().defer(() -> send(label, destination));
     }

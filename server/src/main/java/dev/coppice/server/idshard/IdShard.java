@@ -43,6 +43,7 @@ public final class IdShard implements StateMachine {
   private final Long2ObjectMap<Intent> openById = new Long2ObjectOpenHashMap<>();
   private Consumer<Intent> intentListener = _ -> {};
   private long lastVersion;
+  private long intentBytes;
 
   public IdShard(
       NodeContext context, int shardIndex, byte[] encodedMetadata, List<PointStore> stores) {
@@ -96,7 +97,9 @@ public final class IdShard implements StateMachine {
     ShardBatch batch = ShardBatch.CODEC.decode(command);
     sessions.advanceClock(batch.elapsedMillis());
     for (long version : batch.completedVersions()) {
-      openById.remove(requireNonNull(openByVersion.remove(version)).id());
+      Intent intent = requireNonNull(openByVersion.remove(version));
+      openById.remove(intent.id());
+      intentBytes -= intent.estimateHeapBytes();
     }
     for (ShardBatch.Admission admission : batch.admissions()) {
       sessions.recordAdmission(admission);
@@ -128,6 +131,11 @@ public final class IdShard implements StateMachine {
     return !openById.isEmpty();
   }
 
+  @Override
+  public long getIntentBytes() {
+    return intentBytes;
+  }
+
   private void write(long id, float @Nullable [] vector) {
     if (openById.containsKey(id)) {
       checkState(false, "an id has two open intents (shardIndex, id)", shardIndex, id);
@@ -151,5 +159,6 @@ public final class IdShard implements StateMachine {
   private void open(Intent intent) {
     openByVersion.put(intent.version(), intent);
     openById.put(intent.id(), intent);
+    intentBytes += intent.estimateHeapBytes();
   }
 }

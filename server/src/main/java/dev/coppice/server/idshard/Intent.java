@@ -13,4 +13,13 @@ record Intent(
     long version,
     float @Nullable [] newVector,
     long oldVersion,
-    float @Nullable [] oldVector) {}
+    float @Nullable [] oldVector) {
+  /** The record, its entries in two maps, and the leader's task. */
+  private static final int OVERHEAD_BYTES = 200;
+
+  long estimateHeapBytes() {
+    long componentCount =
+        (newVector == null ? 0L : newVector.length) + (oldVector == null ? 0L : oldVector.length);
+    return OVERHEAD_BYTES + Float.BYTES * componentCount;
+  }
+}

@@ -41,11 +41,6 @@ public final class ShardLeader implements LeaderRole {
   /** After its own outage, a node needs this long to reach the cells that were up all along. */
   private static final long RECONNECT_NANOS = MILLISECONDS.toNanos(300);
 
-  private static final int MAX_WAITING_COUNT = 4096;
-
-  /** The limit on waiting rows, in vector components. */
-  private static final long MAX_COMPONENTS_IN_PROGRESS = 2 << 20;
-
   private final NodeContext context;
   private final Replica replica;
   private final IdShard shard;
@@ -63,7 +58,6 @@ public final class ShardLeader implements LeaderRole {
 
   private @Nullable AdmissionRound roundInFlight;
   private Scheduler.@Nullable Timer completionTimer;
-  private long waitingRowCount;
   private long lastBatchNanos;
   private boolean isAdmissionScheduled;
   private boolean isCompletionDue;
@@ -88,19 +82,7 @@ public final class ShardLeader implements LeaderRole {
           "an ID shard does not handle " + request.getMessage().getClass().getSimpleName());
       return;
     }
-    int dimension = context.getSettings().dimension();
-    // Open intents have a far higher limit, because those of a lost cell must not stop other
-    // writes.
-    if (waitingWrites.size() >= MAX_WAITING_COUNT
-        || waitingRowCount * dimension > MAX_COMPONENTS_IN_PROGRESS
-        || (long) openTasks.size() * dimension > 8 * MAX_COMPONENTS_IN_PROGRESS) {
-      request.replyError(
-          ErrorCode.OVERLOADED,
-          "ID shard %d has too many writes in progress".formatted(shard.getShardIndex()));
-      return;
-    }
     waitingWrites.add(new PendingWrite(context.scheduler(), message, request, this::expire));
-    waitingRowCount += message.ids().length;
     scheduleAdmission();
   }
 
@@ -287,7 +269,6 @@ public final class ShardLeader implements LeaderRole {
       // The write stays queued during the offer, so that close() answers it after an exception.
       PendingWrite write = waitingWrites.element();
       if (write.isAnswered() || (!round.isFull() && round.offer(write))) {
-        waitingRowCount -= write.message.ids().length;
         admittedWrites.add(waitingWrites.remove());
       } else {
         waitingWrites.add(waitingWrites.remove());

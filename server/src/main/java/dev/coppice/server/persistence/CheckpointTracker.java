@@ -6,11 +6,12 @@ import dev.coppice.server.storage.WriteAheadLog;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Decides which WAL files and segment files may go. A checkpoint needs its own record, all later
@@ -35,6 +36,9 @@ final class CheckpointTracker {
   /** Files that no store uses any more and that a checkpoint still names. */
   private final LongSet releasedFileIds = new LongOpenHashSet();
 
+  /** Files whose last reference is gone. Workers drop references too, so this is thread-safe. */
+  private final Queue<Long> unreferencedFileIds = new ConcurrentLinkedQueue<>();
+
   private final LongSet unlinkingFileIds = new LongOpenHashSet();
   private long checkpointBytes;
 
@@ -42,7 +46,7 @@ final class CheckpointTracker {
     this.workers = workers;
     this.wal = wal;
     this.segments = segments;
-    segments.setDeletionListener(this::releaseFile);
+    segments.setDeletionListener(unreferencedFileIds::add);
   }
 
   /** Records a checkpoint. Calls must come in the order of {@code sequence}. */
@@ -90,8 +94,7 @@ final class CheckpointTracker {
   /** Deleting a file can wait for the file system's journal, so it leaves the owner thread. */
   private void unlink(long fileId) {
     // A failed open releases its files twice: through the stores that did open, and by id.
-    if (LongArrayList.wrap(segments.listFileIds()).contains(fileId)
-        && unlinkingFileIds.add(fileId)) {
+    if (segments.contains(fileId) && unlinkingFileIds.add(fileId)) {
       workers.submit(
           Workers.Lane.BACKGROUND,
           () -> {
@@ -115,11 +118,14 @@ final class CheckpointTracker {
   }
 
   /**
-   * Deletes the WAL files that nothing needs, and returns the subjects whose checkpoints keep the
-   * WAL too long. The allowed length grows with the checkpoints, which bounds the cost of rewriting
-   * them.
+   * Deletes the WAL files and segment files that nothing needs, and returns the subjects whose
+   * checkpoints keep the WAL too long. The allowed length grows with the checkpoints, which bounds
+   * the cost of rewriting them.
    */
   long[] truncateLog(long minWalBytes) {
+    for (Long fileId; (fileId = unreferencedFileIds.poll()) != null; ) {
+      releaseFile(fileId);
+    }
     if (!neededSequences.isEmpty()) {
       wal.deleteBefore(neededSequences.firstLong());
     }

@@ -11,7 +11,10 @@ import dev.coppice.server.message.NodeMessage.HandoffChunk;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.storage.WriteAheadLog;
 
-/** Bounds the backlog of a WAL whose disk is full or too slow. Reads are not affected. */
+/**
+ * Stops new log entries while the disk is full or too slow for the WAL or the flushes. Reads are
+ * not affected.
+ */
 final class LogBackpressure {
 
   private final WriteAheadLog wal;
@@ -22,28 +25,34 @@ final class LogBackpressure {
     this.wal = wal;
   }
 
-  /** Returns whether a leader must refuse {@code request}, because it leads to a log entry. */
-  boolean shouldRefuse(Message request) {
-    return (wal.isStalled() || isBacklogFull())
-        && (request instanceof WriteRequest
-            || request instanceof CellWrite
-            || request instanceof QuorumProbe
-            || request instanceof HandoffChunk);
+  /**
+   * Returns whether a leader must refuse {@code request}, because it leads to a log entry.
+   *
+   * @param isBufferFull see {@link MemoryUsage#isBufferFull}
+   */
+  boolean shouldRefuse(Message request, boolean isBufferFull) {
+    boolean isLogFull = wal.isStalled() || isBacklogFull();
+    return switch (request) {
+      case WriteRequest _, CellWrite _, HandoffChunk _ -> isLogFull || isBufferFull;
+      case QuorumProbe _ -> isLogFull;
+      default -> false;
+    };
   }
 
   ErrorReply createError(long groupId) {
     return new ErrorReply(
         ErrorCode.OVERLOADED,
-        "the leader of %s cannot write its log; its disk is full or too slow (pendingBytes=%d)"
+        "the leader of %s cannot store more writes; its disk is full or too slow (pendingBytes=%d)"
             .formatted(Ids.formatGroup(groupId), wal.getPendingBytes()));
   }
 
   /** Returns whether to ignore {@code message}, which its sender repeats if it is still needed. */
-  boolean shouldDrop(RaftMessage message) {
+  boolean shouldDrop(RaftMessage message, boolean isBufferFull) {
     return switch (message) {
-      // A candidate that cannot persist its term is silent until it can.
+      // A candidate that cannot persist its term sends nothing until it can.
       case RaftMessage.TimeoutNow _ -> wal.isStalled();
-      case RaftMessage.AppendRequest append -> !append.entries().isEmpty() && isBacklogFull();
+      case RaftMessage.AppendRequest append ->
+          !append.entries().isEmpty() && (isBufferFull || isBacklogFull());
       default -> false;
     };
   }

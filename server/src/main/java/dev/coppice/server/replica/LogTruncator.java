@@ -5,8 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
 /**
  * Keeps the WAL short by replacing its oldest checkpoints. They are written one per turn, because
@@ -17,19 +16,22 @@ final class LogTruncator {
 
   private final NodeContext context;
   private final NodeStore store;
-  private final LongFunction<@Nullable Replica> findReplica;
+  private final LongConsumer checkpointGroup;
   private final LongLinkedOpenHashSet dueGroupIds = new LongLinkedOpenHashSet();
 
-  LogTruncator(NodeContext context, NodeStore store, LongFunction<@Nullable Replica> findReplica) {
+  LogTruncator(NodeContext context, NodeStore store, LongConsumer checkpointGroup) {
     this.context = context;
     this.store = store;
-    this.findReplica = findReplica;
+    this.checkpointGroup = checkpointGroup;
   }
 
   /** Deletes the WAL files that nothing needs, and schedules the checkpoints that are due. */
   void truncateLog() {
     boolean wasIdle = dueGroupIds.isEmpty();
-    store.truncateLog(context.tuning().minWalBytes(), dueGroupIds::add);
+    // On a full disk another checkpoint would only add to the backlog.
+    store.truncateLog(
+        store.getWal().isStalled() ? Long.MAX_VALUE : context.tuning().minWalBytes(),
+        dueGroupIds::add);
     if (wasIdle) {
       scheduleCheckpoint();
     }
@@ -42,10 +44,7 @@ final class LogTruncator {
   }
 
   private void writeCheckpoint() {
-    Replica replica = findReplica.apply(dueGroupIds.removeFirstLong());
-    if (replica != null) {
-      replica.checkpoint();
-    }
+    checkpointGroup.accept(dueGroupIds.removeFirstLong());
     scheduleCheckpoint();
   }
 }

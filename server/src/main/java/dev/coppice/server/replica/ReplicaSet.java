@@ -46,6 +46,8 @@ public final class ReplicaSet {
   private final Scrubber scrubber;
   private final LogTruncator truncator;
   private final WritePacer pacer;
+  private final WriteQueue writeQueue;
+  private final MemoryUsage memory;
   private final LogBackpressure backpressure;
   private final PeerContacts contacts;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
@@ -71,8 +73,15 @@ public final class ReplicaSet {
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES);
     contacts = new PeerContacts(context);
     scrubber = new Scrubber(this);
-    maintainer = new StoreMaintainer(context, scrubber);
-    truncator = new LogTruncator(context, store, replicas::get);
+    memory = new MemoryUsage(context.tuning().writeMemoryBytes());
+    maintainer = new StoreMaintainer(context, scrubber, memory);
+    writeQueue =
+        new WriteQueue(
+            context.scheduler(),
+            Math.max(1 << 20, context.tuning().writeMemoryBytes() / 64),
+            _ -> !memory.isFull(),
+            this::dispatchWrite);
+    truncator = new LogTruncator(context, store, this::checkpointGroup);
   }
 
   /** Sets the listener for changes that the planner should hear of at once. */
@@ -122,9 +131,22 @@ public final class ReplicaSet {
 
   public void handleLeaderRequest(long groupId, Request request) {
     if (request.getMessage() instanceof WriteRequest write) {
-      pacer.scheduleWrite(write, () -> dispatchLeaderRequest(groupId, request));
+      writeQueue.add(write, request);
+      pacer.scheduleWrite(write, writeQueue::startWrites);
     } else {
       dispatchLeaderRequest(groupId, request);
+    }
+  }
+
+  private void dispatchWrite(Request request) {
+    dispatchLeaderRequest(
+        Ids.getShardGroupId(((WriteRequest) request.getMessage()).shardIndex()), request);
+  }
+
+  private void checkpointGroup(long groupId) {
+    Replica replica = replicas.get(groupId);
+    if (replica != null) {
+      maintainer.checkpointUnlessOversized(replica);
     }
   }
 
@@ -137,7 +159,8 @@ public final class ReplicaSet {
         bootstrap(placement);
       }
       request.reply(createRedirect(groupId));
-    } else if (replica.getLeaderRole() != null && backpressure.shouldRefuse(request.getMessage())) {
+    } else if (replica.getLeaderRole() != null
+        && backpressure.shouldRefuse(request.getMessage(), memory.isBufferFull(replica))) {
       request.reply(backpressure.createError(groupId));
     } else {
       replica.handleLeaderRequest(request);
@@ -167,12 +190,15 @@ public final class ReplicaSet {
 
   public void deliver(RaftPacket packet) {
     if (Ids.getNodeId(packet.toMemberId()) != context.nodeId()
-        || (isStopping && packet.message() instanceof RaftMessage.TimeoutNow)
-        || backpressure.shouldDrop(packet.message())) {
+        || (isStopping && packet.message() instanceof RaftMessage.TimeoutNow)) {
+      return;
+    }
+    Replica replica = replicas.get(packet.groupId());
+    if (backpressure.shouldDrop(
+        packet.message(), replica != null && memory.isBufferFull(replica))) {
       return;
     }
     contacts.recordContact(Ids.getNodeId(packet.fromMemberId()));
-    Replica replica = replicas.get(packet.groupId());
     if (replica != null
         && !replica.isHalted()
         && replica.getRaft().getMemberId() < packet.toMemberId()) {
@@ -218,9 +244,8 @@ public final class ReplicaSet {
     }
     if (store.getWal().isStalled()) {
       transferAllLeaderships();
-    } else {
-      truncator.truncateLog();
     }
+    truncator.truncateLog();
   }
 
   /**
@@ -280,6 +305,7 @@ public final class ReplicaSet {
       replicas.remove(replica.getGroupId());
       store.removeReplica(replica.getGroupId(), replica.getRaft().getMemberId());
       replica.close();
+      memory.update(replica);
       context.counters().increment(Counter.REPLICAS_REMOVED);
       onStructureChanged();
     }

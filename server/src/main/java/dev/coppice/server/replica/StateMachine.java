@@ -23,6 +23,11 @@ public interface StateMachine {
     return false;
   }
 
+  /** Returns the heap that the vectors of incomplete writes take, apart from the stores. */
+  default long getIntentBytes() {
+    return 0;
+  }
+
   /** Releases the stores. */
   default void close() {
     getStores().forEach(PointStore::close);

@@ -31,6 +31,7 @@ final class StoreMaintainer {
 
   private final NodeContext context;
   private final Scrubber scrubber;
+  private final MemoryUsage memory;
 
   /**
    * The replicas that may need work, in the order of their turns, with the time of their last
@@ -46,7 +47,8 @@ final class StoreMaintainer {
   private long pausedUntilNanos;
   private boolean isPollScheduled;
 
-  StoreMaintainer(NodeContext context, Scrubber scrubber) {
+  StoreMaintainer(NodeContext context, Scrubber scrubber, MemoryUsage memory) {
+    this.memory = memory;
     this.scrubber = scrubber;
     this.context = context;
   }
@@ -54,7 +56,46 @@ final class StoreMaintainer {
   void recordWrite(Replica replica) {
     changedReplicas.add(replica);
     lastWriteNanos.put(replica, context.nanoTime());
+    memory.update(replica);
+    if (memory.isExhaustedBy(replica)) {
+      flushOnOwnerThread(replica);
+    }
+    startUrgentFlushes(replica);
     schedulePoll();
+  }
+
+  /**
+   * Backpressure cannot stop entries that are already in the log, as when a restart replays a
+   * gigabyte of them in one turn.
+   */
+  private void flushOnOwnerThread(Replica replica) {
+    for (PointStore store : replica.getMachine().getStores()) {
+      MaintenanceTask task = context.nanoTime() < pausedUntilNanos ? null : store.startFlush();
+      if (task != null) {
+        finishTask(replica, store, task, tryRun(task));
+      }
+    }
+  }
+
+  /** Flushes without codes, at normal priority and beside any merge, to bound the heap. */
+  private void startUrgentFlushes(Replica replica) {
+    for (PointStore store : replica.getMachine().getStores()) {
+      MaintenanceTask task =
+          memory.isFlushUrgent(store) && context.nanoTime() >= pausedUntilNanos
+              ? store.startFlush()
+              : null;
+      if (task != null) {
+        context
+            .workers()
+            .submit(
+                Workers.Lane.COPY,
+                () -> tryRun(task),
+                failure -> {
+                  finishTask(replica, store, task, failure);
+                  startTasks();
+                });
+      }
+    }
   }
 
   private void schedulePoll() {
@@ -74,9 +115,13 @@ final class StoreMaintainer {
   private void startTasks() {
     long nowNanos = context.nanoTime();
     int parallelism = context.workers().getParallelism(Workers.Lane.BACKGROUND);
+    if (memory.isAboveFlushThreshold()) {
+      memory.getReplicas().forEach(this::startUrgentFlushes);
+    }
     for (Replica replica : List.copyOf(lastWriteNanos.keySet())) {
+      startUrgentFlushes(replica);
       if (runningCount >= parallelism || nowNanos < pausedUntilNanos) {
-        break;
+        continue;
       }
       long writeNanos = requireNonNull(lastWriteNanos.get(replica));
       boolean isIdle = nowNanos - writeNanos > IDLE_NANOS;
@@ -95,6 +140,7 @@ final class StoreMaintainer {
           runTask(replica, store, task, writeNanos);
         }
       }
+      memory.update(replica);
       if (!isIdle || isDeferring) {
         lastWriteNanos.put(replica, writeNanos);
       }
@@ -108,27 +154,36 @@ final class StoreMaintainer {
         .workers()
         .submit(
             Workers.Lane.BACKGROUND,
-            () -> {
-              try {
-                task.run();
-                return Optional.<RuntimeException>empty();
-              } catch (UncheckedIOException | CorruptSegmentException e) {
-                return Optional.of(e);
-              }
-            },
+            () -> tryRun(task),
             failure -> {
               runningCount--;
-              store.finishMaintenance(task);
-              failure.ifPresentOrElse(
-                  cause -> handleFailure(replica, cause),
-                  () -> {
-                    context.counters().increment(Counter.MAINTENANCE_TASKS);
-                    scheduleCheckpoint(replica);
-                  });
-              changedReplicas.add(replica);
               lastWriteNanos.putIfAbsent(replica, writeNanos);
+              finishTask(replica, store, task, failure);
               startTasks();
             });
+  }
+
+  private static Optional<RuntimeException> tryRun(MaintenanceTask task) {
+    try {
+      task.run();
+      return Optional.empty();
+    } catch (UncheckedIOException | CorruptSegmentException e) {
+      return Optional.of(e);
+    }
+  }
+
+  private void finishTask(
+      Replica replica, PointStore store, MaintenanceTask task, Optional<RuntimeException> failure) {
+    store.finishMaintenance(task);
+    failure.ifPresentOrElse(
+        cause -> handleFailure(replica, cause),
+        () -> {
+          context.counters().increment(Counter.MAINTENANCE_TASKS);
+          scheduleCheckpoint(replica);
+        });
+    memory.update(replica);
+    changedReplicas.add(replica);
+    lastWriteNanos.putIfAbsent(replica, context.nanoTime());
   }
 
   private void handleFailure(Replica replica, RuntimeException cause) {
@@ -144,7 +199,9 @@ final class StoreMaintainer {
     }
   }
 
-  /** A checkpoint frees the files that a merge replaced, and spares a restart the replay. */
+  /**
+   * A checkpoint frees the files that a merge replaced, and shortens the replay after a restart.
+   */
   private void scheduleCheckpoint(Replica replica) {
     if (checkpointsDue.add(replica)) {
       context
@@ -153,10 +210,15 @@ final class StoreMaintainer {
               CHECKPOINT_DELAY_NANOS,
               () -> {
                 checkpointsDue.remove(replica);
-                if (!replica.isClosed()) {
-                  replica.checkpoint();
-                }
+                checkpointUnlessOversized(replica);
               });
+    }
+  }
+
+  /** Checkpoints {@code replica}, or leaves that to the end of the flush that it needs first. */
+  void checkpointUnlessOversized(Replica replica) {
+    if (!replica.isClosed() && !memory.hasOversizedBuffer(replica)) {
+      replica.checkpoint();
     }
   }
 }

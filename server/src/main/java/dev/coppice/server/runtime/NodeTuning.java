@@ -13,6 +13,8 @@ import dev.coppice.raft.RaftOptions;
  * @param raft the options of cells; other groups differ only in having no leases
  * @param minWalBytes the WAL size above which old checkpoints are rewritten
  * @param chunkBytes the size of one message of a snapshot, a handoff or a batch of writes
+ * @param writeMemoryBytes the limit of each kind of heap that writes take on a node: buffered rows,
+ *     open intents and retained log entries
  */
 public record NodeTuning(
     RaftOptions raft,
@@ -20,7 +22,8 @@ public record NodeTuning(
     long walFileBytes,
     long minWalBytes,
     int chunkBytes,
-    long scrubIntervalNanos) {
+    long scrubIntervalNanos,
+    long writeMemoryBytes) {
   public static NodeTuning createDefault() {
     return new NodeTuning(
         RaftOptions.createDefault()
@@ -29,7 +32,8 @@ public record NodeTuning(
         32 << 20,
         96 << 20,
         512 << 10,
-        SECONDS.toNanos(30));
+        SECONDS.toNanos(30),
+        Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8));
   }
 
   /**
@@ -42,6 +46,7 @@ public record NodeTuning(
         256 << 10,
         1 << 20,
         16 << 10,
-        SECONDS.toNanos(1));
+        SECONDS.toNanos(1),
+        16 << 20);
   }
 }

@@ -67,6 +67,10 @@ public final class DiskSegmentStorage implements SegmentStorage {
     return fileSizes.keySet().stream().mapToLong(Long::longValue).toArray();
   }
 
+  public synchronized boolean contains(long fileId) {
+    return fileSizes.containsKey(fileId);
+  }
+
   /** Returns the size of the files that {@link #listFileIds} lists. */
   public synchronized long getTotalBytes() {
     return totalBytes;

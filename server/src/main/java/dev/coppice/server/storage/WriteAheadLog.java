@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
  * data.
  */
 public final class WriteAheadLog {
-  public static final int MAX_PAYLOAD_BYTES = 256 << 20;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
   private static final long LAZY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_LAZY_BYTES = 1 << 20;
@@ -239,10 +237,6 @@ public final class WriteAheadLog {
   }
 
   private void enqueue(byte[] payload) {
-    if (payload.length > MAX_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException(
-          "payload has %d bytes; the limit is %d".formatted(payload.length, MAX_PAYLOAD_BYTES));
-    }
     if (currentFile == null || currentFileBytes >= maxFileBytes) {
       startFile();
     } else if (queuedBatches.isEmpty()) {

@@ -86,7 +86,8 @@ public final class CellFixture implements Transport {
                 tuning.walFileBytes(),
                 tuning.minWalBytes(),
                 tuning.chunkBytes(),
-                tuning.scrubIntervalNanos()),
+                tuning.scrubIntervalNanos(),
+                tuning.writeMemoryBytes()),
             new Counters());
     donor = createCell(DONOR);
   }

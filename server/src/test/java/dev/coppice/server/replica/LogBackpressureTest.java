@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.RaftMessage;
+import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.HandoffInquiry;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.server.storage.WriteAheadLog;
 import java.util.List;
@@ -26,20 +28,30 @@ final class LogBackpressureTest {
     disk.setCapacityBytes(0);
     wal.append(new byte[100]);
     scheduler.advanceMillis(100);
-    assertThat(backpressure.shouldRefuse(new QuorumProbe(1))).isTrue();
-    assertThat(backpressure.shouldRefuse(new HandoffInquiry(1, 1))).isFalse();
-    assertThat(backpressure.shouldDrop(new RaftMessage.TimeoutNow(1))).isTrue();
-    assertThat(backpressure.shouldDrop(APPEND)).isFalse();
+    assertThat(backpressure.shouldRefuse(new QuorumProbe(1), false)).isTrue();
+    assertThat(backpressure.shouldRefuse(new HandoffInquiry(1, 1), false)).isFalse();
+    assertThat(backpressure.shouldDrop(new RaftMessage.TimeoutNow(1), false)).isTrue();
+    assertThat(backpressure.shouldDrop(APPEND, false)).isFalse();
 
     wal.append(new byte[1000]);
-    assertThat(backpressure.shouldDrop(APPEND)).isTrue();
-    assertThat(backpressure.shouldDrop(createAppend(List.of()))).isFalse();
+    assertThat(backpressure.shouldDrop(APPEND, false)).isTrue();
+    assertThat(backpressure.shouldDrop(createAppend(List.of()), false)).isFalse();
 
     disk.setCapacityBytes(Long.MAX_VALUE);
     scheduler.advanceMillis(2000);
     assertThat(wal.getDurableSequence()).isEqualTo(2);
-    assertThat(backpressure.shouldRefuse(new QuorumProbe(1))).isFalse();
-    assertThat(backpressure.shouldDrop(APPEND)).isFalse();
+    assertThat(backpressure.shouldRefuse(new QuorumProbe(1), false)).isFalse();
+    assertThat(backpressure.shouldDrop(APPEND, false)).isFalse();
+  }
+
+  @Test
+  void fullBufferStopsEntriesButNotProbes() {
+    var write = new CellWrite(1, List.of(), PointChanges.createMutable());
+    assertThat(backpressure.shouldRefuse(write, false)).isFalse();
+    assertThat(backpressure.shouldRefuse(write, true)).isTrue();
+    assertThat(backpressure.shouldRefuse(new QuorumProbe(1), true)).isFalse();
+    assertThat(backpressure.shouldDrop(APPEND, true)).isTrue();
+    assertThat(backpressure.shouldDrop(createAppend(List.of()), true)).isFalse();
   }
 
   private static RaftMessage createAppend(List<Entry> entries) {

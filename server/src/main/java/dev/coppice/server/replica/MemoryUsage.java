@@ -1,0 +1,87 @@
+package dev.coppice.server.replica;
+
+import dev.coppice.index.PointStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The heap that a node's state machines hold for recent writes, and its limits, which are fractions
+ * of {@code NodeTuning.writeMemoryBytes}. See journal/write-backpressure.md.
+ */
+final class MemoryUsage {
+  private static final int REPLICA_LIMIT_DIVISOR = 16;
+
+  private static final class Usage {
+    long bufferedBytes;
+    long intentBytes;
+  }
+
+  private final long limitBytes;
+  private final Map<Replica, Usage> usageByReplica = new LinkedHashMap<>();
+  private long totalBufferedBytes;
+  private long totalIntentBytes;
+
+  MemoryUsage(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Measures {@code replica} again. Call it whenever its state machine has changed or closed. */
+  void update(Replica replica) {
+    Usage usage = usageByReplica.computeIfAbsent(replica, _ -> new Usage());
+    totalBufferedBytes -= usage.bufferedBytes;
+    totalIntentBytes -= usage.intentBytes;
+    if (replica.isClosed()) {
+      usageByReplica.remove(replica);
+      return;
+    }
+    usage.bufferedBytes = 0;
+    for (PointStore store : replica.getMachine().getStores()) {
+      usage.bufferedBytes += store.getBufferedBytes();
+    }
+    usage.intentBytes = replica.getMachine().getIntentBytes();
+    totalBufferedBytes += usage.bufferedBytes;
+    totalIntentBytes += usage.intentBytes;
+  }
+
+  /**
+   * Returns whether {@code store} must be flushed without waiting for its maintenance. Flushes
+   * start at half of either limit, so that writes stop only if the disk is too slow.
+   */
+  boolean isFlushUrgent(PointStore store) {
+    long bufferedBytes = store.getBufferedBytes();
+    // While the total is above half of the limit, some replica has at least the mean.
+    return 2 * bufferedBytes > limitBytes / REPLICA_LIMIT_DIVISOR
+        || (isAboveFlushThreshold()
+            && 2 * bufferedBytes * usageByReplica.size() >= totalBufferedBytes);
+  }
+
+  boolean isAboveFlushThreshold() {
+    return 2 * totalBufferedBytes > limitBytes;
+  }
+
+  List<Replica> getReplicas() {
+    return List.copyOf(usageByReplica.keySet());
+  }
+
+  /** Returns whether {@code replica} has grown although the node is far beyond its limit. */
+  boolean isExhaustedBy(Replica replica) {
+    return totalBufferedBytes > limitBytes && hasOversizedBuffer(replica);
+  }
+
+  /** Returns whether {@code replica} must take no more entries until a flush has ended. */
+  boolean isBufferFull(Replica replica) {
+    return totalBufferedBytes > limitBytes || hasOversizedBuffer(replica);
+  }
+
+  /** Returns whether {@code replica} alone has too many buffered rows for a checkpoint. */
+  boolean hasOversizedBuffer(Replica replica) {
+    Usage usage = usageByReplica.get(replica);
+    return usage != null && usage.bufferedBytes > limitBytes / REPLICA_LIMIT_DIVISOR;
+  }
+
+  /** Returns whether the node must start no client write until flushes or open writes end. */
+  boolean isFull() {
+    return totalIntentBytes > limitBytes || totalBufferedBytes > limitBytes;
+  }
+}
