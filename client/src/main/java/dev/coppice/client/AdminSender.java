@@ -27,6 +27,7 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.protocol.status.RecoveryReport;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -83,6 +84,15 @@ final class AdminSender {
         createDeadline(),
         reply -> Replies.complete(future, reply, OkReply.class, _ -> null));
     return future;
+  }
+
+  /** A node that has just answered coordinates, because the map may still name lost ones. */
+  CompletableFuture<RecoveryReport> recover(
+      RecoveryOptions options, Consumer<RecoveryReport> onProgress) {
+    var coordinator = new CompletableFuture<String>();
+    findReadyNode(createDeadline(), coordinator);
+    return coordinator.thenCompose(
+        address -> new RecoveryPoller(rpc, address, timeoutNanos, onProgress).start(options));
   }
 
   /** Brings the cached map up to date with some node. */
@@ -156,6 +166,22 @@ final class AdminSender {
                 MILLISECONDS.toNanos(50), () -> callAnyNode(request, deadlineNanos, onReply));
           } else {
             onReply.accept(reply);
+          }
+        });
+  }
+
+  private void findReadyNode(long deadlineNanos, CompletableFuture<String> future) {
+    String address = synchronizer.chooseAnyAddress();
+    rpc.call(
+        address,
+        new StatsRequest(),
+        timeoutNanos,
+        reply -> {
+          if (reply instanceof StatsReply || rpc.getScheduler().nanoTime() >= deadlineNanos) {
+            Replies.complete(future, reply, StatsReply.class, _ -> address);
+          } else {
+            rpc.getScheduler()
+                .schedule(MILLISECONDS.toNanos(50), () -> findReadyNode(deadlineNanos, future));
           }
         });
   }

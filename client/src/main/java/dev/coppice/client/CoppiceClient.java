@@ -10,6 +10,7 @@ import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.protocol.status.RecoveryReport;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -239,6 +240,16 @@ public final class CoppiceClient implements AutoCloseable {
   public void setDraining(String address, boolean isDraining) {
     this.<@Nullable Void>callBlocking(
         () -> submitAdmin(admin -> admin.setDraining(address, isDraining)));
+  }
+
+  /**
+   * Plans, and unless {@code options} forbid it carries out, the recovery of unavailable groups.
+   * Returns the final report, whose state may be {@code FAILED}.
+   *
+   * @param onProgress receives every report, on the I/O thread
+   */
+  public RecoveryReport recover(RecoveryOptions options, Consumer<RecoveryReport> onProgress) {
+    return callBlocking(() -> submitAdmin(admin -> admin.recover(options, onProgress)));
   }
 
   public ClientStats getStats() {

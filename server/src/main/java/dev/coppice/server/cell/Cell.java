@@ -146,6 +146,10 @@ public final class Cell implements StateMachine {
     return handoffs.getMovingPoints();
   }
 
+  public List<Watermark> getWatermarks() {
+    return watermarks.toList();
+  }
+
   public DepartureLog getDepartures() {
     return departures;
   }

@@ -8,6 +8,7 @@ import dev.coppice.index.Row;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
@@ -95,6 +96,11 @@ public final class IdShard implements StateMachine {
   @Override
   public Message apply(long index, byte[] command) {
     ShardBatch batch = ShardBatch.CODEC.decode(command);
+    Refill refill = batch.refill();
+    if (refill != null) {
+      lastVersion = Math.max(lastVersion, refill.maxVersion());
+      return ShardRecovery.applyRefill(refill.changes(), rows);
+    }
     sessions.advanceClock(batch.elapsedMillis());
     for (long version : batch.completedVersions()) {
       Intent intent = requireNonNull(openByVersion.remove(version));

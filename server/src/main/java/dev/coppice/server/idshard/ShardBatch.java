@@ -1,7 +1,9 @@
 package dev.coppice.server.idshard;
 
 import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.server.message.RecoveryCall.Refill;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one kind of entry in an ID shard's log. The leader has one in flight at a time and builds it
@@ -9,8 +11,17 @@ import java.util.List;
  *
  * @param elapsedMillis monotonic time since the leader's previous batch, which ages the sessions
  * @param completedVersions intents that the cells have applied; they close before any new one opens
+ * @param refill the only content of an entry of a recovery
  */
-record ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> admissions) {
+record ShardBatch(
+    long elapsedMillis,
+    long[] completedVersions,
+    List<Admission> admissions,
+    @Nullable Refill refill) {
+  ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> admissions) {
+    this(elapsedMillis, completedVersions, admissions, null);
+  }
+
   static final RecordCodec<ShardBatch> CODEC = RecordCodec.of(ShardBatch.class);
 
   /**

@@ -1,0 +1,10 @@
+package dev.coppice.client;
+
+/**
+ * What a recovery may do.
+ *
+ * @param isDryRun it only reports its plan
+ * @param trustsDisks no disk of a waiting group's present voters was restored from a copy
+ * @param acceptsDataLoss it may use replicas that lack acknowledged writes
+ */
+public record RecoveryOptions(boolean isDryRun, boolean trustsDisks, boolean acceptsDataLoss) {}

@@ -1,0 +1,75 @@
+package dev.coppice.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Starts a recovery on one node, and follows it to its end. */
+final class RecoveryPoller {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Rpc rpc;
+  private final String address;
+  private final long timeoutNanos;
+  private final Consumer<RecoveryReport> onProgress;
+  private final CompletableFuture<RecoveryReport> result = new CompletableFuture<>();
+  private long deadlineNanos;
+
+  /** {@code timeoutNanos} bounds the time without a reply of the node at {@code address}. */
+  RecoveryPoller(Rpc rpc, String address, long timeoutNanos, Consumer<RecoveryReport> onProgress) {
+    this.rpc = rpc;
+    this.address = address;
+    this.timeoutNanos = timeoutNanos;
+    this.onProgress = onProgress;
+    deadlineNanos = rpc.getScheduler().nanoTime() + timeoutNanos;
+  }
+
+  CompletableFuture<RecoveryReport> start(RecoveryOptions options) {
+    long runId = rpc.getScheduler().getRandom().nextLong();
+    send(
+        runId,
+        new RecoverRequest(
+            runId, options.isDryRun(), options.trustsDisks(), options.acceptsDataLoss()));
+    return result;
+  }
+
+  private void send(long runId, Message request) {
+    rpc.call(address, request, timeoutNanos, reply -> handleReply(runId, request, reply));
+  }
+
+  /** A poll starts no run, so a node that has restarted does not evict others unasked. */
+  private void handleReply(long runId, Message request, Message reply) {
+    Scheduler scheduler = rpc.getScheduler();
+    if (reply instanceof RecoverReply(RecoveryReport report)) {
+      onProgress.accept(report);
+      deadlineNanos = scheduler.nanoTime() + timeoutNanos;
+      if (report.state() == State.SUCCEEDED || report.state() == State.FAILED) {
+        result.complete(report);
+      } else {
+        scheduler.schedule(POLL_INTERVAL_NANOS, () -> send(runId, new RecoverPoll(runId)));
+      }
+    } else if (reply instanceof ErrorReply error) {
+      result.completeExceptionally(error.toException());
+    } else if (scheduler.nanoTime() < deadlineNanos) {
+      scheduler.schedule(POLL_INTERVAL_NANOS, () -> send(runId, request));
+    } else {
+      result.completeExceptionally(
+          new CoppiceException(
+              ErrorCode.UNAVAILABLE,
+              "the coordinating node %s does not answer; run the command again"
+                  .formatted(address)));
+    }
+  }
+}

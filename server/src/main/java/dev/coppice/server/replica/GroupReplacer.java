@@ -1,0 +1,89 @@
+package dev.coppice.server.replica;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.raft.Configuration;
+import dev.coppice.raft.Entry;
+import dev.coppice.raft.PersistentState;
+import dev.coppice.raft.RaftMessage;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a recovery does to the local replicas of lost groups. */
+public final class GroupReplacer {
+  private final ReplicaSet replicas;
+
+  public GroupReplacer(ReplicaSet replicas) {
+    this.replicas = replicas;
+  }
+
+  /** Returns the local replica, whether or not it can serve. */
+  public @Nullable Replica findReplica(long groupId) {
+    return replicas.getAll().stream()
+        .filter(replica -> replica.getGroupId() == groupId)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Returns the index of the last entry that the replica's state machine reflects. */
+  public static long getAppliedIndex(Replica replica) {
+    return replica.getRaft().getAppliedIndex();
+  }
+
+  /** Stops the local replica for good, and keeps its data. The next flush logs that. */
+  public void haltReplica(long groupId) {
+    Replica replica = findReplica(groupId);
+    if (replica != null) {
+      replica.updateRaft(
+          raft -> raft.step(raft.getMemberId(), new RaftMessage.HaltNotice(raft.getTerm())));
+    }
+  }
+
+  public void removeReplica(Replica replica) {
+    replicas.remove(replica);
+  }
+
+  /**
+   * Removes the local replica of an earlier Raft group with the id of {@code placement}, and starts
+   * that of the new group if this node is a voter. The new members have the placement's version as
+   * their incarnation, so no message of the earlier group addresses them.
+   *
+   * @param firstCommand unless empty, precedes the entries of the first leader
+   */
+  public void replaceReplica(Placement placement, byte[] firstCommand) {
+    long groupId = placement.groupId();
+    long memberId = Ids.createMemberId(replicas.context.nodeId(), placement.version());
+    Replica existing = findReplica(groupId);
+    if (existing != null) {
+      if (existing.getRaft().getMemberId() >= memberId) {
+        return;
+      }
+      replicas.remove(existing);
+    }
+    replicas.context.map().learn(List.of(placement));
+    if (placement.hasNode(replicas.context.nodeId())
+        && !replicas.store.isRemoved(groupId, memberId)) {
+      PersistentState state = createFirstState(placement, firstCommand);
+      Replica replica = replicas.startReplica(groupId, memberId, state, new byte[0], List.of());
+      replica.checkpoint();
+      replica.probeLeader();
+    }
+  }
+
+  private static PersistentState createFirstState(Placement placement, byte[] firstCommand) {
+    long[] voters =
+        Arrays.stream(placement.voterNodeIds())
+            .map(nodeId -> Ids.createMemberId(nodeId, placement.version()))
+            .toArray();
+    PersistentState state =
+        PersistentState.createBootstrap(
+            new Configuration(placement.version(), voters, new long[0]));
+    if (firstCommand.length == 0) {
+      return state;
+    }
+    Entry first = state.entries().getFirst();
+    var second = new Entry(first.term(), first.index() + 1, firstCommand, null);
+    return new PersistentState(state.hardState(), state.snapshot(), List.of(first, second));
+  }
+}
