@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import time
 from collections.abc import Sequence, Set
 from pathlib import Path
@@ -22,7 +23,9 @@ _MAX_K = 10_000
 _MAX_CONCURRENCY = 256
 _MAX_POINTS_PER_BATCH = 10_000
 _MAX_COMPONENTS_PER_BATCH = 1 << 20
-_MIN_DISCOVERY_INTERVAL_S = 30.0
+# The status grows with the cluster, and a small cluster can replace all its addresses sooner.
+_DISCOVERY_INTERVAL_PER_NODE_S = 0.25
+_MAX_DISCOVERY_INTERVAL_S = 30.0
 _DISCOVERY_TIMEOUT_S = 1.0
 
 
@@ -38,6 +41,8 @@ class Client:
         concurrency: How many requests one call has in flight.
         discover: Whether to also use the nodes that the cluster lists. Turn it off if they can
             only be reached through a proxy.
+        cluster_id: The only cluster to use, as `Client.cluster_id` gives it. The default is the
+            cluster of most `urls`.
 
     Raises:
         CoppiceError: No node answered within `timeout_s`, or the token was refused.
@@ -52,7 +57,10 @@ class Client:
         timeout_s: float = 30.0,
         concurrency: int = 4,
         discover: bool = True,
+        cluster_id: str | None = None,
     ) -> None:
+        if cluster_id is not None and not re.fullmatch("[0-9a-fA-F]{16}", cluster_id):
+            raise InvalidArgumentError(f"cluster_id={cluster_id!r} is not 16 hexadecimal digits")
         self._token = None if token is None else token.strip()
         if self._token is not None and not (self._token.isascii() and self._token.isprintable()):
             raise InvalidArgumentError("token has characters other than printable ASCII")
@@ -68,7 +76,9 @@ class Client:
         self._discover = discover
         self._discovered_urls: list[str] = []
         self._discovery_time = time.monotonic()
-        self._open_transport()
+        self._open_transport(cluster_id)
+        if cluster_id is None and len(self._seed_urls) > 1:
+            self._transport.choose_cluster()
         self._dimension: int = self.get_cluster()["settings"]["dimension"]
 
     def __enter__(self) -> "Client":
@@ -81,6 +91,11 @@ class Client:
     def dimension(self) -> int:
         """The number of components of every vector."""
         return self._dimension
+
+    @property
+    def cluster_id(self) -> str | None:
+        """The id of the cluster. The client rejects the nodes of any other."""
+        return self._transport.cluster_id
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -184,9 +199,9 @@ class Client:
     def _has_allowed_scheme(self, url: str) -> bool:
         return url.startswith("https://" if self._requires_tls else ("http://", "https://"))
 
-    def _open_transport(self) -> None:
+    def _open_transport(self, cluster_id: str | None) -> None:
         self._transport = Transport(
-            self._seed_urls, self._token, self._ca_certificate, self._timeout_s, self._concurrency
+            self._seed_urls, self._token, self._ca_certificate, self._timeout_s, self._concurrency, cluster_id
         )
         self._transport.set_discovered_urls(self._discovered_urls)
         self._writer = Writer(self._transport)
@@ -195,10 +210,11 @@ class Client:
     def _prepare_transport(self) -> Transport:
         if self._process_id != os.getpid():
             # With its parent's client ids, a child's writes would be discarded as duplicates.
-            self._open_transport()
+            self._open_transport(self.cluster_id)
+        interval_s = min(_MAX_DISCOVERY_INTERVAL_S, _DISCOVERY_INTERVAL_PER_NODE_S * max(1, len(self._discovered_urls)))
         if (
             self._discover
-            and time.monotonic() - self._discovery_time > _MIN_DISCOVERY_INTERVAL_S
+            and time.monotonic() - self._discovery_time > interval_s
             and self._transport.has_failure_since(self._discovery_time)
         ):
             self._discovery_time = time.monotonic()

@@ -1,18 +1,21 @@
 """HTTP requests with retries and failover between nodes."""
 
 import json
+import math
 import random
 import ssl
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http.client import BadStatusLine
 from typing import Any, TypeVar
 
 import urllib3
 
+from coppice._connections import create_pools, split_body
 from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
 
 T = TypeVar("T")
@@ -22,10 +25,12 @@ JSON_MEDIA_TYPE = "application/json"
 # A node answers within this time, even if its answer is an error.
 NODE_TIMEOUT_S = 10.0
 _RESPONSE_MARGIN_S = 2.0
-_CONNECT_TIMEOUT_S = 2.0
 _FIRST_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 1.0
 _NODE_PENALTY_S = 30.0
+_FOREIGN_NODE_PENALTY_S = 600.0
+_MAX_VOTING_SEED_COUNT = 5
+_CLUSTER_ID_HEADER = "Coppice-Cluster-Id"
 _BINARY_PROTOCOL_MAGIC = "CPPC"
 
 
@@ -37,12 +42,14 @@ class Failure:
         is_transient: Whether another attempt may succeed.
         is_unanswered: Whether the request may have reached a node whose answer did not arrive.
         fields: The `error` object of the response, if there is one.
+        is_foreign: Whether the node belongs to another cluster, or its certificate is not trusted.
     """
 
     error: CoppiceError
     is_transient: bool
     is_unanswered: bool
     fields: dict[str, Any]
+    is_foreign: bool = False
 
 
 class Transport:
@@ -59,19 +66,20 @@ class Transport:
         ca_certificate: str | None,
         timeout_s: float,
         concurrency: int,
+        cluster_id: str | None,
     ) -> None:
+        self.cluster_id = cluster_id
         self.concurrency = concurrency
         self._timeout_s = timeout_s
         self._seed_urls = list(seed_urls)
         self._urls = list(seed_urls)
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
-        self._pools = urllib3.PoolManager(
-            num_pools=4 * concurrency, maxsize=concurrency, retries=False, ca_certs=ca_certificate
-        )
+        self._pools = create_pools(concurrency, ca_certificate)
         # A generator of its own leaves the application's seeded one alone.
         self._random = random.Random()
         self._lock = threading.Lock()
         self._failure_times: dict[str, float] = {}
+        self._rejection_times: dict[str, float] = {}
         self._request_count = 0
 
     def close(self) -> None:
@@ -110,34 +118,70 @@ class Transport:
         raise failure.error
 
     def send(self, method: str, path: str, body: bytes, media_type: str, timeout_s: float) -> bytes | Failure:
-        """Makes one attempt on one node, and returns the body of a successful response."""
+        """Makes one attempt on one node of the cluster, and returns the body of a successful response."""
+        rejected_urls = set()
         url = self._select_url()
-        timeout = urllib3.Timeout(connect=_CONNECT_TIMEOUT_S, read=timeout_s + _RESPONSE_MARGIN_S)
+        while True:
+            reply = self._send_to_node(url, method, path, body, media_type, timeout_s)
+            if isinstance(reply, bytes) or not reply.is_foreign:
+                return reply
+            rejected_urls.add(url)
+            with self._lock:
+                self._rejection_times[url] = time.monotonic()
+                has_other_url = not rejected_urls.issuperset(self._urls)
+            url = self._select_url()
+            if url in rejected_urls:
+                return replace(reply, is_transient=reply.is_transient or has_other_url)
+
+    def choose_cluster(self) -> None:
+        """Binds the transport to the cluster of most seeds, since another may have reused an address."""
+        urls = self._seed_urls[:_MAX_VOTING_SEED_COUNT]
+        answers: dict[str, str] = {}
+        executor = ThreadPoolExecutor(len(urls), thread_name_prefix="coppice")
+        futures = {executor.submit(self._fetch_cluster_id, url): url for url in urls}
+        executor.shutdown(wait=False)
+        for future in as_completed(futures):
+            if cluster_id := future.result():
+                answers[futures[future]] = cluster_id
+                if 2 * list(answers.values()).count(cluster_id) > len(urls):
+                    break
+        for cluster_id, count in Counter(answers.values()).most_common(1):
+            if 2 * count <= len(answers):
+                raise InvalidArgumentError(f"the urls belong to different clusters: {answers}")
+            self.cluster_id = cluster_id
+
+    def _fetch_cluster_id(self, url: str) -> str | None:
+        try:
+            response = self._pools.request("GET", url + "/healthz", timeout=_RESPONSE_MARGIN_S, redirect=False)
+        except urllib3.exceptions.HTTPError:
+            return None
+        return response.headers.get(_CLUSTER_ID_HEADER)
+
+    def _send_to_node(
+        self, url: str, method: str, path: str, body: bytes, media_type: str, timeout_s: float
+    ) -> bytes | Failure:
+        headers = {
+            **self._headers,
+            "Content-Type": media_type,
+            "Content-Length": str(len(body)),
+            "Coppice-Time": str(time.time_ns() // 1_000_000),
+        }
+        if self.cluster_id is not None:
+            headers[_CLUSTER_ID_HEADER] = self.cluster_id
         try:
             response = self._pools.request(
                 method,
                 url + path,
-                body=body,
-                headers={**self._headers, "Content-Type": media_type},
-                timeout=timeout,
+                body=split_body(body),
+                headers=headers,
+                timeout=timeout_s + _RESPONSE_MARGIN_S,
                 redirect=False,
             )
         except urllib3.exceptions.HTTPError as cause:
             self._record_failure(url)
-            if any(_is_binary_protocol_reply(argument) for argument in cause.args):
-                message = f"url={url} is the port of the binary protocol; HTTP is on the next port by default"
-                return Failure(InvalidArgumentError(message), is_transient=False, is_unanswered=False, fields={})
-            # The subclass NewConnectionError covers refused connections and unknown hosts.
-            is_unsent = isinstance(cause, urllib3.exceptions.ConnectTimeoutError)
-            error = CoppiceError(f"no response from {url}: {cause}", "UNAVAILABLE")
-            is_untrusted = any(isinstance(argument, ssl.SSLCertVerificationError) for argument in cause.args)
-            return Failure(
-                error,
-                is_transient=not is_untrusted,
-                is_unanswered=not (is_unsent or is_untrusted),
-                fields={},
-            )
+            return _describe_exception(url, cause)
         if response.status == 200:
+            self.cluster_id = self.cluster_id or response.headers.get(_CLUSTER_ID_HEADER)
             return response.data
         failure = _parse_failure(url, response)
         if failure.is_transient:
@@ -161,10 +205,13 @@ class Transport:
 
     def _select_url(self) -> str:
         with self._lock:
-            penalty_start = time.monotonic() - _NODE_PENALTY_S
+            now = time.monotonic()
             healthy_urls = []
             for url in self._urls:
-                if self._failure_times.get(url, penalty_start) <= penalty_start:
+                if (
+                    now - self._failure_times.get(url, -math.inf) >= _NODE_PENALTY_S
+                    and now - self._rejection_times.get(url, -math.inf) >= _FOREIGN_NODE_PENALTY_S
+                ):
                     healthy_urls.append(url)
                     if len(healthy_urls) == self.concurrency:
                         break
@@ -176,6 +223,18 @@ class Transport:
     def _record_failure(self, url: str) -> None:
         with self._lock:
             self._failure_times[url] = time.monotonic()
+
+
+def _describe_exception(url: str, cause: urllib3.exceptions.HTTPError) -> Failure:
+    if any(_is_binary_protocol_reply(argument) for argument in cause.args):
+        message = f"url={url} is the port of the binary protocol; HTTP is on the next port by default"
+        return Failure(InvalidArgumentError(message), is_transient=False, is_unanswered=False, fields={})
+    error = CoppiceError(f"no response from {url}: {cause}", "UNAVAILABLE")
+    if any(isinstance(argument, ssl.SSLCertVerificationError) for argument in cause.args):
+        return Failure(error, is_transient=False, is_unanswered=False, fields={}, is_foreign=True)
+    # The subclass NewConnectionError covers refused connections and unknown hosts.
+    is_unsent = isinstance(cause, urllib3.exceptions.ConnectTimeoutError)
+    return Failure(error, is_transient=True, is_unanswered=not is_unsent, fields={})
 
 
 def _is_binary_protocol_reply(cause: object) -> bool:
@@ -190,5 +249,9 @@ def _parse_failure(url: str, response: urllib3.BaseHTTPResponse) -> Failure:
         # A proxy has answered, so the node's own answer is unknown.
         error = CoppiceError(f"{url} returned status={response.status} without a Coppice error", "UNAVAILABLE")
         return Failure(error, is_transient=response.status >= 500, is_unanswered=True, fields={})
+    if error.code == "WRONG_CLUSTER":
+        # The node may also be one that has not joined its cluster yet.
+        error = CoppiceError(f"{url}: {error.message}", "UNAVAILABLE")
+        return Failure(error, is_transient=True, is_unanswered=False, fields={}, is_foreign=True)
     is_transient = error.code in TRANSIENT_CODES or "Retry-After" in response.headers
     return Failure(error, is_transient, is_unanswered=False, fields=fields)

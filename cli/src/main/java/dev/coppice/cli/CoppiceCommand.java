@@ -1,5 +1,6 @@
 package dev.coppice.cli;
 
+import java.security.Security;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -52,6 +53,9 @@ public final class CoppiceCommand {
   private CoppiceCommand() {}
 
   public static void main(String[] arguments) {
+    // By default the JVM would keep connecting to a name's former IP address for 30 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     System.exit(createCommandLine().execute(arguments));
   }
 

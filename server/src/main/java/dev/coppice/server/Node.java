@@ -3,29 +3,36 @@ package dev.coppice.server;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.SegmentCatalog;
-import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.StatsRequest;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.PauseDetector;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.membership.ClusterJoiner;
+import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.membership.NodeConflictException;
 import dev.coppice.server.membership.RollbackDetector;
+import dev.coppice.server.message.NodeMessage.Announcement;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
 import dev.coppice.server.message.NodeMessage.WitnessReport;
@@ -50,18 +57,19 @@ import org.slf4j.LoggerFactory;
 public final class Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
-  /** Exists on a disk whose earlier contents were set aside. Such a node never founds a cluster. */
-  private static final String REJOIN_MARKER = "rejoin";
-
   private final NodeConfig config;
   private final Workers workers;
   private final Rpc rpc;
+  private final Disk disk;
   private final NodeStore store;
   private final NodeRecord self;
   private final Runnable onRollback;
   private @Nullable NodeContext context;
   private @Nullable RollbackDetector rollbackDetector;
   private volatile @Nullable NodeServices services;
+  private @Nullable ClusterJoiner joiner;
+  private @Nullable NodeAnnouncer announcer;
+  private volatile long clusterId;
   private boolean isIdentityDurable;
 
   /**
@@ -80,27 +88,44 @@ public final class Node {
       Runnable onRollback) {
     this.config = config;
     this.workers = workers;
+    this.disk = disk;
     this.onRollback = onRollback;
     store = new NodeStore(disk, scheduler, workers, config.tuning());
     rpc = new Rpc(scheduler, transport, config.address());
     self =
         new NodeRecord(
-            store.getNodeId(), 1, config.address(), config.httpUrl(), config.zone(), NodeState.UP);
+            store.getNodeId(),
+            1,
+            config.address(),
+            config.httpUrl(),
+            config.zone(),
+            NodeState.UP,
+            config.machineId(),
+            FeatureLevel.CURRENT);
     rpc.setRequestHandler(this::handleRequest);
-    ClusterSettings foundingSettings =
-        disk.list().contains(REJOIN_MARKER) ? null : config.settings();
-    store.whenAllDurable(() -> scheduler.defer(() -> join(foundingSettings)));
+    ClusterMap storedMap = store.getMap();
+    clusterId = storedMap == null ? 0 : storedMap.getClusterId();
+    store.whenAllDurable(() -> scheduler.defer(this::join));
   }
 
   /** Sets the disk's contents aside, so that the node rejoins with a new identity. */
   public static void resetDisk(Disk disk) {
     disk.quarantine();
-    disk.create(REJOIN_MARKER).close();
+    disk.create(ClusterJoiner.REJOIN_MARKER).close();
     disk.syncDirectory();
   }
 
   public boolean isReady() {
     return services != null;
+  }
+
+  /** Returns the id of the node's cluster, or 0 if it has none yet. Thread-safe. */
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  PauseDetector getPauseDetector() {
+    return rpc.getPauseDetector();
   }
 
   /** Returns the counters of a node that is ready. */
@@ -126,23 +151,39 @@ public final class Node {
     return services == null || services.replicas.handOverLeadership();
   }
 
-  private void join(@Nullable ClusterSettings foundingSettings) {
+  private void join() {
     isIdentityDurable = true;
     ClusterMap recoveredMap = store.getMap();
     if (recoveredMap != null) {
+      checkFeatureLevel(recoveredMap);
       recover(recoveredMap);
       return;
     }
     Consumer<ClusterMap> onJoined =
         map -> {
+          checkFeatureLevel(map);
           store.setMap(map);
           store.whenAllDurable(() -> rpc.getScheduler().defer(() -> recover(map)));
         };
-    new ClusterJoiner(rpc, self, config.seeds(), foundingSettings, onJoined).start();
+    joiner = new ClusterJoiner(rpc, disk, self, config.seeds(), config.settings(), onJoined);
+    joiner.start();
+  }
+
+  private static void checkFeatureLevel(ClusterMap map) {
+    int clusterLevel = FeatureLevel.getClusterLevel(map.getNodes());
+    if (clusterLevel > FeatureLevel.CURRENT) {
+      throw new NodeConflictException(
+          "the cluster uses featureLevel=%d, but this release supports only %d; upgrade this node"
+              .formatted(clusterLevel, FeatureLevel.CURRENT));
+    }
   }
 
   private void recover(ClusterMap map) {
-    LOGGER.info("The cluster's settings are {}", map.getSettings());
+    clusterId = map.getClusterId();
+    if (disk.list().contains(ClusterJoiner.FOUNDING_MARKER)) {
+      disk.delete(ClusterJoiner.FOUNDING_MARKER);
+    }
+    LOGGER.info("The cluster has id {} and {}", Ids.formatClusterId(clusterId), map.getSettings());
     if (map.getSettings().isLeaseEnabled() && !config.settings().isLeaseEnabled()) {
       LOGGER.warn("--no-leases has no effect, because the cluster was created with leases");
     }
@@ -172,9 +213,12 @@ public final class Node {
           // The rollback check may have learned that a recovered replica is no longer a member.
           newServices.replicas.tick();
         };
-    detector.checkDisk(
-        checkpoints.stream().mapToLong(ReplicaCheckpoint::groupId).toArray(),
-        () -> newServices.replicas.recover(checkpoints, serve));
+    announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
+    announcer.start(
+        () ->
+            detector.checkDisk(
+                checkpoints.stream().mapToLong(ReplicaCheckpoint::groupId).toArray(),
+                () -> newServices.replicas.recover(checkpoints, serve)));
   }
 
   private void handleRequest(Request request) {
@@ -193,6 +237,12 @@ public final class Node {
       // cluster.
       case JoinRequest _ when isIdentityDurable ->
           request.reply(new JoinReply(self, context == null ? null : context.map().createDelta(0)));
+      case Announcement announcement when announcer != null -> announcer.learn(announcement);
+      case Announcement announcement when joiner != null -> joiner.recordAnnouncement(announcement);
+      // A sender that still waits repeats the write. One that has timed out may have a later write
+      // acknowledged already.
+      case WriteRequest _, RelayedWrite _ when getPauseDetector().mayHaveDelayedInput() ->
+          request.reply(new RedirectReply(0, null));
       case WitnessRequest witness -> RollbackDetector.answerRequest(store, witness, request::reply);
       case WitnessReport report when rollbackDetector != null ->
           rollbackDetector.checkReport(report);

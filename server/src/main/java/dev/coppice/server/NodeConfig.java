@@ -20,4 +20,18 @@ public record NodeConfig(
     ClusterSettings settings,
     NodeTuning tuning,
     PlannerOptions plannerOptions,
-    double cpuCapacity) {}
+    double cpuCapacity,
+    String machineId) {
+  /** Creates the configuration of a node whose machine is unknown. */
+  public NodeConfig(
+      String address,
+      String httpUrl,
+      String zone,
+      List<String> seeds,
+      ClusterSettings settings,
+      NodeTuning tuning,
+      PlannerOptions plannerOptions,
+      double cpuCapacity) {
+    this(address, httpUrl, zone, seeds, settings, tuning, plannerOptions, cpuCapacity, "");
+  }
+}

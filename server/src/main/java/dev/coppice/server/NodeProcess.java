@@ -18,9 +18,13 @@ import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.http.HttpServer;
 import dev.coppice.server.http.NodeAccess;
+import dev.coppice.server.membership.AddressProbe;
+import dev.coppice.server.membership.ClusterJoiner;
+import dev.coppice.server.membership.NodeConflictException;
 import dev.coppice.server.message.NodeMessage;
 import dev.coppice.server.runtime.HeapTrimmer;
 import dev.coppice.server.runtime.Linux;
+import dev.coppice.server.runtime.MachineId;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.runtime.ThreadWorkers;
 import dev.coppice.server.runtime.Workers;
@@ -33,6 +37,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,6 +85,11 @@ public final class NodeProcess implements AutoCloseable {
     return new NodeProcess(options);
   }
 
+  /** Lets the node of {@code dataDirectory} found a cluster, if it is the first of empty seeds. */
+  public static void permitFounding(Path dataDirectory) {
+    FileDisk.createMarker(dataDirectory, ClusterJoiner.FOUNDING_MARKER);
+  }
+
   public void awaitTermination() {
     termination.join();
   }
@@ -109,6 +119,9 @@ public final class NodeProcess implements AutoCloseable {
         new NettyTransport(
             loop, MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class)), security);
     try {
+      if (!options.advertiseAddress().equals(options.listenAddress())) {
+        AddressProbe.checkAddressIsFree(loop, transport, options.advertiseAddress());
+      }
       transport.listen(options.listenAddress());
       return new Run(
           loop, workers, transport, loop.call(() -> createNode(loop, transport, workers)));
@@ -136,7 +149,8 @@ public final class NodeProcess implements AutoCloseable {
             options.settings(),
             options.isChurnEnabled() ? NodeTuning.createAccelerated() : NodeTuning.createDefault(),
             plannerOptions,
-            options.cpuCapacity());
+            options.cpuCapacity(),
+            MachineId.read());
     Runnable onRollback =
         () -> {
           LOGGER.error(
@@ -174,6 +188,10 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private static void halt(Throwable failure) {
+    if (failure instanceof NodeConflictException) {
+      LOGGER.error("The node stops: {}", failure.getMessage());
+      Runtime.getRuntime().halt(2);
+    }
     LOGGER.error("The node stops after a fatal error", failure);
     Runtime.getRuntime().halt(1);
   }
@@ -182,6 +200,21 @@ public final class NodeProcess implements AutoCloseable {
     @Override
     public boolean isReady() {
       return run.node().isReady();
+    }
+
+    @Override
+    public long getClusterId() {
+      return run.node().getClusterId();
+    }
+
+    @Override
+    public boolean mayHaveDelayedInput() {
+      return run.node().getPauseDetector().mayHaveDelayedInput();
+    }
+
+    @Override
+    public void recordSendTime(Object origin, long sendMillis) {
+      run.node().getPauseDetector().recordSendTime(origin, sendMillis);
     }
 
     @Override
@@ -197,8 +230,12 @@ public final class NodeProcess implements AutoCloseable {
 
     @Override
     public ClientOptions getClientOptions() {
-      return new ClientOptions(
-          List.of(options.advertiseAddress()), ClientOptions.DEFAULT_TIMEOUT, security);
+      // The node's own name may still resolve to its former IP address.
+      List<String> seeds =
+          Stream.concat(Stream.of(options.advertiseAddress()), options.seeds().stream())
+              .distinct()
+              .toList();
+      return new ClientOptions(seeds, ClientOptions.DEFAULT_TIMEOUT, security, getClusterId());
     }
   }
 }

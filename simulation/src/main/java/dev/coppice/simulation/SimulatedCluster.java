@@ -3,6 +3,7 @@ package dev.coppice.simulation;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.NodeConfig;
+import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,8 @@ final class SimulatedCluster {
     while (machines.size() < environment.parameters().nodeCount()) {
       addMachine();
     }
+    machines.getFirst().getDisk().create(ClusterJoiner.FOUNDING_MARKER).close();
+    machines.getFirst().getDisk().syncDirectory();
   }
 
   SimulatedMachine addMachine() {

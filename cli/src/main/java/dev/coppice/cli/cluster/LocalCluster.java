@@ -10,6 +10,7 @@ import dev.coppice.client.ClientOptions;
 import dev.coppice.protocol.net.CredentialFiles;
 import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.protocol.runtime.Role;
+import dev.coppice.server.NodeProcess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -166,6 +167,9 @@ public final class LocalCluster implements Closeable {
     List<LocalNode> stoppedNodes = candidates.stream().filter(node -> !node.isRunning()).toList();
     for (LocalNode node : stoppedNodes) {
       node.checkPortsAreFree();
+    }
+    if (nodes.stream().noneMatch(node -> Files.exists(node.getDataDirectory()))) {
+      NodeProcess.permitFounding(nodes.getFirst().getDataDirectory());
     }
     for (LocalNode node : stoppedNodes) {
       node.spawn();

@@ -7,6 +7,6 @@ public enum NodeState {
   DOWN,
   /** The node serves while its replicas move away. */
   DRAINING,
-  /** Another node id has taken over the address, so this node never returns. */
+  /** The node is not expected to return: it was drained, or a new node has its address. */
   REPLACED
 }

@@ -205,6 +205,11 @@ public final class ClusterMap {
     return current == null || getFactVersion(fact) > getFactVersion(current);
   }
 
+  /** Returns whether the directory has published the record that the map holds for this key. */
+  public boolean isPublished(Fact fact) {
+    return publishedVersions.getOrDefault(getKey(fact), UNPUBLISHED) > UNPUBLISHED;
+  }
+
   public List<Fact> getUnpublishedFacts() {
     return createDelta(Long.MAX_VALUE).facts();
   }

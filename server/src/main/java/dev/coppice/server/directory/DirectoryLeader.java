@@ -112,7 +112,8 @@ public final class DirectoryLeader implements LeaderRole {
     long nodeId = report.node().nodeId();
     for (Fact fact : report.facts()) {
       if (fact instanceof NodeRecord node) {
-        if (!nodes.containsKey(node.nodeId()) || node.isEvicted()) {
+        NodeRecord known = nodes.get(node.nodeId());
+        if (known == null || node.version() > known.version()) {
           updateNode(node);
         }
       } else if (directory.map.isNewer(fact)) {
@@ -143,30 +144,37 @@ public final class DirectoryLeader implements LeaderRole {
     if (known != null && known.isEvicted()) {
       return;
     }
-    long version = known == null ? 0 : known.version();
-    var current =
-        new NodeRecord(
-            reported.nodeId(),
-            version,
-            reported.address(),
-            reported.httpUrl(),
-            reported.zone(),
-            state);
-    if (current.equals(known)) {
-      return;
+    if (known == null || known.state() == NodeState.REPLACED) {
+      admit(known == null ? reported.withVersion(1, state) : known.withState(state));
+    } else if (known.state() != state) {
+      updateNode(known.withState(state));
     }
-    for (NodeRecord other : List.copyOf(nodes.values())) {
-      if (other.nodeId() != reported.nodeId()
-          && other.address().equals(reported.address())
-          && other.state() != NodeState.REPLACED) {
-        // A delayed report must not displace the node that now reports from this address.
-        if (other.state() != NodeState.DOWN) {
-          return;
-        }
-        updateNode(other.withState(NodeState.REPLACED));
-      }
+  }
+
+  /** Lists a new node, which replaces any other at its address. */
+  private void admit(NodeRecord node) {
+    List<NodeRecord> predecessors = findNodes(node.address());
+    // A delayed report must not displace the node that now reports from this address.
+    if (predecessors.stream().allMatch(other -> other.state() == NodeState.DOWN)) {
+      predecessors.forEach(other -> updateNode(other.withState(NodeState.REPLACED)));
+      updateNode(node);
     }
-    updateNode(current.withState(state));
+  }
+
+  /** Returns the nodes at {@code address}: several if one has moved to that of a stopped node. */
+  private List<NodeRecord> findNodes(String address) {
+    return nodes.values().stream()
+        .filter(node -> node.address().equals(address) && node.state() != NodeState.REPLACED)
+        .sorted(Comparator.comparing(node -> node.state() == NodeState.DOWN))
+        .toList();
+  }
+
+  /** Returns whether a node that is down has no replica, and is drained or has lost its address. */
+  private boolean isRemoved(NodeRecord node) {
+    return (drainingNodeIds.contains(node.nodeId())
+            || findNodes(node.address()).getFirst().state() != NodeState.DOWN)
+        && directory.map.getActivePlacements().stream()
+            .noneMatch(placement -> placement.hasNode(node.nodeId()));
   }
 
   private void updateNode(NodeRecord node) {
@@ -194,12 +202,7 @@ public final class DirectoryLeader implements LeaderRole {
   }
 
   private void drain(DrainRequest drain, Request request) {
-    Optional<NodeRecord> node =
-        nodes.values().stream()
-            .filter(
-                known ->
-                    known.address().equals(drain.address()) && known.state() != NodeState.REPLACED)
-            .findFirst();
+    Optional<NodeRecord> node = findNodes(drain.address()).stream().findFirst();
     if (node.isEmpty()) {
       request.replyError(ErrorCode.NOT_FOUND, "no node has address=" + drain.address());
       return;
@@ -226,6 +229,8 @@ public final class DirectoryLeader implements LeaderRole {
       boolean isLive = node.state() == NodeState.UP || node.state() == NodeState.DRAINING;
       if (isLive && failureDetector.isSilent(node.nodeId())) {
         updateNode(node.withState(NodeState.DOWN));
+      } else if (node.state() == NodeState.DOWN && isRemoved(node)) {
+        updateNode(node.withState(NodeState.REPLACED));
       }
     }
     if (directory.map.getVersion() > 0) {

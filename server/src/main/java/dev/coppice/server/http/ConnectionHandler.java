@@ -3,11 +3,13 @@ package dev.coppice.server.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.MemoryBudget;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -24,9 +26,12 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +46,11 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   /** The user event that closes the connection once its current request is answered. */
   static final Object SHUTDOWN_EVENT = new Object();
 
+  /** The sender's wall-clock time, in milliseconds since the epoch. */
+  private static final String SEND_TIME_HEADER = "Coppice-Time";
+
+  private static final Pattern SEND_TIME = Pattern.compile("[0-9]{1,15}");
+  private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?#]*)/?(.*)");
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
 
   private enum State {
@@ -57,6 +67,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     CLOSED
   }
 
+  private final NodeAccess node;
   private final RequestFilter filter;
   private final Endpoints endpoints;
   private final MemoryBudget budget;
@@ -64,7 +75,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private final HttpLimits limits;
   private final ArrayDeque<HttpObject> queuedMessages = new ArrayDeque<>();
 
-  private State state = State.IDLE;
+  private volatile State state = State.IDLE;
+  private volatile long stateStartNanos = System.nanoTime();
   private long deadlineNanos;
   private long bodyDeadlineNanos;
   private @Nullable Future<?> deadlineTimer;
@@ -72,18 +84,26 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private @Nullable Route route;
   private @Nullable Request request;
   private boolean isShuttingDown;
+  private boolean isInputClosed;
 
   ConnectionHandler(
+      NodeAccess node,
       RequestFilter filter,
       Endpoints endpoints,
       MemoryBudget budget,
       Metrics metrics,
       HttpLimits limits) {
+    this.node = node;
     this.filter = filter;
     this.endpoints = endpoints;
     this.budget = budget;
     this.metrics = metrics;
     this.limits = limits;
+  }
+
+  /** Returns how long the connection has had no request, or -1 if it has one. Thread-safe. */
+  long getIdleNanos(long nowNanos) {
+    return state == State.IDLE ? Math.max(0, nowNanos - stateStartNanos) : -1;
   }
 
   /** Returns the handler that precedes the HTTP decoder and reports the start of a request. */
@@ -124,6 +144,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       if (state == State.IDLE || state == State.DISCARDING) {
         close(context);
       }
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      isInputClosed = true;
+      handleQueuedMessages(context);
     }
   }
 
@@ -161,6 +184,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       }
     }
     context.channel().config().setAutoRead(queuedMessages.isEmpty());
+    // After a half-close, the requests that arrived completely are still answered.
+    if (isInputClosed && state != State.PROCESSING && state != State.WRITING) {
+      close(context);
+    }
   }
 
   private void handleMessage(ChannelHandlerContext context, HttpObject message) {
@@ -182,6 +209,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private void admitRequest(ChannelHandlerContext context, HttpRequest newHead) {
     head = newHead;
+    convertToOriginForm(newHead);
     String path = new QueryStringDecoder(newHead.uri()).rawPath();
     route = Route.findRoute(path);
     Response refusal = filter.findRefusal(newHead, path, route);
@@ -193,6 +221,13 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
         sendResponse(context, refusal);
       }
       return;
+    }
+    String sendTime = newHead.headers().get(SEND_TIME_HEADER);
+    if (sendTime != null
+        && requireNonNull(route).getRequiredRole() != null
+        && SEND_TIME.matcher(sendTime).matches()
+        && context.channel().remoteAddress() instanceof InetSocketAddress sender) {
+      node.recordSendTime(sender.getAddress(), Long.parseLong(sendTime));
     }
     request =
         new Request(
@@ -207,6 +242,16 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       var _ =
           context.writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  /** The authority of an absolute-form target replaces the Host header (RFC 9112, 3.2.2). */
+  private static void convertToOriginForm(HttpRequest request) {
+    if (!request.uri().startsWith("/")) {
+      Matcher target = ABSOLUTE_TARGET.matcher(request.uri());
+      if (target.matches()) {
+        request.setUri("/" + target.group(2)).headers().set(HttpHeaderNames.HOST, target.group(1));
+      }
     }
   }
 
@@ -259,7 +304,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       return;
     }
     setState(State.IDLE, limits.transferTimeout());
-    if (!queuedMessages.isEmpty()) {
+    if (!queuedMessages.isEmpty() || isInputClosed) {
       // A task, because a write can complete inside handleQueuedMessages.
       context.executor().execute(() -> handleQueuedMessages(context));
     }
@@ -276,6 +321,11 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     FullHttpResponse message =
         response.toMessage(head == null || !head.method().equals(HttpMethod.HEAD));
     message.headers().set(HttpHeaderNames.CONNECTION, isKeepAlive ? "keep-alive" : "close");
+    if (node.getClusterId() != 0) {
+      message
+          .headers()
+          .set(RequestFilter.CLUSTER_ID_HEADER, Ids.formatClusterId(node.getClusterId()));
+    }
     return message;
   }
 
@@ -299,8 +349,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void setState(State newState, Duration timeout) {
+    stateStartNanos = System.nanoTime();
     state = newState;
-    deadlineNanos = System.nanoTime() + timeout.toNanos();
+    deadlineNanos = stateStartNanos + timeout.toNanos();
   }
 
   private void releaseRequest() {

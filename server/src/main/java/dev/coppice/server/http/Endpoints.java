@@ -44,6 +44,7 @@ final class Endpoints {
 
   /** Returns the response, in a future that never fails. Call it on {@code ioThread}. */
   CompletableFuture<Response> handleRequest(Request request, Executor ioThread) {
+    request.setDelayed(node.mayHaveDelayedInput());
     CompletableFuture<Request> start = completedFuture(request);
     CompletableFuture<Response> response =
         request.getBody().readableBytes() > HttpLimits.SMALL_REQUEST_BYTES
@@ -162,6 +163,12 @@ final class Endpoints {
             cluster -> {
               if (write instanceof Write.Upsert upsert) {
                 upsert.checkPoints(cluster.getDimension());
+              }
+              // Its sender may have timed out, and had a later write of these ids acknowledged.
+              if (write.identity() == null && (request.isDelayed() || node.mayHaveDelayedInput())) {
+                throw new CoppiceException(
+                    ErrorCode.UNAVAILABLE,
+                    "the node was paused, and the write has no client_id; send it again");
               }
               return cluster.write(write);
             })

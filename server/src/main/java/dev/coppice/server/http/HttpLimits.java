@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param memoryBudgetBytes the bound on all {@link MemoryReservation}s together
  * @param maxBodyBytes the largest request body
- * @param maxConnectionCount further connections are closed as they arrive
+ * @param maxConnectionCount see {@link ConnectionTable}
  * @param progressTimeout the time for the headers, and then for each {@link #PROGRESS_BYTES} of
  *     body
  * @param transferTimeout the time for a whole body, for a whole response, and between requests

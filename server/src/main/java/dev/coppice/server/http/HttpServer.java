@@ -8,6 +8,7 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
@@ -54,6 +55,8 @@ public final class HttpServer implements AutoCloseable {
   private final ThreadPoolExecutor workers = createWorkers();
   private final TransportSecurity security;
   private final HttpLimits limits;
+  private final NodeAccess node;
+  private final ConnectionTable connectionTable;
   private final RequestFilter filter;
   private final MemoryBudget budget;
   private final Metrics metrics;
@@ -69,7 +72,9 @@ public final class HttpServer implements AutoCloseable {
       HttpLimits limits) {
     this.security = security;
     this.limits = limits;
-    filter = new RequestFilter(address.getHostString(), security, limits.maxBodyBytes());
+    this.node = node;
+    connectionTable = new ConnectionTable(limits.maxConnectionCount());
+    filter = new RequestFilter(address.getHostString(), security, node, limits.maxBodyBytes());
     budget = new MemoryBudget(limits.memoryBudgetBytes());
     metrics = new Metrics(budget);
     connector = new ClusterConnector(node, connectBlocking);
@@ -78,6 +83,7 @@ public final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(ioThreads)
             .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(new ConnectionInitializer())
             .bind(address)
             .awaitUninterruptibly();
@@ -178,14 +184,15 @@ public final class HttpServer implements AutoCloseable {
   private final class ConnectionInitializer extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
-      if (!tryAddConnection(channel)) {
+      var handler = new ConnectionHandler(node, filter, endpoints, budget, metrics, limits);
+      if (!connectionTable.tryAdd(channel, handler)) {
         var _ = channel.close();
         return;
       }
+      connections.add(channel);
       security
           .getHttpServerContext()
           .ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
-      var handler = new ConnectionHandler(filter, endpoints, budget, metrics, limits);
       channel
           .pipeline()
           .addLast(
@@ -193,10 +200,6 @@ public final class HttpServer implements AutoCloseable {
               new HttpRequestDecoder(),
               new HttpResponseEncoder(),
               handler);
-    }
-
-    private synchronized boolean tryAddConnection(Channel channel) {
-      return connections.size() < limits.maxConnectionCount() && connections.add(channel);
     }
   }
 }

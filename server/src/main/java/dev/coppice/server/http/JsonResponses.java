@@ -33,11 +33,22 @@ public final class JsonResponses {
           json.writeStringProperty("id", Long.toUnsignedString(id));
           json.writeArrayPropertyStart("vector");
           for (float component : vector) {
-            json.writeNumber(component);
+            json.writeNumber(formatComponent(component));
           }
           json.writeEndArray();
           json.writeEndObject();
         });
+  }
+
+  /**
+   * Returns the shortest decimal of the float32, unless a reader that parses it as a float64 and
+   * then rounds would get another one, as with 7.038531E-26.
+   */
+  private static String formatComponent(float component) {
+    String shortest = Float.toString(component);
+    return (float) Double.parseDouble(shortest) == component
+        ? shortest
+        : Double.toString(component);
   }
 
   static byte[] encodeResult(SearchResult result) {

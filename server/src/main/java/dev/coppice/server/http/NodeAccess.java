@@ -1,6 +1,7 @@
 package dev.coppice.server.http;
 
 import dev.coppice.client.ClientOptions;
+import dev.coppice.protocol.rpc.PauseDetector;
 import dev.coppice.protocol.status.NodeStats;
 import java.util.concurrent.CompletableFuture;
 
@@ -8,6 +9,15 @@ import java.util.concurrent.CompletableFuture;
 public interface NodeAccess {
   /** Returns whether the node has joined a cluster and serves client requests. */
   boolean isReady();
+
+  /** Returns the id of the node's cluster, or 0 if it has not joined one. */
+  long getClusterId();
+
+  /** See {@link PauseDetector#mayHaveDelayedInput}. */
+  boolean mayHaveDelayedInput();
+
+  /** See {@link PauseDetector#recordSendTime}. */
+  void recordSendTime(Object origin, long sendMillis);
 
   CompletableFuture<NodeStats> getStats();
 

@@ -27,6 +27,7 @@ final class Request {
   private final CompositeByteBuf body;
   private final AtomicBoolean isBodyReleased = new AtomicBoolean();
   private volatile boolean isCancelled;
+  private volatile boolean isDelayed;
 
   Request(
       Route route,
@@ -86,6 +87,15 @@ final class Request {
 
   void cancel() {
     isCancelled = true;
+  }
+
+  /** Returns whether the request may have waited in a socket while the node was paused. */
+  boolean isDelayed() {
+    return isDelayed;
+  }
+
+  void setDelayed(boolean isDelayed) {
+    this.isDelayed = isDelayed;
   }
 
   /** Copies {@code content} to the body. Throws like {@link #reserveMemory}. */

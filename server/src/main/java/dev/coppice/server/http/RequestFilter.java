@@ -1,5 +1,6 @@
 package dev.coppice.server.http;
 
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.protocol.runtime.Role;
@@ -12,13 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides from the headers alone whether a request is admitted, before any of its body is read. */
 final class RequestFilter {
+  /** In a response, the node's cluster; in a request, the only cluster that may serve it. */
+  static final String CLUSTER_ID_HEADER = "Coppice-Cluster-Id";
+
   private static final String BEARER_PREFIX = "Bearer ";
 
   private final String listenHost;
   private final TransportSecurity security;
+  private final NodeAccess node;
   private final int maxBodyBytes;
 
-  RequestFilter(String listenHost, TransportSecurity security, int maxBodyBytes) {
+  RequestFilter(String listenHost, TransportSecurity security, NodeAccess node, int maxBodyBytes) {
+    this.node = node;
     this.listenHost = listenHost;
     this.security = security;
     this.maxBodyBytes = maxBodyBytes;
@@ -26,6 +32,10 @@ final class RequestFilter {
 
   /** Returns the response that refuses the request, or null if it is admitted. */
   @Nullable Response findRefusal(HttpRequest head, String path, @Nullable Route route) {
+    ApiError clusterError = findClusterError(head);
+    if (clusterError != null) {
+      return Response.createError(clusterError);
+    }
     ApiError accessError =
         security.isPlaintext()
             ? findCrossOriginError(head)
@@ -69,6 +79,20 @@ final class RequestFilter {
         ApiError.create(
             ErrorCode.TOO_LARGE,
             "the body has at least %d bytes; the limit is %d".formatted(bodyBytes, maxBodyBytes)));
+  }
+
+  private @Nullable ApiError findClusterError(HttpRequest head) {
+    String expectedId = head.headers().get(CLUSTER_ID_HEADER);
+    long clusterId = node.getClusterId();
+    if (expectedId == null || expectedId.equalsIgnoreCase(Ids.formatClusterId(clusterId))) {
+      return null;
+    }
+    String membership =
+        clusterId == 0 ? "no cluster yet" : "cluster " + Ids.formatClusterId(clusterId);
+    return new ApiError(
+        421,
+        "WRONG_CLUSTER",
+        "the node belongs to %s, expected %s".formatted(membership, expectedId));
   }
 
   private @Nullable ApiError findTokenError(HttpRequest head, @Nullable Role requiredRole) {

@@ -1,72 +1,89 @@
 package dev.coppice.server.membership;
 
-import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
-import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
-import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.Fact.Region;
-import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.rpc.SeedVote;
+import dev.coppice.server.message.NodeMessage.Announcement;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
-import java.util.ArrayList;
+import dev.coppice.server.storage.Disk;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets the map from a seed. The first seed founds a cluster only once every other seed has answered
- * that it has none, so a first seed that lost its disk joins like any other node.
+ * Gets the map from the cluster of most seeds, or founds a cluster; see journal/node-identity.md.
+ *
+ * <p>Only the first seed founds one, and only once every seed has answered that it has none. An
+ * empty disk may be a replaced one, so it also needs {@link #FOUNDING_MARKER}, or else more empty
+ * seeds than any group can lose, and no announcement from a member of an existing cluster.
  */
 public final class ClusterJoiner {
+  /** The file by which an operator asks for a new cluster. It is deleted once the node has one. */
+  public static final String FOUNDING_MARKER = "found-cluster";
+
+  /** Exists on a disk whose earlier contents were set aside. */
+  public static final String REJOIN_MARKER = "rejoin";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long LISTEN_NANOS = NodeAnnouncer.INTERVAL_NANOS * 5 / 2;
+  private static final int MIN_UNMARKED_SEED_COUNT = ClusterSettings.METADATA_VOTER_COUNT / 2 + 1;
 
   private final Rpc rpc;
+  private final Disk disk;
   private final NodeRecord self;
   private final List<String> seeds;
-  private final @Nullable ClusterSettings foundingSettings;
+  private final ClusterSettings foundingSettings;
   private final Consumer<ClusterMap> onJoined;
-  private final Map<String, NodeRecord> waitingSeeds = new LinkedHashMap<>();
+  private final long startNanos;
+  private final Map<String, NodeRecord> emptySeeds = new HashMap<>();
   private final Map<String, String> lastReasons = new HashMap<>();
+  private @Nullable Announcement announcement;
+  private boolean isAskingMember;
   private boolean isDone;
 
-  /** {@code foundingSettings} is null if this node must not found a cluster. */
   public ClusterJoiner(
       Rpc rpc,
+      Disk disk,
       NodeRecord self,
       List<String> seeds,
-      @Nullable ClusterSettings foundingSettings,
+      ClusterSettings foundingSettings,
       Consumer<ClusterMap> onJoined) {
     this.rpc = rpc;
+    this.disk = disk;
     this.self = self;
     this.seeds = seeds;
     this.foundingSettings = foundingSettings;
     this.onJoined = onJoined;
+    startNanos = rpc.getScheduler().nanoTime();
   }
 
   public void start() {
     seeds.forEach(this::askSeed);
   }
 
+  /** Records that a running cluster counts this address among its seeds or members. */
+  public void recordAnnouncement(Announcement newAnnouncement) {
+    announcement = newAnnouncement;
+  }
+
   private void askSeed(String seed) {
     if (!isDone) {
-      rpc.call(seed, new JoinRequest(), SECONDS.toNanos(5), 4, reply -> handleReply(seed, reply));
+      rpc.call(seed, new JoinRequest(), TIMEOUT_NANOS, 4, reply -> handleReply(seed, reply));
     }
   }
 
@@ -74,59 +91,99 @@ public final class ClusterJoiner {
     if (isDone) {
       return;
     }
-    if (reply instanceof JoinReply join) {
-      if (join.map() != null) {
-        finish(ClusterMap.create(join.map()));
-        return;
-      }
-      waitingSeeds.put(seed, join.node());
-      if (foundingSettings != null
-          && waitingSeeds.keySet().containsAll(seeds)
-          && self.equals(waitingSeeds.get(seeds.getFirst()))) {
-        finish(createGenesis(foundingSettings));
-        return;
+    emptySeeds.remove(seed);
+    if (!(reply instanceof JoinReply join)) {
+      retry(seed, "it is unreachable");
+    } else if (join.map() != null) {
+      joinIfMostSeedsAgree(seed, join.map());
+    } else {
+      emptySeeds.put(seed, join.node());
+      retry(seed, "it has no cluster yet");
+      if (emptySeeds.keySet().containsAll(seeds) && self.equals(emptySeeds.get(seeds.getFirst()))) {
+        foundOrRejoin();
       }
     }
-    logWaiting(seed, reply);
+  }
+
+  private void joinIfMostSeedsAgree(String seed, MapDelta map) {
+    var _ =
+        SeedVote.findClusterId(rpc, seeds)
+            .whenComplete(
+                // The callback is deferred because a future would swallow its exceptions.
+                (clusterId, failure) ->
+                    rpc.getScheduler()
+                        .defer(
+                            () -> {
+                              if (failure != null) {
+                                retry(seed, String.valueOf(failure.getMessage()));
+                              } else if (clusterId == 0 || clusterId == map.clusterId()) {
+                                finish(ClusterMap.create(map));
+                              } else {
+                                retry(seed, "it belongs to another cluster than most seeds");
+                              }
+                            }));
+  }
+
+  private void foundOrRejoin() {
+    List<NodeRecord> nodes =
+        seeds.stream().map(seed -> requireNonNull(emptySeeds.get(seed))).distinct().toList();
+    List<String> fileNames = disk.list();
+    if (fileNames.contains(FOUNDING_MARKER)) {
+      found(nodes);
+    } else if (announcement != null && announcement.seeds().equals(seeds)) {
+      askMember(announcement.node().address());
+    } else if (announcement != null
+        || fileNames.contains(REJOIN_MARKER)
+        || nodes.size() < MIN_UNMARKED_SEED_COUNT) {
+      logWaiting(
+          "a cluster",
+          "no seed has one. If this is a new cluster, run `coppice init --data-dir DIR` with this"
+              + " node's data directory. Otherwise start a member, or add one to --seeds.");
+    } else if (rpc.getScheduler().nanoTime() - startNanos >= LISTEN_NANOS) {
+      found(nodes);
+    }
+  }
+
+  private void askMember(String address) {
+    if (!isAskingMember) {
+      isAskingMember = true;
+      rpc.call(
+          address,
+          new JoinRequest(),
+          TIMEOUT_NANOS,
+          reply -> {
+            isAskingMember = false;
+            if (reply instanceof JoinReply join && join.map() != null) {
+              finish(ClusterMap.create(join.map()));
+            }
+          });
+    }
+  }
+
+  private void found(List<NodeRecord> nodes) {
+    LOGGER.info("Creating a new cluster on the seeds {}", seeds);
+    long clusterId = rpc.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE);
+    finish(Genesis.createMap(clusterId, foundingSettings, nodes));
+  }
+
+  private void retry(String seed, String reason) {
+    if (!rpc.isLocal(seed)) {
+      logWaiting("seed " + seed, reason);
+    }
     rpc.getScheduler().schedule(RETRY_DELAY_NANOS, () -> askSeed(seed));
   }
 
   /** Tells the operator why the node has not joined, once for each change of the reason. */
-  private void logWaiting(String seed, Message reply) {
-    String reason = reply instanceof JoinReply ? "it has no cluster yet" : "it is unreachable";
-    if (!rpc.isLocal(seed) && !reason.equals(lastReasons.put(seed, reason))) {
-      LOGGER.info("Waiting for seed {}: {}", seed, reason);
+  private void logWaiting(String subject, String reason) {
+    if (!isDone && !reason.equals(lastReasons.put(subject, reason))) {
+      LOGGER.info("Waiting for {}: {}", subject, reason);
     }
   }
 
   private void finish(ClusterMap map) {
-    isDone = true;
-    onJoined.accept(map);
-  }
-
-  private ClusterMap createGenesis(ClusterSettings settings) {
-    List<NodeRecord> nodes =
-        seeds.stream().map(seed -> requireNonNull(waitingSeeds.get(seed))).distinct().toList();
-    var facts = new ArrayList<Fact>(nodes);
-    facts.add(new Region(TreeNode.createLeaf(TreeNode.ROOT_ID, Ids.FIRST_LABEL)));
-    facts.add(createPlacement(Ids.DIRECTORY, nodes, 0, METADATA_VOTER_COUNT));
-    facts.add(createPlacement(Ids.FIRST_LABEL, nodes, 1, CELL_VOTER_COUNT));
-    for (int shardIndex = 0; shardIndex < settings.shardCount(); shardIndex++) {
-      facts.add(
-          createPlacement(
-              Ids.getShardGroupId(shardIndex), nodes, shardIndex, METADATA_VOTER_COUNT));
+    if (!isDone) {
+      isDone = true;
+      onJoined.accept(map);
     }
-    var map = new ClusterMap(rpc.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE), settings);
-    map.learn(facts);
-    return map;
-  }
-
-  private static Placement createPlacement(
-      long groupId, List<NodeRecord> nodes, int firstIndex, int voterCount) {
-    long[] voters =
-        IntStream.range(0, Math.min(voterCount, nodes.size()))
-            .mapToLong(index -> nodes.get((firstIndex + index) % nodes.size()).nodeId())
-            .toArray();
-    return new Placement(groupId, 1, voters, new long[0]);
   }
 }

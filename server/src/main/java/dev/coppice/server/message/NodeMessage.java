@@ -29,6 +29,9 @@ public sealed interface NodeMessage extends Message {
   /** Asks a seed for its cluster. */
   record JoinRequest() implements NodeMessage {}
 
+  /** A member's current record, and the seeds with which it was started. It has no reply. */
+  record Announcement(NodeRecord node, List<String> seeds) implements NodeMessage {}
+
   /** The seed's identity, and its map unless it has no cluster yet. */
   record JoinReply(NodeRecord node, @Nullable MapDelta map) implements NodeMessage {}
 

@@ -58,6 +58,15 @@ public final class FileDisk implements Disk, AutoCloseable {
     lockFile = acquireLock(this.dataDirectory);
   }
 
+  /** Creates an empty file on the disk of a node that may be running. */
+  public static void createMarker(Path dataDirectory, String name) {
+    Path directory = dataDirectory.toAbsolutePath().resolve("store");
+    createDirectoryDurably(directory);
+    Path path = directory.resolve(name);
+    run("create", path, () -> Files.write(path, new byte[0]));
+    syncPath(directory);
+  }
+
   private static FileChannel acquireLock(Path dataDirectory) {
     Path path = dataDirectory.resolve("lock");
     FileChannel channel = call("open", path, () -> FileChannel.open(path, CREATE, WRITE));

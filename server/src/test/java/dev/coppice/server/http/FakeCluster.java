@@ -34,6 +34,8 @@ final class FakeCluster implements Cluster, NodeAccess {
 
   final Map<Long, float[]> points = new ConcurrentHashMap<>();
   volatile boolean isReady = true;
+  volatile boolean mayHaveDelayedInput;
+  volatile long lastSendMillis;
   volatile Write lastWrite;
   volatile Function<Search, CompletableFuture<SearchResult>> searchHandler = this::scanPoints;
   volatile Function<Write, CompletableFuture<Void>> writeHandler = this::applyWrite;
@@ -41,6 +43,21 @@ final class FakeCluster implements Cluster, NodeAccess {
   @Override
   public boolean isReady() {
     return isReady;
+  }
+
+  @Override
+  public long getClusterId() {
+    return 0xabc;
+  }
+
+  @Override
+  public boolean mayHaveDelayedInput() {
+    return mayHaveDelayedInput;
+  }
+
+  @Override
+  public void recordSendTime(Object origin, long sendMillis) {
+    lastSendMillis = sendMillis;
   }
 
   @Override

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -212,20 +214,107 @@ class HttpConnectionTest {
   }
 
   @Test
-  void closesConnectionsBeyondTheLimit() throws IOException {
+  void replacesOnlyIdleConnectionsAtTheLimit() throws Exception {
+    var startedWrites = new Semaphore(0);
+    cluster.writeHandler =
+        _ -> {
+          startedWrites.release();
+          return writeCompletion;
+        };
     List<TestConnection> connections = new ArrayList<>();
     try (var server = startServer(LONG_TIMEOUT)) {
-      while (connections.size() < MAX_CONNECTION_COUNT) {
+      while (connections.size() <= MAX_CONNECTION_COUNT) {
         connections.add(new TestConnection(server));
         assertThat(connections.getLast().call("GET /healthz", "").status()).isEqualTo(200);
       }
+      assertThat(connections.getFirst().isClosedByServer()).isTrue();
+
+      List<TestConnection> busy = List.copyOf(connections.subList(1, connections.size()));
+      for (TestConnection connection : busy) {
+        connection.send(formatRequest(DELETE, IDS));
+      }
+      startedWrites.acquire(MAX_CONNECTION_COUNT);
       connections.add(new TestConnection(server));
       assertThat(connections.getLast().isClosedByServer()).isTrue();
-      assertThat(connections.getFirst().call("GET /healthz", "").status()).isEqualTo(200);
+      writeCompletion.complete(null);
+      for (TestConnection connection : busy) {
+        assertThat(connection.readReply().status()).isEqualTo(200);
+      }
     } finally {
       for (TestConnection connection : connections) {
         connection.close();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void answersCompleteRequestsAfterHalfClose(int requestCount) throws IOException {
+    cluster.writeHandler =
+        _ -> new CompletableFuture<Void>().completeOnTimeout(null, 50, TimeUnit.MILLISECONDS);
+    try (var server = startServer(LONG_TIMEOUT);
+        var connection = new TestConnection(server)) {
+      connection.send(formatRequest(DELETE, IDS).repeat(requestCount));
+      connection.closeOutput();
+      for (int index = 0; index < requestCount; index++) {
+        assertThat(connection.readReply().status()).isEqualTo(200);
+      }
+      assertThat(connection.isClosedByServer()).isTrue();
+    }
+  }
+
+  @Test
+  void acceptsAbsoluteFormAndChecksItsAuthority() throws IOException {
+    try (var server = startServer(LONG_TIMEOUT);
+        var connection = new TestConnection(server)) {
+      assertThat(connection.call("POST HTTP://localhost:1/v1/points/delete", IDS).status())
+          .isEqualTo(200);
+      assertThat(connection.call("GET http://example.com/healthz", "", "Host: localhost").status())
+          .isEqualTo(403);
+    }
+  }
+
+  @Test
+  void refusesRequestForAnotherCluster() throws IOException {
+    try (var server = startServer(LONG_TIMEOUT);
+        var connection = new TestConnection(server)) {
+      String clusterId = connection.call("GET /healthz", "").headers().get("Coppice-Cluster-Id");
+      Reply reply = connection.call("GET /healthz", "", "Coppice-Cluster-Id: " + clusterId);
+      assertThat(reply.status()).isEqualTo(200);
+
+      Reply refusal = connection.call(DELETE, IDS, "Coppice-Cluster-Id: 0000000000000001");
+      assertThat(refusal.status()).isEqualTo(421);
+      assertThat(refusal.getErrorMessage()).contains("0000000000000abc");
+      assertThat(cluster.lastWrite).isNull();
+    }
+  }
+
+  @Test
+  void refusesWriteWithoutClientIdAfterPause() throws IOException {
+    cluster.mayHaveDelayedInput = true;
+    try (var server = startServer(LONG_TIMEOUT);
+        var connection = new TestConnection(server)) {
+      Reply refusal = connection.call(DELETE, IDS);
+      assertThat(refusal.status()).isEqualTo(503);
+      assertThat(refusal.getJson().at("/error/refused_ids/0").asString()).isEqualTo("1");
+      assertThat(cluster.lastWrite).isNull();
+
+      String identified = "{\"ids\":[1],\"client_id\":\"a\",\"sequence\":1}";
+      assertThat(connection.call(DELETE, identified, "Coppice-Time: 1234").status()).isEqualTo(200);
+      assertThat(cluster.lastSendMillis).isEqualTo(1234);
+    }
+  }
+
+  @Test
+  void printsComponentsThatSurviveParsingAsFloat64() throws IOException {
+    float component = Float.intBitsToFloat(0x15ae43fd);
+    cluster.points.put(1L, new float[] {component, -component, 0.1f});
+    try (var server = startServer(LONG_TIMEOUT);
+        var connection = new TestConnection(server)) {
+      Reply reply = connection.call("GET /v1/points/1", "");
+      assertThat(reply.getJson().get("vector").valueStream().map(value -> (float) value.asDouble()))
+          .containsExactly(component, -component, 0.1f);
+      assertThat(reply.getText()).contains(",0.1]");
     }
   }
 

@@ -75,6 +75,10 @@ final class TestConnection implements AutoCloseable {
     socket.getOutputStream().write(text.getBytes(UTF_8));
   }
 
+  void closeOutput() throws IOException {
+    socket.shutdownOutput();
+  }
+
   Reply readReply() throws IOException {
     Reply head = readHead();
     int length = Integer.parseInt(head.headers().getOrDefault("content-length", "0"));

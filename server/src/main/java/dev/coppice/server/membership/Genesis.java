@@ -1,0 +1,63 @@
+package dev.coppice.server.membership;
+
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.rpc.ClusterMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/** The first map of a cluster: one cell, the ID shards and the directory, on the seeds. */
+final class Genesis {
+  private Genesis() {}
+
+  static ClusterMap createMap(long clusterId, ClusterSettings settings, List<NodeRecord> nodes) {
+    var facts = new ArrayList<Fact>(nodes);
+    facts.add(new Region(TreeNode.createLeaf(TreeNode.ROOT_ID, Ids.FIRST_LABEL)));
+    facts.add(createPlacement(Ids.DIRECTORY, nodes, 0, METADATA_VOTER_COUNT));
+    facts.add(createPlacement(Ids.FIRST_LABEL, nodes, 1, CELL_VOTER_COUNT));
+    for (int shardIndex = 0; shardIndex < settings.shardCount(); shardIndex++) {
+      facts.add(
+          createPlacement(
+              Ids.getShardGroupId(shardIndex), nodes, shardIndex, METADATA_VOTER_COUNT));
+    }
+    var map = new ClusterMap(clusterId, settings);
+    map.learn(facts);
+    return map;
+  }
+
+  /** Takes nodes from {@code firstIndex} on, spread evenly over zones and then over machines. */
+  private static Placement createPlacement(
+      long groupId, List<NodeRecord> nodes, int firstIndex, int voterCount) {
+    var candidates = new ArrayList<>(nodes);
+    Collections.rotate(candidates, -firstIndex);
+    var voters = new ArrayList<NodeRecord>();
+    while (voters.size() < voterCount && !candidates.isEmpty()) {
+      NodeRecord best =
+          Collections.min(
+              candidates,
+              compareBySharing(voters, NodeRecord::zone)
+                  .thenComparing(compareBySharing(voters, NodeRecord::machineId)));
+      candidates.remove(best);
+      voters.add(best);
+    }
+    long[] voterIds = voters.stream().mapToLong(NodeRecord::nodeId).toArray();
+    return new Placement(groupId, 1, voterIds, new long[0]);
+  }
+
+  private static Comparator<NodeRecord> compareBySharing(
+      List<NodeRecord> voters, Function<NodeRecord, String> getDomain) {
+    return Comparator.comparingLong(
+        node -> voters.stream().map(getDomain).filter(getDomain.apply(node)::equals).count());
+  }
+}
