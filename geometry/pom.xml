@@ -8,4 +8,14 @@
   <dependencies>
     <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- TreeBenchmark, in the bench module's tests, uses ModelCluster. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions><execution><goals><goal>test-jar</goal></goals></execution></executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

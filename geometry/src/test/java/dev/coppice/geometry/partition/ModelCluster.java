@@ -19,9 +19,9 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** A cluster in one thread that applies the planners' plans as the server does. */
-final class ModelCluster {
+public final class ModelCluster {
   /** A query with its exact neighbors and the distance to the farthest of them. */
-  record Query(float[] center, double radius, List<float[]> neighbors) {}
+  public record Query(float[] center, double radius, List<float[]> neighbors) {}
 
   private static final class Cell {
     final LongSortedSet leafIds = new LongRBTreeSet();
@@ -43,7 +43,7 @@ final class ModelCluster {
   private long repairNanos;
   private long movedPointCount;
 
-  ModelCluster(int dimension, int maxCellSize, long seed) {
+  public ModelCluster(int dimension, int maxCellSize, long seed) {
     this.dimension = dimension;
     this.maxCellSize = maxCellSize;
     random = new SplittableRandom(seed);
@@ -53,7 +53,7 @@ final class ModelCluster {
     cells.get(1L).leafIds.add(TreeNode.ROOT_ID);
   }
 
-  RoutingTree getTree() {
+  public RoutingTree getTree() {
     return tree;
   }
 
@@ -89,7 +89,7 @@ final class ModelCluster {
   }
 
   /** Stores a point, and splits its cell if that is then too large. */
-  void insert(float[] point) {
+  public void insert(float[] point) {
     long label = tree.findLeaf(point).owner();
     cells.get(label).points.add(point);
     writeCounts.addTo(label, 1);
@@ -140,7 +140,7 @@ final class ModelCluster {
   }
 
   /** Lets each cell make one fan-out repair, and returns the number of repairs. */
-  int repairFanOut(List<Query> queries) {
+  public int repairFanOut(List<Query> queries) {
     Map<Long, List<Query>> visitorsByLabel = new TreeMap<>();
     for (Query query : queries) {
       for (long label : findVisitedCells(query)) {
@@ -170,7 +170,7 @@ final class ModelCluster {
   }
 
   /** Estimates subtrees that are due, rebuilds those with a gain, and returns their number. */
-  int rebuildDueSubtrees(int maxEstimateCount) {
+  public int rebuildDueSubtrees(int maxEstimateCount) {
     int rebuildCount = 0;
     for (int count = 0; count < maxEstimateCount; count++) {
       List<RebuildCandidates.Candidate> due = updateCandidates();
@@ -188,7 +188,7 @@ final class ModelCluster {
   }
 
   /** Attributes the writes so far to the subtrees, as the planner does every second. */
-  List<RebuildCandidates.Candidate> updateCandidates() {
+  public List<RebuildCandidates.Candidate> updateCandidates() {
     List<RebuildCandidates.Candidate> due =
         candidates.update(
             tree,
@@ -275,7 +275,7 @@ final class ModelCluster {
   }
 
   /** Merges each cell under a quarter of the maximum size into its best partner that has room. */
-  void mergeSmallCells() {
+  public void mergeSmallCells() {
     for (long label : getLabels()) {
       int size = getCellSize(label);
       MergePartners.findNeighbors(tree, label).stream()
