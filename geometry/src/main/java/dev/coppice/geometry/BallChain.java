@@ -1,30 +1,38 @@
 package dev.coppice.geometry;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * The balls of a chain of {@link Division.Balls} nodes, each the remainder of the previous one, as
- * one ordered list. It refers to the centers of the records, and builds the distance table of a
- * block of balls when that is first scanned.
+ * one list of <em>groups</em>. A vector goes to the first group with a ball that contains it, and
+ * there to the nearest such ball. A cover node is one group, and an ordered ball is a group by
+ * itself.
+ *
+ * <p>The chain refers to the centers of the records, and builds the distance table of a block of
+ * balls when that is first scanned.
  */
 final class BallChain {
   /** Scans go a block at a time, because most of them stop at an enclosing ball. */
   static final int BLOCK_SIZE = 512;
 
+  /** A shorter block is scanned by row, which saves the entry and exit of a loop per column. */
+  private static final int MIN_TABLE_SIZE = DistanceEstimator.IS_VECTORIZED ? 256 : 24;
+
   private final int dimension;
-  private final List<float[]> centerRows = new ArrayList<>();
-  private final IntArrayList centerOffsets = new IntArrayList();
-  private final DoubleArrayList radii = new DoubleArrayList();
+  private final double relativeError;
   private final List<TreeEntry> children = new ArrayList<>();
-  private final List<DistanceEstimator> blocks = new ArrayList<>();
+  private final List<DistanceEstimator> tables = new ArrayList<>();
+  private float[][] centerRows = {};
+  private int[] centerOffsets = {};
+  private int[] groupEnds = {};
+  private double[] radii = {};
   private TreeEntry remainder;
 
   BallChain(int dimension, TreeEntry head) {
     this.dimension = dimension;
+    relativeError = DistanceEstimator.computeRelativeError(dimension);
     remainder = head;
   }
 
@@ -32,10 +40,13 @@ final class BallChain {
   boolean extend() {
     int oldCount = getBallCount();
     while (remainder.node.division() instanceof Division.Balls balls) {
-      for (int index = 0; index < balls.centerCount(); index++) {
-        centerRows.add(balls.centers());
-        centerOffsets.add(index * dimension);
-        radii.add(balls.radii()[index]);
+      int end = getBallCount() + balls.centerCount();
+      ensureCapacity(end);
+      for (int index = 0, ball = getBallCount(); ball < end; index++, ball++) {
+        centerRows[ball] = balls.centers();
+        centerOffsets[ball] = index * dimension;
+        groupEnds[ball] = balls.isCover() ? end : ball + 1;
+        radii[ball] = balls.radii()[index];
         children.add(remainder.children[index]);
       }
       remainder = remainder.children[balls.centerCount()];
@@ -43,8 +54,8 @@ final class BallChain {
     if (getBallCount() == oldCount) {
       return false;
     }
-    if (blocks.size() > oldCount / BLOCK_SIZE) {
-      blocks.removeLast();
+    if (tables.size() > oldCount / BLOCK_SIZE) {
+      tables.removeLast();
     }
     return true;
   }
@@ -54,11 +65,16 @@ final class BallChain {
   }
 
   int getBallCount() {
-    return radii.size();
+    return children.size();
   }
 
   double getRadius(int ball) {
-    return radii.getDouble(ball);
+    return radii[ball];
+  }
+
+  /** Returns the index after the last ball of the group of {@code ball}. */
+  int getGroupEnd(int ball) {
+    return groupEnds[ball];
   }
 
   TreeEntry getChild(int ball) {
@@ -70,46 +86,83 @@ final class BallChain {
   }
 
   float[] copyCenter(int ball) {
-    int offset = centerOffsets.getInt(ball);
-    return Arrays.copyOfRange(centerRows.get(ball), offset, offset + dimension);
+    return Arrays.copyOfRange(
+        centerRows[ball], centerOffsets[ball], centerOffsets[ball] + dimension);
   }
 
-  /** Evaluates the predicate of one ball. */
-  boolean contains(int ball, float[] vector) {
-    return computeSquaredDistance(ball, vector) <= getRadius(ball) * getRadius(ball);
+  void copyCenter(int ball, float[] target) {
+    System.arraycopy(centerRows[ball], centerOffsets[ball], target, 0, dimension);
   }
 
   double computeSquaredDistance(int ball, float[] vector) {
-    return Distance.computeSquaredDistance(
-        vector, centerRows.get(ball), centerOffsets.getInt(ball));
+    return Distance.computeSquaredDistance(vector, centerRows[ball], centerOffsets[ball]);
   }
 
   double estimateSquaredDistance(int ball, float[] vector) {
-    return DistanceEstimator.estimateSquaredDistance(
-        vector, centerRows.get(ball), centerOffsets.getInt(ball));
+    return DistanceEstimator.estimateSquaredDistance(vector, centerRows[ball], centerOffsets[ball]);
   }
 
   /** Estimates the squared distances to the centers from {@code block * BLOCK_SIZE} on. */
   void estimateBlock(int block, float[] vector, double[] result) {
-    while (blocks.size() <= block) {
-      int start = blocks.size() * BLOCK_SIZE;
-      float[] rows = new float[Math.min(BLOCK_SIZE, getBallCount() - start) * dimension];
-      for (int ball = start, offset = 0; offset < rows.length; ball++, offset += dimension) {
-        System.arraycopy(centerRows.get(ball), centerOffsets.getInt(ball), rows, offset, dimension);
+    int start = block * BLOCK_SIZE;
+    if (getBallCount() - start < MIN_TABLE_SIZE) {
+      for (int ball = start; ball < getBallCount(); ball++) {
+        result[ball - start] = estimateSquaredDistance(ball, vector);
       }
-      blocks.add(new CenterTable(dimension, rows).createEstimator());
+      return;
     }
-    blocks.get(block).estimateSquaredDistances(vector, result);
+    while (tables.size() <= block) {
+      tables.add(createTable(tables.size() * BLOCK_SIZE));
+    }
+    tables.get(block).estimateSquaredDistances(vector, result);
   }
 
   /** Returns false only if the ball is farther than {@code distance} from the estimate's vector. */
   boolean canReach(int ball, double estimate, double distance) {
-    double limit = getRadius(ball) + distance;
+    double limit = radii[ball] + distance;
     return computeLowerBound(estimate) <= limit * limit;
+  }
+
+  /** Returns true only if the ball contains the estimate's vector. */
+  boolean isSurelyInside(int ball, double estimate) {
+    return computeUpperBound(estimate) <= radii[ball] * radii[ball];
+  }
+
+  /** Returns whether the estimate's vector is so central that a sibling is rarely nearer. */
+  boolean isNearCenter(int ball, double estimate) {
+    return 4 * estimate <= radii[ball] * radii[ball];
+  }
+
+  /** Bounds the distance from the estimate's vector to the complement of the ball from below. */
+  double computeDistanceToExterior(int ball, double estimate) {
+    return Bounds.computeDistanceToExterior(Math.sqrt(computeUpperBound(estimate)), radii[ball]);
   }
 
   /** Returns a value below the squared distance, by a margin that exceeds all float64 rounding. */
   double computeLowerBound(double estimate) {
-    return estimate * (1 - DistanceEstimator.computeRelativeError(dimension));
+    return estimate * (1 - relativeError);
+  }
+
+  /** Returns a value above the squared distance, by the same margin. */
+  double computeUpperBound(double estimate) {
+    return estimate * (1 + relativeError);
+  }
+
+  private DistanceEstimator createTable(int start) {
+    float[] rows = new float[Math.min(BLOCK_SIZE, getBallCount() - start) * dimension];
+    for (int ball = start, offset = 0; offset < rows.length; ball++, offset += dimension) {
+      System.arraycopy(centerRows[ball], centerOffsets[ball], rows, offset, dimension);
+    }
+    return new CenterTable(dimension, rows).createEstimator();
+  }
+
+  private void ensureCapacity(int ballCount) {
+    if (ballCount > radii.length) {
+      int capacity = Math.max(ballCount, 2 * radii.length);
+      centerRows = Arrays.copyOf(centerRows, capacity);
+      centerOffsets = Arrays.copyOf(centerOffsets, capacity);
+      groupEnds = Arrays.copyOf(groupEnds, capacity);
+      radii = Arrays.copyOf(radii, capacity);
+    }
   }
 }

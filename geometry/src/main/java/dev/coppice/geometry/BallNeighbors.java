@@ -6,10 +6,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
- * Caches, for recently used balls of a chain, the earlier balls that come near their centers. By
- * the triangle inequality a query near such an <em>anchor</em> can intersect no other earlier ball.
- * A node coordinates the queries of the cells that it hosts, so few anchors serve nearly all of
- * them. Appending balls to the chain invalidates nothing.
+ * Caches, for recently used balls of a chain, the balls of the same and earlier groups whose
+ * regions come near their centers. By the triangle inequality a query inside such an
+ * <em>anchor</em> can reach no other ball. A node coordinates the queries of the cells that it
+ * hosts, so few anchors serve nearly all of them. Appending balls to the chain invalidates nothing.
  */
 final class BallNeighbors {
   /** Limits the cache to 32 MiB. */
@@ -19,16 +19,23 @@ final class BallNeighbors {
   private static final double REACH_MARGIN = 1.2;
 
   /**
-   * The earlier balls within {@code reach} of an anchor's center, nearest first.
-   *
-   * @param entries each has a ball's index in its low half and, in its high half, the bits of a
-   *     nonnegative float32 lower bound on that ball's distance from the anchor's center
+   * A list has at most one in this many balls of the chain; a scan evaluates more of them faster.
    */
-  private record NeighborList(double reach, long[] entries) {}
+  private static final int MIN_BALLS_PER_ENTRY = 4;
+
+  /**
+   * The balls whose regions are nearer than {@code reach} to an anchor's center, nearest first.
+   *
+   * @param isTruncated whether a list of greater reach would be too long
+   * @param entries each has a ball's index in its low half and, in its high half, the bits of a
+   *     nonnegative float32 lower bound on that distance
+   */
+  private record NeighborList(double reach, boolean isTruncated, long[] entries) {}
 
   private final BallChain chain;
   private final Int2ObjectLinkedOpenHashMap<NeighborList> listsByAnchor =
       new Int2ObjectLinkedOpenHashMap<>();
+  private final IntArrayList matches = new IntArrayList();
   private long entryCount;
 
   BallNeighbors(BallChain chain) {
@@ -36,32 +43,42 @@ final class BallNeighbors {
   }
 
   /**
-   * Sets {@code result} to ascending indexes that include each ball before {@code anchor} that has
-   * a vector within {@code radius} of {@code query}.
+   * Sets the candidates of a query that lies wholly inside {@code anchor}.
    *
-   * @param anchorDistance the distance from the query to the anchor's center
+   * @return false if a scan of the chain would be faster
    */
-  void findEarlierBalls(
-      int anchor, double anchorDistance, float[] query, double radius, IntArrayList result) {
-    result.clear();
-    double reach = Bounds.roundUp(anchorDistance + radius);
-    for (long entry : getList(anchor, reach).entries()) {
-      if (Float.intBitsToFloat((int) (entry >>> Integer.SIZE)) > reach) {
+  boolean findCandidates(int anchor, double anchorEstimate, Traversal traversal, double radius) {
+    double reach = Bounds.roundUp(Math.sqrt(chain.computeUpperBound(anchorEstimate)) + radius);
+    NeighborList list = getList(anchor, reach);
+    if (reach >= list.reach()) {
+      return false;
+    }
+    float[] query = traversal.getQuery();
+    matches.clear();
+    for (long entry : list.entries()) {
+      if (getGap(entry) > reach) {
         break;
       }
       int ball = (int) entry;
       if (chain.canReach(ball, chain.estimateSquaredDistance(ball, query), radius)) {
-        result.add(ball);
+        matches.add(ball);
       }
     }
-    Arrays.sort(result.elements(), 0, result.size());
+    Arrays.sort(matches.elements(), 0, matches.size());
+    BallCandidates candidates = traversal.getCandidates();
+    candidates.clear();
+    for (int index = 0; index < matches.size(); index++) {
+      int ball = matches.getInt(index);
+      candidates.add(ball, chain.estimateSquaredDistance(ball, query));
+    }
+    return true;
   }
 
   private NeighborList getList(int anchor, double reach) {
     NeighborList list = listsByAnchor.getAndMoveToLast(anchor);
-    if (list == null || list.reach() < reach) {
+    if (list == null || (list.reach() <= reach && !list.isTruncated())) {
       entryCount -= list == null ? 0 : list.entries().length;
-      list = createList(anchor, REACH_MARGIN * reach);
+      list = createList(anchor, Math.nextUp(REACH_MARGIN * reach));
       listsByAnchor.put(anchor, list);
       entryCount += list.entries().length;
       while (entryCount > MAX_ENTRY_COUNT) {
@@ -75,19 +92,32 @@ final class BallNeighbors {
     float[] center = chain.copyCenter(anchor);
     double[] estimates = new double[BallChain.BLOCK_SIZE];
     LongArrayList entries = new LongArrayList();
-    for (int ball = 0; ball < anchor; ball++) {
+    int groupEnd = chain.getGroupEnd(anchor);
+    for (int ball = 0; ball < groupEnd; ball++) {
       if (ball % BallChain.BLOCK_SIZE == 0) {
         chain.estimateBlock(ball / BallChain.BLOCK_SIZE, center, estimates);
       }
       double estimate = estimates[ball % BallChain.BLOCK_SIZE];
       if (chain.canReach(ball, estimate, reach)) {
-        double gap = Math.sqrt(chain.computeLowerBound(estimate)) - chain.getRadius(ball);
-        int gapBits = Float.floatToRawIntBits(Math.max(0, Math.nextDown((float) gap)));
-        entries.add((long) gapBits << Integer.SIZE | ball);
+        double separation = Math.sqrt(chain.computeLowerBound(estimate));
+        double gap = separation - chain.getRadius(ball);
+        // Inside the anchor, a ball of the same group ends at the bisector.
+        gap = chain.getGroupEnd(ball) == groupEnd ? Math.max(gap, separation / 2) : gap;
+        if (gap <= reach) {
+          int gapBits = Float.floatToRawIntBits(Math.max(0, Math.nextDown((float) gap)));
+          entries.add((long) gapBits << Integer.SIZE | ball);
+        }
       }
     }
-    long[] sortedEntries = entries.toLongArray();
-    Arrays.sort(sortedEntries);
-    return new NeighborList(reach, sortedEntries);
+    long[] sorted = entries.toLongArray();
+    Arrays.sort(sorted);
+    int maxLength = chain.getBallCount() / MIN_BALLS_PER_ENTRY;
+    return sorted.length <= maxLength
+        ? new NeighborList(reach, false, sorted)
+        : new NeighborList(getGap(sorted[maxLength]), true, Arrays.copyOf(sorted, maxLength));
+  }
+
+  private static float getGap(long entry) {
+    return Float.intBitsToFloat((int) (entry >>> Integer.SIZE));
   }
 }

@@ -1,21 +1,20 @@
 package dev.coppice.geometry;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes through a {@link BallChain}. In a long chain it looks for an anchor, a ball that wholly
- * contains the query, and then evaluates only the earlier balls near that. Without an anchor it
- * scans the chain. Estimates only filter; {@link Distance} decides.
+ * contains the query, and then evaluates only the balls near that. Without an anchor it scans the
+ * chain.
  */
 final class BallRouter implements Router {
   /** A shorter chain is scanned in about the time that the search for an anchor takes. */
   private static final int MIN_INDEXED_BALL_COUNT = 256;
 
   private final BallChain chain;
-  private final BallSketches sketches;
-  private final BallNeighbors neighbors;
-  private final IntArrayList earlierBalls = new IntArrayList();
+  private @Nullable BallSketches sketches;
+  private @Nullable BallNeighbors neighbors;
 
   /** The estimates for each block; those before {@link #estimatedBlockCount} are current. */
   private double[][] estimates = {};
@@ -23,95 +22,66 @@ final class BallRouter implements Router {
   private int estimatedBlockCount;
   private long queryNumber;
   private int anchor;
-  private double anchorDistance;
+  private double anchorEstimate;
 
   BallRouter(int dimension, TreeEntry head) {
     chain = new BallChain(dimension, head);
-    sketches = new BallSketches(chain);
-    neighbors = new BallNeighbors(chain);
   }
 
   @Override
   public TreeEntry findLikelyChild(Traversal traversal) {
     startQuery(traversal);
-    return anchor == BallSketches.NOT_FOUND ? findChild(traversal) : chain.getChild(anchor);
+    return anchor != BallSketches.NOT_FOUND && chain.isNearCenter(anchor, anchorEstimate)
+        ? chain.getChild(anchor)
+        : scanChain(traversal, 0).findChild(chain, traversal.getQuery());
   }
 
   @Override
   public TreeEntry findChild(Traversal traversal) {
-    startQuery(traversal);
-    float[] query = traversal.getQuery();
-    if (anchor != BallSketches.NOT_FOUND) {
-      neighbors.findEarlierBalls(anchor, anchorDistance, query, 0, earlierBalls);
-      for (int index = 0; index < earlierBalls.size(); index++) {
-        if (chain.contains(earlierBalls.getInt(index), query)) {
-          return chain.getChild(earlierBalls.getInt(index));
-        }
-      }
-      return chain.getChild(anchor);
-    }
-    for (int ball = scan(query, 0, 0); ball >= 0; ball = scan(query, 0, ball + 1)) {
-      if (chain.contains(ball, query)) {
-        return chain.getChild(ball);
-      }
-    }
-    return chain.getRemainder();
+    return findCandidates(traversal, 0).findChild(chain, traversal.getQuery());
   }
 
   @Override
   public void pushChildren(Traversal traversal, double radius, double lowerBound) {
+    findCandidates(traversal, radius).pushChildren(chain, traversal, radius, lowerBound);
+  }
+
+  private BallCandidates findCandidates(Traversal traversal, double radius) {
     startQuery(traversal);
-    float[] query = traversal.getQuery();
-    double exteriorBound = lowerBound;
     if (anchor != BallSketches.NOT_FOUND
-        && Bounds.computeDistanceToExterior(anchorDistance, chain.getRadius(anchor)) > radius) {
-      neighbors.findEarlierBalls(anchor, anchorDistance, query, radius, earlierBalls);
-      earlierBalls.add(anchor);
-      for (int index = 0; index < earlierBalls.size() && exteriorBound <= radius; index++) {
-        exteriorBound = pushBall(traversal, earlierBalls.getInt(index), radius, exteriorBound);
-      }
-      return;
-    }
-    for (int ball = scan(query, radius, 0); ball >= 0; ball = scan(query, radius, ball + 1)) {
-      exteriorBound = pushBall(traversal, ball, radius, exteriorBound);
-      if (exteriorBound > radius) {
-        return;
+        && estimatedBlockCount == 0
+        && chain.computeDistanceToExterior(anchor, anchorEstimate) > radius) {
+      neighbors = neighbors == null ? new BallNeighbors(chain) : neighbors;
+      if (neighbors.findCandidates(anchor, anchorEstimate, traversal, radius)) {
+        return traversal.getCandidates();
       }
     }
-    traversal.push(chain.getRemainder(), exteriorBound);
+    return scanChain(traversal, radius);
   }
 
-  /**
-   * Pushes one ball if the query reaches it.
-   *
-   * @param exteriorBound a lower bound on the distance to the vectors outside all earlier balls
-   * @return the same bound with this ball included
-   */
-  private double pushBall(Traversal traversal, int ball, double radius, double exteriorBound) {
-    double distance = Math.sqrt(chain.computeSquaredDistance(ball, traversal.getQuery()));
-    double ballRadius = chain.getRadius(ball);
-    double bound = Math.max(exteriorBound, Bounds.computeDistanceToBall(distance, ballRadius));
-    if (bound <= radius) {
-      traversal.push(chain.getChild(ball), bound);
-    }
-    return Math.max(exteriorBound, Bounds.computeDistanceToExterior(distance, ballRadius));
-  }
-
-  /** Returns the first ball from {@code firstBall} on that may be within the radius, or -1. */
-  private int scan(float[] query, double radius, int firstBall) {
+  /** Stops after the group of the first ball that wholly contains the query. */
+  private BallCandidates scanChain(Traversal traversal, double radius) {
+    BallCandidates candidates = traversal.getCandidates();
+    candidates.clear();
     int ballCount = chain.getBallCount();
-    for (int ball = firstBall; ball < ballCount; ) {
-      int block = ball / BallChain.BLOCK_SIZE;
-      int start = block * BallChain.BLOCK_SIZE;
-      int end = Math.min(start + BallChain.BLOCK_SIZE, ballCount);
-      double[] blockEstimates = getEstimates(query, block, end - start);
-      for (; ball < end; ball++) {
-        if (chain.canReach(ball, blockEstimates[ball - start], radius)) {
-          return ball;
+    int endBall = ballCount;
+    for (int start = 0; start < endBall; start += BallChain.BLOCK_SIZE) {
+      int blockSize = Math.min(BallChain.BLOCK_SIZE, ballCount - start);
+      double[] blockEstimates =
+          getEstimates(traversal.getQuery(), start / BallChain.BLOCK_SIZE, blockSize);
+      for (int index = 0; index < blockSize; index++) {
+        int ball = start + index;
+        double estimate = blockEstimates[index];
+        if (chain.canReach(ball, estimate, radius) && ball < endBall) {
+          candidates.add(ball, estimate);
+          if (chain.getGroupEnd(ball) < endBall
+              && chain.computeDistanceToExterior(ball, estimate) > radius) {
+            endBall = chain.getGroupEnd(ball);
+          }
         }
       }
     }
-    return -1;
+    return candidates;
   }
 
   private double[] getEstimates(float[] query, int block, int blockSize) {
@@ -135,12 +105,13 @@ final class BallRouter implements Router {
     }
     queryNumber = traversal.getQueryNumber();
     estimatedBlockCount = 0;
-    anchor =
-        chain.getBallCount() < MIN_INDEXED_BALL_COUNT
-            ? BallSketches.NOT_FOUND
-            : sketches.findContainingBall(traversal.getQuery());
+    anchor = BallSketches.NOT_FOUND;
+    if (chain.getBallCount() >= MIN_INDEXED_BALL_COUNT) {
+      sketches = sketches == null ? new BallSketches(chain) : sketches;
+      anchor = sketches.findContainingBall(traversal.getQuery());
+    }
     if (anchor != BallSketches.NOT_FOUND) {
-      anchorDistance = Math.sqrt(chain.computeSquaredDistance(anchor, traversal.getQuery()));
+      anchorEstimate = chain.estimateSquaredDistance(anchor, traversal.getQuery());
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.coppice.geometry;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a ball that contains a vector, among many, by reading 8 bytes per ball. A sketch has 64
@@ -19,48 +20,87 @@ final class BallSketches {
   private static final int QUANTILE_SAMPLE_SIZE = 255;
   private static final int GROUP_SIZE = 512;
 
+  /** A chain of more balls than this first tries this many recent results. */
+  private static final int RECENT_COUNT = 1024;
+
   private final BallChain chain;
   private final int[] axes = new int[Long.SIZE];
   private final float[] thresholds = new float[Long.SIZE];
   private long[] sketches = {};
   private int sketchCount;
+  private final int[] recentBalls = new int[RECENT_COUNT];
+  private final long[] recentSketches = new long[RECENT_COUNT];
+  private int nextRecentIndex;
+
+  private int evaluationBudget;
+  private int bestBall;
+  private double bestEstimate;
 
   BallSketches(BallChain chain) {
     this.chain = chain;
   }
 
   /**
-   * Returns the first ball that contains {@code vector} among those with a similar sketch, or
-   * {@link #NOT_FOUND}. Other balls may contain the vector in either case.
+   * Returns a ball with a similar sketch that contains {@code vector}, or {@link #NOT_FOUND}: the
+   * first with the vector near its center, or else the nearest. Other balls may contain the vector
+   * in either case.
    */
   int findContainingBall(float[] vector) {
     addNewBalls();
     long sketch = computeSketch(vector);
-    int evaluationBudget = sketchCount / BALLS_PER_EVALUATION;
-    for (int start = 0; start < sketchCount; start += GROUP_SIZE) {
-      int end = Math.min(start + GROUP_SIZE, sketchCount);
-      if (findMinimumBitCount(sketch, start, end) > MAX_DIFFERING_BIT_COUNT) {
+    evaluationBudget = sketchCount / BALLS_PER_EVALUATION;
+    bestBall = NOT_FOUND;
+    bestEstimate = Double.POSITIVE_INFINITY;
+    boolean usesRecent = sketchCount > 4 * RECENT_COUNT;
+    if (usesRecent && search(vector, sketch, recentSketches, RECENT_COUNT, recentBalls)) {
+      return bestBall;
+    }
+    if (search(vector, sketch, sketches, sketchCount, null) && usesRecent) {
+      recentBalls[nextRecentIndex] = bestBall;
+      recentSketches[nextRecentIndex] = sketches[bestBall];
+      nextRecentIndex = (nextRecentIndex + 1) % RECENT_COUNT;
+    }
+    return bestBall;
+  }
+
+  /**
+   * Updates the best ball, and returns whether the vector is near its center.
+   *
+   * @param balls the ball of each of {@code values}; null if those are in the order of the chain
+   */
+  private boolean search(
+      float[] vector, long sketch, long[] values, int count, int @Nullable [] balls) {
+    for (int start = 0; start < count && evaluationBudget > 0; start += GROUP_SIZE) {
+      int end = Math.min(start + GROUP_SIZE, count);
+      if (findMinimumBitCount(sketch, values, start, end) > MAX_DIFFERING_BIT_COUNT) {
         continue;
       }
-      for (int ball = start; ball < end; ball++) {
-        if (Long.bitCount(sketches[ball] ^ sketch) <= MAX_DIFFERING_BIT_COUNT) {
-          if (chain.contains(ball, vector)) {
-            return ball;
-          }
-          if (--evaluationBudget <= 0) {
-            return NOT_FOUND;
-          }
+      for (int index = start; index < end; index++) {
+        if (Long.bitCount(values[index] ^ sketch) <= MAX_DIFFERING_BIT_COUNT
+            && evaluationBudget-- > 0
+            && evaluateBall(balls == null ? index : balls[index], vector)) {
+          return true;
         }
       }
     }
-    return NOT_FOUND;
+    return false;
+  }
+
+  private boolean evaluateBall(int ball, float[] vector) {
+    double estimate = chain.estimateSquaredDistance(ball, vector);
+    if (estimate >= bestEstimate || !chain.isSurelyInside(ball, estimate)) {
+      return false;
+    }
+    bestBall = ball;
+    bestEstimate = estimate;
+    return chain.isNearCenter(ball, estimate);
   }
 
   /** Has no branch, so that the compiler vectorizes it. */
-  private int findMinimumBitCount(long sketch, int start, int end) {
+  private static int findMinimumBitCount(long sketch, long[] values, int start, int end) {
     int minimum = Long.SIZE;
-    for (int ball = start; ball < end; ball++) {
-      minimum = Math.min(minimum, Long.bitCount(sketches[ball] ^ sketch));
+    for (int index = start; index < end; index++) {
+      minimum = Math.min(minimum, Long.bitCount(values[index] ^ sketch));
     }
     return minimum;
   }

@@ -5,10 +5,15 @@ import java.util.Arrays;
 /**
  * Estimates squared distances in float32, about 1.5 times as fast as {@link CenterTable}. An
  * estimate is within {@link #getRelativeError} of the result of {@link Distance} for all finite
- * vectors, because a sum that may have overflowed or underflowed is replaced by that result.
- * Estimates are the same on every machine. Not thread-safe.
+ * vectors, because a sum that may have overflowed or underflowed is replaced by that result. Not
+ * thread-safe.
  */
 public final class DistanceEstimator {
+  /** Whether estimates by row use {@link VectorRowKernel}. */
+  static final boolean IS_VECTORIZED =
+      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
+          && VectorRowKernel.isSupported();
+
   /** Above this sum, the terms lost to underflow (each under 2^-149) are negligible. */
   private static final float MIN_TRUSTED_SUM = 0x1p-100f;
 
@@ -34,6 +39,14 @@ public final class DistanceEstimator {
 
   /** Estimates the squared distance to the row at {@code offset} of {@code rows}. */
   public static double estimateSquaredDistance(float[] vector, float[] rows, int offset) {
+    float sum =
+        IS_VECTORIZED
+            ? VectorRowKernel.sumSquaredDifferences(vector, rows, offset)
+            : sumSquaredDifferences(vector, rows, offset);
+    return isTrusted(sum) ? sum : Distance.computeSquaredDistance(vector, rows, offset);
+  }
+
+  private static float sumSquaredDifferences(float[] vector, float[] rows, int offset) {
     float firstSum = 0;
     float secondSum = 0;
     float thirdSum = 0;
@@ -48,8 +61,7 @@ public final class DistanceEstimator {
     for (; axis < vector.length; axis++) {
       firstSum += square(vector[axis] - rows[offset + axis]);
     }
-    float sum = firstSum + secondSum + thirdSum + fourthSum;
-    return isTrusted(sum) ? sum : Distance.computeSquaredDistance(vector, rows, offset);
+    return firstSum + secondSum + thirdSum + fourthSum;
   }
 
   public int getCenterCount() {

@@ -15,11 +15,20 @@ public sealed interface Division {
   int getChildCount();
 
   /**
-   * Ordered closed balls. A vector goes to the first ball {@code i} whose squared distance is at
-   * most {@code radii[i] * radii[i]}, or else to the last child, the remainder. To append a ball,
-   * refine the remainder.
+   * Closed balls and, as the last child, the remainder outside all of them. Ball {@code i} contains
+   * a vector whose squared distance is at most {@code radii[i] * radii[i]}. To append balls, refine
+   * the remainder.
+   *
+   * @param isCover whether this is a node of the cover tree, in which a vector goes to the nearest
+   *     of the balls that contain it, and a tie to the lowest index. Otherwise it goes to the first
+   *     of them.
    */
-  record Balls(float[] centers, double[] radii) implements Division {
+  record Balls(float[] centers, double[] radii, boolean isCover) implements Division {
+    /** Creates ordered balls. */
+    public Balls(float[] centers, double[] radii) {
+      this(centers, radii, false);
+    }
+
     @Override
     public int centerCount() {
       return radii.length;

@@ -19,7 +19,8 @@ public final class LeafSelector {
     UNSELECTED
   }
 
-  private record BallStep(CenterTable table, double[] radii, List<Step> children) implements Step {}
+  private record BallStep(CenterTable table, double[] radii, boolean isCover, List<Step> children)
+      implements Step {}
 
   private record CenterStep(CenterTable table, List<Step> children) implements Step {}
 
@@ -80,10 +81,12 @@ public final class LeafSelector {
       return children.getLast();
     }
     if (division instanceof Division.Balls balls) {
-      // A vector in none of the balls of the prefix belongs to the equal children after it.
-      indexes.size(prefixLength);
+      // A vector in none of the ordered balls of the prefix belongs to the equal children after it.
+      boolean hasRemainder = indexes.topInt() == balls.centerCount();
+      indexes.size(balls.isCover() ? indexes.size() - (hasRemainder ? 1 : 0) : prefixLength);
       double[] radii = indexes.intStream().mapToDouble(index -> balls.radii()[index]).toArray();
-      return new BallStep(createTable(dimension, division, indexes), radii, List.copyOf(children));
+      return new BallStep(
+          createTable(dimension, division, indexes), radii, balls.isCover(), List.copyOf(children));
     }
     return new CenterStep(createTable(dimension, division, indexes), List.copyOf(children));
   }
@@ -106,16 +109,27 @@ public final class LeafSelector {
         }
         case CenterStep(CenterTable table, List<Step> children) ->
             step = children.get(CenterTable.findMinimumIndex(computeDistances(table, vector)));
-        case BallStep(CenterTable table, double[] radii, List<Step> children) -> {
-          double[] squaredDistances = computeDistances(table, vector);
-          int ball = 0;
-          while (ball < radii.length && squaredDistances[ball] > radii[ball] * radii[ball]) {
-            ball++;
-          }
-          step = children.get(ball);
-        }
+        case BallStep balls -> step = balls.children().get(findBall(balls, vector));
       }
     }
+  }
+
+  /** Returns the index of the last child if no ball contains the vector. */
+  private static int findBall(BallStep step, float[] vector) {
+    double[] squaredDistances = computeDistances(step.table(), vector);
+    double[] radii = step.radii();
+    int nearest = step.children().size() - 1;
+    double minimum = Double.POSITIVE_INFINITY;
+    for (int ball = 0; ball < radii.length; ball++) {
+      if (squaredDistances[ball] <= radii[ball] * radii[ball] && squaredDistances[ball] < minimum) {
+        if (!step.isCover()) {
+          return ball;
+        }
+        nearest = ball;
+        minimum = squaredDistances[ball];
+      }
+    }
+    return nearest;
   }
 
   private static double[] computeDistances(CenterTable table, float[] vector) {

@@ -27,9 +27,9 @@ public final class RoutingTree {
   private final TreeEntry root = new TreeEntry(TreeNode.ROOT_ID, null, false);
   private final Long2ObjectOpenHashMap<TreeEntry> entriesById = new Long2ObjectOpenHashMap<>();
   private final Traversal traversal;
+  private final BallDrops drops = new BallDrops();
   private LongConsumer removalListener = _ -> {};
   private int nodeCount;
-  private long ballChangeCount;
   private boolean isVisiting;
 
   public RoutingTree(int dimension) {
@@ -236,13 +236,34 @@ public final class RoutingTree {
         .toArray();
   }
 
-  /**
-   * Returns a number that changes whenever a merged record has balls. Such a record may have
-   * dropped a ball and so enlarged other leaves. A read of a leaf covers its region in this tree
-   * only if the number has not changed since the read was requested.
-   */
+  /** Returns a number that changes whenever a merged record may have dropped a ball. */
   public long getBallChangeCount() {
-    return ballChangeCount;
+    return drops.getChangeCount();
+  }
+
+  /**
+   * Returns whether a dropped ball may have enlarged a leaf within {@code squaredRadius} of {@code
+   * query} since {@link #getBallChangeCount} returned {@code ballChangeCount}. A read from before
+   * that does not cover the leaf's region in this tree.
+   */
+  public boolean hasEnlargedLeaves(long ballChangeCount, float[] query, double squaredRadius) {
+    if (drops.intersectsKnownDrop(ballChangeCount, query, Math.sqrt(squaredRadius))) {
+      return true;
+    }
+    boolean[] isAffected = {false};
+    if (drops.hasUnknownDrop(ballChangeCount)) {
+      findLeaves(
+          query,
+          squaredRadius,
+          (leaf, _) -> {
+            for (TreeEntry entry = getEntry(leaf.id());
+                entry != null && !isAffected[0];
+                entry = entry.parent) {
+              isAffected[0] = entry.unknownDropNumber > ballChangeCount;
+            }
+          });
+    }
+    return isAffected[0];
   }
 
   /** Returns the number of nodes that are not placeholders. */
@@ -257,10 +278,8 @@ public final class RoutingTree {
         childCount == entry.children.length
             && (childCount == 0 || node.firstChildId() == entry.node.firstChildId());
     if (!hasSameChildren) {
+      drops.recordChange(entry, node);
       replaceChildren(entry, node, pending);
-    }
-    if (node.division() instanceof Division.Balls) {
-      ballChangeCount++;
     }
     if (entry.node.version() == 0) {
       nodeCount++;

@@ -9,10 +9,12 @@ final class Traversal {
   private final float[] query;
   private final ArrayList<TreeEntry> entries = new ArrayList<>();
   private final DoubleArrayList lowerBounds = new DoubleArrayList();
+  private final BallCandidates candidates;
   private long queryNumber = 1;
 
   Traversal(int dimension) {
     query = new float[dimension];
+    candidates = new BallCandidates(dimension);
   }
 
   /** Starts a traversal. A repeated query keeps its number, so cached distances stay valid. */
@@ -27,6 +29,10 @@ final class Traversal {
 
   float[] getQuery() {
     return query;
+  }
+
+  BallCandidates getCandidates() {
+    return candidates;
   }
 
   /** Returns a positive number that changes whenever the query does. */

@@ -18,6 +18,9 @@ final class TreeEntry {
   TreeNode node;
   TreeEntry[] children = NO_CHILDREN;
 
+  /** The number of the last change that may have dropped unknown balls at this node. */
+  long unknownDropNumber;
+
   /** Built when a vector is first routed through this inner node. */
   @Nullable Router router;
 

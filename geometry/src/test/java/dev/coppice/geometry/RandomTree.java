@@ -38,11 +38,14 @@ final class RandomTree {
       float[] vector = createVector();
       System.arraycopy(vector, 0, centers, center * dimension, dimension);
       double scale = random.nextBoolean() ? 0.5 : 1;
-      radii[center] = scale * Math.sqrt(Distance.computeSquaredDistance(vector, createVector()));
+      radii[center] =
+          center > 0 && random.nextInt(3) == 0
+              ? radii[center - 1]
+              : scale * Math.sqrt(Distance.computeSquaredDistance(vector, createVector()));
     }
     Division division =
         random.nextBoolean()
-            ? new Division.Balls(centers, radii)
+            ? new Division.Balls(centers, radii, random.nextBoolean())
             : new Division.NearestCenter(centers, centerCount);
     return refine(random.nextBoolean() ? findLeafId(createVector()) : leafIds.getLast(), division);
   }
@@ -58,7 +61,7 @@ final class RandomTree {
           Math.pow(random.nextDouble(), 1 + 20.0 / dimension)
               * Math.sqrt(Distance.computeSquaredDistance(center, createVector()));
     }
-    return refine(leafIds.getLast(), new Division.Balls(rows, radii));
+    return refine(leafIds.getLast(), new Division.Balls(rows, radii, random.nextBoolean()));
   }
 
   /** Returns a copy in which about a tenth of the components have moved toward a random vector. */
@@ -111,20 +114,24 @@ final class RandomTree {
   }
 
   private int findChildIndex(Division division, float[] vector) {
-    int nearest = 0;
+    int nearest = division.centerCount();
     double nearestDistance = Double.POSITIVE_INFINITY;
     for (int index = 0; index < division.centerCount(); index++) {
       double distance =
           Distance.computeSquaredDistance(vector, division.centers(), index * dimension);
-      if (division instanceof Division.Balls balls
-          && distance <= balls.radii()[index] * balls.radii()[index]) {
-        return index;
+      if (division instanceof Division.Balls balls) {
+        if (distance > balls.radii()[index] * balls.radii()[index]) {
+          continue;
+        }
+        if (!balls.isCover()) {
+          return index;
+        }
       }
       if (distance < nearestDistance) {
         nearest = index;
         nearestDistance = distance;
       }
     }
-    return division instanceof Division.Balls ? division.centerCount() : nearest;
+    return nearest;
   }
 }

@@ -216,7 +216,9 @@ class RoutingTreeTest {
 
     tree.merge(List.of(new TreeNode(0, 2, 1, secondBall, 3)));
     assertThat(removedIds).containsExactly(1L, 2L);
-    assertThat(tree.getBallChangeCount()).isGreaterThan(ballChangeCount);
+    assertThat(tree.hasEnlargedLeaves(ballChangeCount, new float[] {3}, 4)).isTrue();
+    assertThat(tree.hasEnlargedLeaves(ballChangeCount, new float[] {3}, 3.9)).isFalse();
+    assertThat(tree.hasEnlargedLeaves(tree.getBallChangeCount(), new float[] {0}, 4)).isFalse();
     assertThat(tree.merge(oldNodes)).isEmpty();
     assertThat(tree.findLeaf(new float[] {0}).id()).isEqualTo(4);
     assertThat(tree.findLeaf(new float[] {11}).owner()).isEqualTo(7);
@@ -224,6 +226,46 @@ class RoutingTreeTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> tree.merge(List.of(new TreeNode(4, 1, 1, HALVES, 5))))
         .withMessageContaining("child id=5");
+  }
+
+  @Test
+  void recordThatSkipsAVersionAffectsOnlyTheQueriesInItsRegion() {
+    RoutingTree tree = new RoutingTree(1);
+    tree.merge(List.of(createRoot(HALVES), TreeNode.createLeaf(1, 1), TreeNode.createLeaf(2, 1)));
+    long count = tree.getBallChangeCount();
+    Division ball = new Division.Balls(new float[] {50}, new double[] {1});
+    tree.merge(List.of(new TreeNode(1, 2, 1, ball, 3)));
+    assertThat(tree.hasEnlargedLeaves(count, new float[] {-5}, 100)).isFalse();
+
+    tree.merge(List.of(new TreeNode(2, 3, 1, ball, 5)));
+    assertThat(tree.hasEnlargedLeaves(count, new float[] {-5}, 24)).isFalse();
+    assertThat(tree.hasEnlargedLeaves(count, new float[] {-5}, 25)).isTrue();
+  }
+
+  @Test
+  void dropsThatAreNoLongerRecordedAffectEveryQuery() {
+    RoutingTree tree = new RoutingTree(1);
+    int ballCount = 2 * BallDrops.MAX_RECORD_COUNT;
+    for (int first = 0; first < ballCount; first++) {
+      Division balls =
+          new Division.Balls(new float[ballCount - first], new double[ballCount - first]);
+      tree.merge(List.of(new TreeNode(0, 1 + first, 1, balls, 1 + first)));
+    }
+    assertThat(tree.hasEnlargedLeaves(0, new float[] {9}, 1)).isTrue();
+    assertThat(tree.hasEnlargedLeaves(tree.getBallChangeCount() - 5, new float[] {9}, 1)).isFalse();
+  }
+
+  @Test
+  void coverNodeSendsAVectorToTheNearestBallThatContainsIt() {
+    RoutingTree tree = new RoutingTree(1);
+    tree.merge(
+        List.of(
+            createRoot(new Division.Balls(new float[] {0, 4, 9}, new double[] {8, 8, 0.5}, true))));
+    assertThat(findLeaves(tree, new float[] {3}, 0.99)).containsOnlyKeys(2L);
+    assertThat(findLeaves(tree, new float[] {3}, 1)).containsOnlyKeys(1L, 2L);
+    assertThat(tree.findLeaf(new float[] {8}).id()).isEqualTo(2);
+    assertThat(findLeaves(tree, new float[] {9}, 0.2)).containsOnlyKeys(3L);
+    assertThat(findLeaves(tree, new float[] {-7}, 16)).containsOnlyKeys(1L, 4L);
   }
 
   @Test

@@ -117,7 +117,12 @@ final class TreeBenchmark {
     float[] sample = base.readRows(0, BulkPlanner.getSampleSize(base.count(), targetCellSize));
     BulkPlan plan =
         BulkPlanner.plan(
-            DIMENSION, sample, base.count(), targetCellSize, maxCellSize, new SplittableRandom(seed));
+            DIMENSION,
+            sample,
+            base.count(),
+            targetCellSize,
+            maxCellSize,
+            new SplittableRandom(seed));
     RoutingTree tree = RoutingTree.create(DIMENSION, plan.nodes());
     for (int group = 0; group < plan.leafGroups().size(); group++) {
       for (long id : plan.leafGroups().get(group)) {
@@ -175,7 +180,8 @@ final class TreeBenchmark {
             (double) leafCount[0] / visits.length,
             queries.stream()
                     .map(Query::center)
-                    .filter(each -> tree.findLikelyLeaf(each).owner() == tree.findLeaf(each).owner())
+                    .filter(
+                        each -> tree.findLikelyLeaf(each).owner() == tree.findLeaf(each).owner())
                     .count()
                 / (double) queries.size(),
             measureMicroseconds(
@@ -248,7 +254,8 @@ final class TreeBenchmark {
       return IntStream.range(0, centers.length)
           .mapToObj(
               query ->
-                  new Query(centers[query], Math.sqrt(smallest[query][NEIGHBOR_COUNT - 1]), List.of()))
+                  new Query(
+                      centers[query], Math.sqrt(smallest[query][NEIGHBOR_COUNT - 1]), List.of()))
           .toList();
     }
   }

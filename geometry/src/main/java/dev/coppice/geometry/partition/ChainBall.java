@@ -52,6 +52,7 @@ record ChainBall(TreeNode link, int index, float[] center, double radius) {
       node.streamChildIds().forEach(childIds::add);
       return;
     }
+    boolean isEnclosed = false;
     for (int other = firstIndex; other < balls.centerCount(); other++) {
       double distance =
           Math.sqrt(
@@ -60,10 +61,13 @@ record ChainBall(TreeNode link, int index, float[] center, double radius) {
         childIds.add(node.firstChildId() + other);
       }
       // Equal centers give each vector the same distance, so nothing passes this ball.
-      if (distance == 0 && balls.radii()[other] >= radius) {
+      isEnclosed |= distance == 0 && balls.radii()[other] >= radius;
+      if (isEnclosed && !balls.isCover()) {
         return;
       }
     }
-    childIds.add(node.firstChildId() + balls.centerCount());
+    if (!isEnclosed) {
+      childIds.add(node.firstChildId() + balls.centerCount());
+    }
   }
 }

@@ -130,7 +130,8 @@ public final class CollapsePlanner {
     Division suffix =
         new Division.Balls(
             Arrays.copyOfRange(balls.centers(), droppedCount * dimension, balls.centers().length),
-            Arrays.copyOfRange(balls.radii(), droppedCount, balls.centerCount()));
+            Arrays.copyOfRange(balls.radii(), droppedCount, balls.centerCount()),
+            balls.isCover());
     return new TreeNode(
         target.id(), target.version() + 1, label, suffix, source.firstChildId() + droppedCount);
   }
