@@ -99,7 +99,7 @@ final class TreeBenchmark {
    */
   private List<Query> searchOwnCluster(long row) {
     QueryGroup group = new QueryGroup(dataset.orderedQueries(), row, QUERIES_PER_GROUP);
-    for (int direction : new int[] {1, -1}) {
+    for (long direction : new long[] {1, -1}) {
       long start = direction > 0 ? row : row - CHUNK_ROW_COUNT;
       for (int chunk = 0;
           chunk < MAX_CHUNK_COUNT
