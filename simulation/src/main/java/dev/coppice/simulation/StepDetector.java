@@ -109,16 +109,18 @@ final class StepDetector {
       if (outgoing.isSealed()) {
         return state.leafCount() == 0 ? Step.MERGE_SEALED : Step.SPLIT_SEALED;
       }
-      return outgoing.movedLeafIds().length == state.leafCount()
-          ? Step.MERGE_BEGUN
-          : Step.SPLIT_BEGUN;
+      boolean movesAllLeaves = outgoing.movedLeafIds().length == state.leafCount();
+      if (outgoing.isFrozen()) {
+        return movesAllLeaves ? Step.MERGE_FROZEN : Step.SPLIT_FROZEN;
+      }
+      return movesAllLeaves ? Step.MERGE_BEGUN : Step.SPLIT_BEGUN;
     }
     if (outgoing == null && previous.outgoing() != null) {
       return previous.outgoing().isSealed() && state.leafCount() > 0 ? Step.SPLIT_FINISHED : null;
     }
     boolean isMerge = previous.leafCount() > 0;
     Cell.IncomingHandoff incoming = state.incoming();
-    if (incoming != null && !incoming.equals(previous.incoming())) {
+    if (incoming != null && !incoming.isActivated() && !incoming.equals(previous.incoming())) {
       if (incoming.chunkCount() == 0) {
         return isMerge ? Step.MERGE_STAGED : Step.SPLIT_STAGED;
       }
@@ -127,7 +129,7 @@ final class StepDetector {
     if (state.epoch() == previous.epoch()) {
       return null;
     }
-    if (previous.incoming() == null) {
+    if (previous.incoming() == null || previous.incoming().isActivated()) {
       return state.plannedCellCount() > 1 ? Step.SUBTREE_PLANNED : Step.REBUILD_APPLIED;
     }
     return isMerge ? Step.MERGE_ACTIVATED : Step.SPLIT_ACTIVATED;

@@ -1,6 +1,7 @@
 package dev.coppice.server.cell;
 
 import static dev.coppice.server.runtime.Invariants.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.PointStore;
@@ -15,6 +16,7 @@ import dev.coppice.server.cell.CellCommand.Activate;
 import dev.coppice.server.cell.CellCommand.Begin;
 import dev.coppice.server.cell.CellCommand.Discard;
 import dev.coppice.server.cell.CellCommand.Finish;
+import dev.coppice.server.cell.CellCommand.Freeze;
 import dev.coppice.server.cell.CellCommand.Reshape;
 import dev.coppice.server.cell.CellCommand.Retire;
 import dev.coppice.server.cell.CellCommand.Seal;
@@ -42,8 +44,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine of a cell: its leaves, their points, and the handoffs that change both. */
 public final class Cell implements StateMachine {
-  /** A handoff as its recipient records it. */
-  public record IncomingHandoff(HandoffAttempt attempt, int chunkCount) {}
+  /**
+   * A handoff as its recipient records it.
+   *
+   * @param readOnlyLeafIds the received leaves, sorted; empty until the activation
+   */
+  public record IncomingHandoff(HandoffAttempt attempt, int chunkCount, long[] readOnlyLeafIds) {
+    public boolean isActivated() {
+      return readOnlyLeafIds.length > 0;
+    }
+  }
 
   /** The stored form of everything but the points. */
   record Metadata(
@@ -195,6 +205,7 @@ public final class Cell implements StateMachine {
       case Write write -> applyWrite(write);
       case Reshape reshape -> applyReshape(reshape);
       case Begin begin -> applyBegin(index, begin);
+      case Freeze freeze -> applyFreeze(freeze.handoffId());
       case Seal seal -> applySeal(seal.handoffId());
       case Abort abort -> endOutgoing(abort.handoffId(), false);
       case Finish finish -> endOutgoing(finish.handoffId(), true);
@@ -255,7 +266,7 @@ public final class Cell implements StateMachine {
     PointChanges accepted = PointChanges.createMutable();
     int shardCount = context.getSettings().shardCount();
     for (PointChanges.Insertion insertion : write.changes().insertions()) {
-      if (!regions.owns(insertion.leafId())) {
+      if (!isWritable(insertion.leafId())) {
         unownedLeafIds.add(insertion.leafId());
       } else if (watermarks.isCompleted(
           Ids.findShardIndex(insertion.id(), shardCount), insertion.version())) {
@@ -265,7 +276,7 @@ public final class Cell implements StateMachine {
       }
     }
     for (PointChanges.Removal removal : write.changes().removals()) {
-      if (!regions.owns(removal.leafId())) {
+      if (!isWritable(removal.leafId())) {
         unownedLeafIds.add(removal.leafId());
         continue;
       }
@@ -279,6 +290,10 @@ public final class Cell implements StateMachine {
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);
     return new CellWriteReply(unownedLeafIds.toLongArray());
+  }
+
+  private boolean isWritable(long leafId) {
+    return regions.owns(leafId) && !handoffs.isReadOnly(leafId);
   }
 
   private Message applyReshape(Reshape reshape) {
@@ -300,15 +315,24 @@ public final class Cell implements StateMachine {
         "a moved leaf is not owned (label, movedLeafIds)",
         label,
         movedLeafIds);
-    beginOutgoing(new OutgoingHandoff(index, begin.recipient(), movedLeafIds, null));
+    beginOutgoing(new OutgoingHandoff(index, begin.recipient(), movedLeafIds, null, false));
     publishFacts();
     return ACCEPTED;
   }
 
-  private Message applySeal(long handoffId) {
-    OutgoingHandoff handoff = handoffs.findOutgoing(handoffId, false);
-    if (handoff == null) {
+  private Message applyFreeze(long handoffId) {
+    if (handoffs.findOutgoing(handoffId, false) == null) {
       return REFUSED;
+    }
+    handoffs.freeze();
+    return ACCEPTED;
+  }
+
+  /** Returns what the recipient of the outgoing handoff gets with the points. */
+  public LeafTransfer createTransfer() {
+    OutgoingHandoff handoff = requireNonNull(getOutgoing());
+    if (handoff.transfer() != null) {
+      return handoff.transfer();
     }
     List<TreeNode> paths =
         regions.createTransferredPaths(
@@ -317,14 +341,23 @@ public final class Cell implements StateMachine {
         regions.plannedGroups().stream()
             .filter(group -> Arrays.stream(group).allMatch(handoff::moves))
             .toList();
-    handoffs.seal(new LeafTransfer(paths, watermarks.toList(), movedGroups));
-    changeRegions(paths, regions.plannedGroups());
+    return new LeafTransfer(paths, watermarks.toList(), movedGroups);
+  }
+
+  private Message applySeal(long handoffId) {
+    if (handoffs.findOutgoing(handoffId, false) == null) {
+      return REFUSED;
+    }
+    LeafTransfer transfer = createTransfer();
+    handoffs.seal(transfer);
+    changeRegions(transfer.pathNodes(), regions.plannedGroups());
     load.clearSample();
     return ACCEPTED;
   }
 
   private Message endOutgoing(long handoffId, boolean isSealExpected) {
-    if (handoffs.findOutgoing(handoffId, isSealExpected) == null) {
+    OutgoingHandoff handoff = handoffs.findOutgoing(handoffId, isSealExpected);
+    if (handoff == null || !(isSealExpected || handoff.canAbort())) {
       return REFUSED;
     }
     handoffs.endOutgoing();
@@ -348,11 +381,17 @@ public final class Cell implements StateMachine {
   }
 
   private HandoffStatus applyActivate(Activate activate) {
+    LeafTransfer transfer = activate.transfer();
+    long[] readOnlyLeafIds =
+        transfer.pathNodes().stream()
+            .filter(node -> activate.isReadOnly() && node.isLeaf())
+            .mapToLong(TreeNode::id)
+            .sorted()
+            .toArray();
     if (!handoffs.tryActivate(
-        new IncomingHandoff(activate.attempt(), activate.chunkCount()), points)) {
+        new IncomingHandoff(activate.attempt(), activate.chunkCount(), readOnlyLeafIds), points)) {
       return handoffs.reject(activate.attempt());
     }
-    LeafTransfer transfer = activate.transfer();
     departures.acquire(activate.departures(), regions.leafIds().length > 0, context.nanoTime());
     watermarks.merge(transfer.watermarks());
     changeRegions(

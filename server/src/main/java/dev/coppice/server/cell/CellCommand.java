@@ -37,10 +37,13 @@ public sealed interface CellCommand {
   record Begin(long epoch, List<TreeNode> refinements, long[] movedLeafIds, Placement recipient)
       implements CellCommand {}
 
+  /** The donor stops taking writes to the leaves, and still answers their scans. */
+  record Freeze(long handoffId) implements CellCommand {}
+
   /** The donor gives the leaves up, and keeps their points until {@link Finish}. */
   record Seal(long handoffId) implements CellCommand {}
 
-  /** The donor ends a handoff that it has not sealed. */
+  /** The donor ends a handoff that it has not frozen. */
   record Abort(long handoffId) implements CellCommand {}
 
   /**
@@ -59,14 +62,23 @@ public sealed interface CellCommand {
   record StageChunk(HandoffAttempt attempt, int chunkIndex, PointChanges changes)
       implements CellCommand {}
 
-  /** The recipient takes ownership of the staged points and their leaves. */
+  /**
+   * The recipient takes ownership of the staged points and their leaves.
+   *
+   * @param isReadOnly the donor may still answer scans of the leaves, so they take no write until
+   *     {@link Discard}
+   */
   record Activate(
       HandoffAttempt attempt,
       int chunkCount,
       LeafTransfer transfer,
-      @Nullable DepartureHistory departures)
+      @Nullable DepartureHistory departures,
+      boolean isReadOnly)
       implements CellCommand {}
 
-  /** The recipient drops the staged points of a handoff that the donor has aborted. */
+  /**
+   * The recipient ends a handoff whose leaves the donor has kept or given up for good. It drops the
+   * points that are still staged, and starts to take writes to the activated leaves.
+   */
   record Discard(HandoffAttempt attempt) implements CellCommand {}
 }

@@ -10,6 +10,7 @@ import dev.coppice.server.message.LeafTransfer;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cell takes part in one handoff at a time. The store holds that handoff's points while no
  * query may see them: a recipient's from {@code Stage} to {@code Activate}, and a donor's from
- * {@code Seal} to {@code Finish}. Only the donor's log can abort a handoff, and only before the
- * seal.
+ * {@code Seal} to {@code Finish}. Only the donor's log can abort a handoff, and only before {@code
+ * Freeze}. Both cells may answer scans of a leaf only while neither takes writes to it.
  */
 final class CellHandoffs {
   private final NodeContext context;
@@ -80,6 +81,19 @@ final class CellHandoffs {
         : null;
   }
 
+  /** Returns whether a handoff keeps the cell from taking writes to a leaf that it owns. */
+  boolean isReadOnly(long leafId) {
+    return (outgoing != null && outgoing.isFrozen() && outgoing.moves(leafId))
+        || (incoming != null && Arrays.binarySearch(incoming.readOnlyLeafIds(), leafId) >= 0);
+  }
+
+  void freeze() {
+    OutgoingHandoff handoff = requireNonNull(outgoing);
+    outgoing =
+        new OutgoingHandoff(
+            handoff.handoffId(), handoff.recipient(), handoff.movedLeafIds(), null, true);
+  }
+
   /** Takes the moving points out of the cell's main store. */
   void seal(LeafTransfer transfer) {
     OutgoingHandoff handoff = requireNonNull(outgoing);
@@ -87,7 +101,7 @@ final class CellHandoffs {
     releaseMovingPoints();
     outgoing =
         new OutgoingHandoff(
-            handoff.handoffId(), handoff.recipient(), handoff.movedLeafIds(), transfer);
+            handoff.handoffId(), handoff.recipient(), handoff.movedLeafIds(), transfer, true);
     context.counters().increment(Counter.HANDOFFS_SEALED);
   }
 
@@ -114,7 +128,7 @@ final class CellHandoffs {
         return HandoffStatus.REFUSED;
       }
     }
-    incoming = new IncomingHandoff(attempt, 0);
+    incoming = new IncomingHandoff(attempt, 0, new long[0]);
     replaceStore(context.createStore(true));
     return HandoffStatus.ACCEPTED;
   }
@@ -122,23 +136,27 @@ final class CellHandoffs {
   /** Stages the next chunk. A repeated one is accepted and has no effect. */
   HandoffStatus stageChunk(StageChunk chunk) {
     if (incoming == null
+        || incoming.isActivated()
         || !incoming.attempt().equals(chunk.attempt())
         || chunk.chunkIndex() > incoming.chunkCount()) {
       return reject(chunk.attempt());
     }
     if (chunk.chunkIndex() == incoming.chunkCount()) {
       chunk.changes().applyTo(store);
-      incoming = new IncomingHandoff(chunk.attempt(), chunk.chunkIndex() + 1);
+      incoming = new IncomingHandoff(chunk.attempt(), chunk.chunkIndex() + 1, new long[0]);
     }
     return HandoffStatus.ACCEPTED;
   }
 
   /** Moves the staged points to {@code points}, if exactly the chunks of {@code expected} are. */
   boolean tryActivate(IncomingHandoff expected, PointStore points) {
-    if (!expected.equals(incoming)) {
+    if (incoming == null
+        || incoming.isActivated()
+        || !incoming.attempt().equals(expected.attempt())
+        || incoming.chunkCount() != expected.chunkCount()) {
       return false;
     }
-    incoming = null;
+    incoming = expected.isActivated() ? expected : null;
     activations.put(expected.attempt().donorLabel(), expected.attempt());
     points.absorb(store);
     context.counters().increment(Counter.HANDOFFS_ACTIVATED);
@@ -149,9 +167,11 @@ final class CellHandoffs {
     if (incoming == null || !incoming.attempt().isSameHandoff(attempt)) {
       return HandoffStatus.REFUSED;
     }
+    if (!incoming.isActivated()) {
+      replaceStore(context.createStore(true));
+      context.counters().increment(Counter.STAGINGS_DISCARDED);
+    }
     incoming = null;
-    replaceStore(context.createStore(true));
-    context.counters().increment(Counter.STAGINGS_DISCARDED);
     return HandoffStatus.ACCEPTED;
   }
 

@@ -10,9 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param movedLeafIds sorted
  * @param transfer what the recipient gets with the points; null until the handoff is sealed
+ * @param isFrozen the donor takes no more writes to the leaves, and can no longer abort
  */
 public record OutgoingHandoff(
-    long handoffId, Placement recipient, long[] movedLeafIds, @Nullable LeafTransfer transfer) {
+    long handoffId,
+    Placement recipient,
+    long[] movedLeafIds,
+    @Nullable LeafTransfer transfer,
+    boolean isFrozen) {
+  /** A handoff that 0.3.0 has sealed was never frozen. */
+  public boolean canAbort() {
+    return !isFrozen && !isSealed();
+  }
+
   public boolean isSealed() {
     return transfer != null;
   }

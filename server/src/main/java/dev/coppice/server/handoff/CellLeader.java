@@ -12,6 +12,7 @@ import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
@@ -28,6 +29,7 @@ import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.HandoffActivate;
 import dev.coppice.server.message.NodeMessage.HandoffChunk;
 import dev.coppice.server.message.NodeMessage.HandoffInquiry;
+import dev.coppice.server.message.NodeMessage.HandoffRelease;
 import dev.coppice.server.message.NodeMessage.HandoffReply;
 import dev.coppice.server.message.NodeMessage.HandoffStage;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
@@ -42,6 +44,7 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The leader role of a cell. */
@@ -96,6 +99,7 @@ public final class CellLeader implements LeaderRole {
           proposeStaging(
               new StageChunk(chunk.attempt(), chunk.chunkIndex(), chunk.changes()), request);
       case HandoffActivate activate -> proposeActivation(activate, request);
+      case HandoffRelease release -> endIncoming(release.attempt(), request::reply);
       case HandoffInquiry inquiry -> replica.read(request, () -> answerInquiry(inquiry, request));
       case PartitionRequest partition -> proposePartition(partition, request);
       case QuerySampleUpdate update -> {
@@ -176,17 +180,32 @@ public final class CellLeader implements LeaderRole {
   }
 
   private void proposeActivation(HandoffActivate activate, Request request) {
-    boolean hadLeaves = cell.getRegions().leafIds().length > 0;
+    lastStagingNanos = context.nanoTime();
     replica.propose(
         new Activate(
                 activate.attempt(),
                 activate.chunkCount(),
                 activate.transfer(),
-                activate.departures())
+                activate.departures(),
+                activate.isReadOnly())
             .encode(),
         reply -> {
           request.reply(reply);
-          if (!isClosed && hadLeaves) {
+          onOperationEnded.run();
+        });
+  }
+
+  private void endIncoming(HandoffAttempt attempt, Consumer<Message> onReply) {
+    Cell.IncomingHandoff incoming = cell.getIncoming();
+    boolean isMerge =
+        incoming != null
+            && incoming.isActivated()
+            && incoming.readOnlyLeafIds().length < cell.getRegions().leafIds().length;
+    replica.propose(
+        new Discard(attempt).encode(),
+        reply -> {
+          onReply.accept(reply);
+          if (!isClosed && isMerge) {
             collapseSubtrees();
           }
           onOperationEnded.run();
@@ -235,8 +254,9 @@ public final class CellLeader implements LeaderRole {
   }
 
   /**
-   * Asks a silent donor whether the handoff is open. A donor finishes only after the activation, so
-   * a handoff that is closed there, and still staged here, was aborted.
+   * Asks an unresponsive donor whether the handoff is open. A donor finishes only after the
+   * activation, and once its seal is reportable. A handoff that is closed there was therefore
+   * aborted if it is still staged here, and may take writes if it is activated.
    */
   private void inquire(HandoffAttempt attempt) {
     isInquiring = true;
@@ -253,7 +273,7 @@ public final class CellLeader implements LeaderRole {
                   outcome.reply() instanceof RedirectReply
                       || DonorDriver.hasStatus(outcome.reply(), HandoffStatus.REFUSED);
               if (isClosedAtDonor && !isClosed) {
-                replica.propose(new Discard(attempt).encode(), _ -> onOperationEnded.run());
+                endIncoming(attempt, _ -> {});
               }
             });
   }

@@ -13,13 +13,15 @@ import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
 import dev.coppice.server.cell.CellCommand.Abort;
 import dev.coppice.server.cell.CellCommand.Finish;
+import dev.coppice.server.cell.CellCommand.Freeze;
 import dev.coppice.server.cell.CellCommand.Seal;
+import dev.coppice.server.cell.MovingPoints;
 import dev.coppice.server.cell.OutgoingHandoff;
 import dev.coppice.server.message.HandoffAttempt;
-import dev.coppice.server.message.LeafTransfer;
 import dev.coppice.server.message.NodeMessage.CreateGroup;
 import dev.coppice.server.message.NodeMessage.HandoffActivate;
 import dev.coppice.server.message.NodeMessage.HandoffChunk;
+import dev.coppice.server.message.NodeMessage.HandoffRelease;
 import dev.coppice.server.message.NodeMessage.HandoffReply;
 import dev.coppice.server.message.NodeMessage.HandoffStage;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
@@ -37,10 +39,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Drives one handoff on the donor's leader: stage, copy the points, warm up, copy the changes made
- * meanwhile, seal, copy the last changes, activate, finish.
+ * meanwhile, freeze, copy the last changes, activate, seal, release, finish. Scans never wait: the
+ * donor answers them until the seal, and the recipient from the activation on.
  *
- * <p>Before the seal any failure aborts the handoff. After it the driver retries for as long as it
- * leads, and a later leader copies the sealed points again.
+ * <p>Before the freeze any failure aborts the handoff. After it the driver retries for as long as
+ * it leads, and a later leader copies the frozen points again.
  */
 final class DonorDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(DonorDriver.class);
@@ -84,13 +87,13 @@ final class DonorDriver {
       new RequestPipeline(this::callRecipient, this::handleFinalReply);
   private @Nullable PointStream stream;
 
-  /** Null for a sealed handoff of an earlier leader, whose leaves are unavailable until it ends. */
+  /** Null for a frozen handoff of an earlier leader, whose leaves are read-only until it ends. */
   private @Nullable HandoffWarmUp warmUp;
 
   private int chunkCount;
-  private long sealStartNanos;
-  private boolean isSealProposed;
-  private boolean isSealed;
+  private long freezeStartNanos;
+  private boolean isFreezeProposed;
+  private boolean isFrozen;
   private boolean isStopped;
 
   DonorDriver(NodeContext context, Replica replica, OutgoingHandoff handoff, Runnable onEnded) {
@@ -106,7 +109,7 @@ final class DonorDriver {
             Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes()),
             context.getSettings().dimension());
     startNanos = context.nanoTime();
-    sealStartNanos = startNanos;
+    freezeStartNanos = startNanos;
   }
 
   static boolean hasStatus(Message reply, HandoffStatus status) {
@@ -136,17 +139,17 @@ final class DonorDriver {
     if (isStopped) {
       return;
     }
-    if (!handoff.isSealed()) {
+    if (handoff.canAbort()) {
       end(new Abort(handoff.handoffId()));
       return;
     }
-    isSealProposed = true;
-    isSealed = true;
+    isFreezeProposed = true;
+    isFrozen = true;
     context.counters().increment(Counter.HANDOFFS_RESUMED);
     // Until the seal is reportable, a lease holder may still serve the leaves.
     replica.whenReportable(
         () -> {
-          openSealedStream();
+          openFrozenStream();
           stage();
         });
   }
@@ -159,13 +162,18 @@ final class DonorDriver {
     }
   }
 
-  private void openSealedStream() {
-    stream = new PointStream(context, cell.getHandoffPoints(), _ -> true, this::handleCorruptFile);
+  private void openFrozenStream() {
+    MovingPoints movingPoints = cell.getMovingPoints();
+    stream =
+        movingPoints == null
+            ? new PointStream(context, cell.getHandoffPoints(), _ -> true, this::handleCorruptFile)
+            : new PointStream(
+                context, cell.getPoints(), movingPoints.getPredicate(), this::handleCorruptFile);
   }
 
   /**
    * The replica is dropped, which stops this driver, unless a compaction has replaced {@code
-   * fileId} since the stream's snapshot. A sealed copy then restarts; the recipient ignores the
+   * fileId} since the stream's snapshot. A frozen copy then restarts; the recipient ignores the
    * rows that it has already staged.
    */
   private void handleCorruptFile(long fileId) {
@@ -173,9 +181,9 @@ final class DonorDriver {
     if (isStopped) {
       return;
     }
-    if (isSealed) {
+    if (isFrozen) {
       requireNonNull(stream).close();
-      openSealedStream();
+      openFrozenStream();
       copyPoints();
     } else {
       end(new Abort(handoff.handoffId()));
@@ -265,39 +273,39 @@ final class DonorDriver {
   }
 
   private void copyTail() {
-    if (!isSealed && tail.size() <= 1) {
+    if (!isFrozen && tail.size() <= 1) {
       // An empty chunk shows that the recipient can commit now, which keeps the pause short.
       sendChunks(
-          List.of(tail.isEmpty() ? PointChanges.createMutable() : tail.remove()), 1, this::seal);
+          List.of(tail.isEmpty() ? PointChanges.createMutable() : tail.remove()), 1, this::freeze);
     } else if (!tail.isEmpty()) {
       sendChunks(List.of(tail.remove()), MAX_PENDING_CHUNK_COUNT, this::copyTail);
     } else {
-      LeafTransfer transfer = requireNonNull(requireNonNull(cell.getOutgoing()).transfer());
       pipeline.send(
           new HandoffActivate(
               recipientLabel,
               attempt,
               chunkCount,
-              transfer,
-              cell.getDepartures().createHistory(context.nanoTime())));
+              cell.createTransfer(),
+              cell.getDepartures().createHistory(context.nanoTime()),
+              true));
       pipeline.whenPendingBelow(
           1, () -> checkState(false, "an activation was merely accepted", attempt));
     }
   }
 
-  private void seal() {
-    isSealProposed = true;
-    sealStartNanos = context.nanoTime();
+  private void freeze() {
+    isFreezeProposed = true;
+    freezeStartNanos = context.nanoTime();
     if (!tail.isEmpty()) {
-      // The recipient commits these changes while the donor commits the seal.
+      // The recipient commits these changes while the donor commits the freeze.
       pipeline.send(createChunkRequest(tail.remove()));
     }
     replica.propose(
-        new Seal(handoff.handoffId()).encode(),
+        new Freeze(handoff.handoffId()).encode(),
         reply -> {
           if (!isStopped) {
-            checkState(hasStatus(reply, HandoffStatus.ACCEPTED), "the seal was refused", attempt);
-            isSealed = true;
+            checkState(hasStatus(reply, HandoffStatus.ACCEPTED), "the freeze was refused", attempt);
+            isFrozen = true;
             copyTail();
           }
         });
@@ -307,7 +315,7 @@ final class DonorDriver {
    * Sends {@code chunks}, and runs {@code next} once fewer than {@code limit} are unacknowledged.
    */
   private void sendChunks(List<PointChanges> chunks, int limit, Runnable next) {
-    if (!isSealed
+    if (!isFrozen
         && (context.nanoTime() - startNanos > MAX_COPY_NANOS
             || tail.size() > MAX_TAIL_CHUNK_COUNT)) {
       end(new Abort(handoff.handoffId()));
@@ -344,30 +352,43 @@ final class DonorDriver {
   }
 
   private void handleFinalReply(Message reply) {
-    if (!isSealProposed) {
+    if (!isFreezeProposed) {
       end(new Abort(handoff.handoffId()));
-    } else if (isSealed
+    } else if (isFrozen
         && (hasStatus(reply, HandoffStatus.ACTIVATED) || reply instanceof RedirectReply)) {
-      // A recipient cannot retire while it stages a sealed handoff, so a retired one has activated
+      // A recipient cannot retire while it stages a frozen handoff, so a retired one has activated
       // it.
-      end(new Finish(handoff.handoffId()));
+      seal();
     } else {
       // A refusal means that a later leader has taken over; this one soon learns that.
       context.scheduler().schedule(RETRY_DELAY_NANOS, pipeline::resend);
     }
   }
 
+  /** The reply to the seal, even to a repeated one, shows that no replica serves the leaves. */
+  private void seal() {
+    replica.propose(
+        new Seal(handoff.handoffId()).encode(),
+        reply -> {
+          if (!isStopped && reply instanceof HandoffReply) {
+            // If this call fails, the recipient learns of the end from its inquiry.
+            callRecipient(new HandoffRelease(recipientLabel, attempt), _ -> {});
+            end(new Finish(handoff.handoffId()));
+          }
+        });
+  }
+
   private void end(CellCommand command) {
     stop();
     LOGGER.info(
         "Handoff from cell {} to cell {}: {} after {} chunks and {} ms, {} ms of them since the"
-            + " seal",
+            + " freeze",
         cell.getLabel(),
         recipientLabel,
         command.getClass().getSimpleName(),
         chunkCount,
         NANOSECONDS.toMillis(context.nanoTime() - startNanos),
-        isSealed ? NANOSECONDS.toMillis(context.nanoTime() - sealStartNanos) : 0);
+        isFrozen ? NANOSECONDS.toMillis(context.nanoTime() - freezeStartNanos) : 0);
     replica.propose(command.encode(), _ -> onEnded.run());
   }
 }

@@ -137,8 +137,12 @@ public sealed interface NodeMessage extends Message {
       HandoffAttempt attempt,
       int chunkCount,
       LeafTransfer transfer,
-      DepartureHistory departures)
+      DepartureHistory departures,
+      boolean isReadOnly)
       implements LeaderRequest {}
+
+  /** Tells the recipient that no replica of the donor serves the leaves, so it may take writes. */
+  record HandoffRelease(long groupId, HandoffAttempt attempt) implements LeaderRequest {}
 
   /** Asks the donor whether a handoff is still open; the answer is accepted or refused. */
   record HandoffInquiry(long groupId, long handoffId) implements LeaderRequest {}

@@ -5,7 +5,6 @@ import static dev.coppice.server.cell.CellFixture.KEPT_LEAF;
 import static dev.coppice.server.cell.CellFixture.MOVED_LEAF;
 import static dev.coppice.server.cell.CellFixture.RECIPIENT;
 import static dev.coppice.server.cell.CellFixture.createInsertions;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.geometry.TreeNode;
@@ -16,6 +15,7 @@ import dev.coppice.server.cell.CellCommand.Abort;
 import dev.coppice.server.cell.CellCommand.Activate;
 import dev.coppice.server.cell.CellCommand.Discard;
 import dev.coppice.server.cell.CellCommand.Finish;
+import dev.coppice.server.cell.CellCommand.Freeze;
 import dev.coppice.server.cell.CellCommand.Retire;
 import dev.coppice.server.cell.CellCommand.Seal;
 import dev.coppice.server.cell.CellCommand.Stage;
@@ -66,6 +66,33 @@ final class CellTest {
     assertThat(fixture.apply(donor, new Abort(handoffId))).isEqualTo(REFUSED);
     assertThat(fixture.apply(donor, new Finish(handoffId))).isEqualTo(ACCEPTED);
     assertThat(donor.hasUnfinishedWork()).isFalse();
+  }
+
+  @Test
+  void bothCellsOwnALeafOnlyWhileNeitherTakesWritesToIt() {
+    fixture.insertPoints(-10, 9);
+    long handoffId = fixture.beginSplit();
+    var attempt = new HandoffAttempt(DONOR, handoffId, 1);
+    fixture.apply(recipient, new Stage(attempt));
+    fixture.apply(donor, new Freeze(handoffId));
+    fixture.apply(recipient, new Activate(attempt, 0, donor.createTransfer(), null, true));
+
+    assertThat(fixture.apply(donor, new Abort(handoffId))).isEqualTo(REFUSED);
+    assertThat(donor.getPoints().getRowCount()).isEqualTo(20);
+    for (Cell cell : List.of(donor, recipient)) {
+      var restored =
+          new Cell(
+              fixture.context, cell.getLabel(), cell.saveMetadata(), cell.getStores(), _ -> {});
+      assertThat(restored.getRegions().owns(MOVED_LEAF)).isTrue();
+      assertThat(write(restored, createInsertions(MOVED_LEAF, 50, 50))).containsExactly(MOVED_LEAF);
+    }
+    assertThat(write(donor, createInsertions(KEPT_LEAF, -50, -50))).isEmpty();
+
+    fixture.apply(donor, new Seal(handoffId));
+    fixture.apply(recipient, new Discard(attempt));
+
+    assertThat(donor.getRegions().owns(MOVED_LEAF)).isFalse();
+    assertThat(write(recipient, createInsertions(MOVED_LEAF, 50, 50))).isEmpty();
   }
 
   @Test
@@ -210,9 +237,8 @@ final class CellTest {
   }
 
   private Message activate(HandoffAttempt attempt, int chunkCount) {
-    OutgoingHandoff outgoing = requireNonNull(donor.getOutgoing());
     return fixture.apply(
-        recipient, new Activate(attempt, chunkCount, requireNonNull(outgoing.transfer()), null));
+        recipient, new Activate(attempt, chunkCount, donor.createTransfer(), null, false));
   }
 
   /** Returns the leaves of {@code changes} that the cell does not own. */
