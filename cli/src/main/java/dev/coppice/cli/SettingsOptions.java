@@ -44,6 +44,13 @@ final class SettingsOptions {
       description = "Confirm each read with a majority instead of relying on bounded clock drift.")
   private boolean isLeaseDisabled;
 
+  @Option(
+      names = "--trust-disks",
+      description =
+          "Let any majority serve after restarts. One disk that is restored from a copy or a"
+              + " snapshot can then lose acknowledged writes.")
+  private boolean isDiskTrusted;
+
   /** Returns {@code defaults} with the values that the command line gives. */
   ClusterSettings applyTo(ClusterSettings defaults) {
     return new ClusterSettings(
@@ -63,6 +70,7 @@ final class SettingsOptions {
             MIN_CELL_SIZE,
             Integer.MAX_VALUE),
         defaults.isBalancerEnabled() && !isBalancerDisabled,
-        defaults.isLeaseEnabled() && !isLeaseDisabled);
+        defaults.isLeaseEnabled() && !isLeaseDisabled,
+        defaults.isDiskTrusted() || isDiskTrusted);
   }
 }

@@ -9,12 +9,14 @@ import java.util.stream.LongStream;
  * @param version increases by one with each change; 0 only in {@link #EMPTY}
  * @param voters members that count towards quorums
  * @param learners members that only receive the log and serve reads
+ * @param demotedVoters the learners that were voters until they became absent; the core only stores
+ *     them
  */
-public record Configuration(long version, long[] voters, long[] learners) {
+public record Configuration(long version, long[] voters, long[] learners, long[] demotedVoters) {
   /** The configuration of a replica that has received nothing yet. */
   public static final Configuration EMPTY = new Configuration(0, new long[0], new long[0]);
 
-  /** Rejects zero and duplicate member ids. */
+  /** Rejects zero and duplicate member ids, and demoted voters that are not learners. */
   public Configuration {
     long distinctCount =
         LongStream.concat(Arrays.stream(voters), Arrays.stream(learners))
@@ -26,6 +28,24 @@ public record Configuration(long version, long[] voters, long[] learners) {
           "voters=%s and learners=%s must hold distinct non-zero member ids"
               .formatted(Arrays.toString(voters), Arrays.toString(learners)));
     }
+    if (!Arrays.stream(demotedVoters).allMatch(memberId -> containsId(learners, memberId))) {
+      throw new IllegalArgumentException(
+          "demotedVoters=%s must be among learners=%s"
+              .formatted(Arrays.toString(demotedVoters), Arrays.toString(learners)));
+    }
+  }
+
+  public Configuration(long version, long[] voters, long[] learners) {
+    this(version, voters, learners, new long[0]);
+  }
+
+  public boolean isDemoted(long memberId) {
+    return containsId(demotedVoters, memberId);
+  }
+
+  /** Returns the voters followed by the demoted voters. */
+  public long[] getNominalVoters() {
+    return LongStream.concat(Arrays.stream(voters), Arrays.stream(demotedVoters)).toArray();
   }
 
   public boolean isVoter(long memberId) {
@@ -57,7 +77,8 @@ public record Configuration(long version, long[] voters, long[] learners) {
     return other instanceof Configuration that
         && version == that.version
         && Arrays.equals(voters, that.voters)
-        && Arrays.equals(learners, that.learners);
+        && Arrays.equals(learners, that.learners)
+        && Arrays.equals(demotedVoters, that.demotedVoters);
   }
 
   @Override
@@ -67,8 +88,12 @@ public record Configuration(long version, long[] voters, long[] learners) {
 
   @Override
   public String toString() {
-    return "Configuration[version=%d, voters=%s, learners=%s]"
-        .formatted(version, Arrays.toString(voters), Arrays.toString(learners));
+    return "Configuration[version=%d, voters=%s, learners=%s, demotedVoters=%s]"
+        .formatted(
+            version,
+            Arrays.toString(voters),
+            Arrays.toString(learners),
+            Arrays.toString(demotedVoters));
   }
 
   private static boolean containsId(long[] memberIds, long memberId) {

@@ -31,6 +31,7 @@ final class Durability {
 
   private long durableIndex;
   private boolean isBarrierUnsubmitted;
+  private boolean isHardStateUnsubmitted;
 
   /** The record that must be durable before any message is sent, or 0. */
   private long barrierSequence;
@@ -63,6 +64,11 @@ final class Durability {
     isBarrierUnsubmitted = true;
   }
 
+  /** Persists the hard state in the next flush, without holding back messages. */
+  void requireRecord() {
+    isHardStateUnsubmitted = true;
+  }
+
   /** Records that the entries after {@code lastIndex} were discarded. */
   void onTruncated(long lastIndex) {
     submittedIndex = Math.min(submittedIndex, lastIndex);
@@ -73,18 +79,19 @@ final class Durability {
   }
 
   boolean hasUnsubmittedState() {
-    return isBarrierUnsubmitted || submittedIndex < log.getLastIndex();
+    return isBarrierUnsubmitted || isHardStateUnsubmitted || submittedIndex < log.getLastIndex();
   }
 
-  /** Persists the changes. No quorum waits for the entries of a learner. */
-  void submit(HardState hardState, boolean isLearner) {
+  /** Persists the changes. A barrier is never deferred. */
+  void submit(HardState hardState, boolean isDeferrable) {
     List<Entry> entries = log.getEntries(submittedIndex + 1, log.getLastIndex(), Long.MAX_VALUE);
-    onSubmitted(host.persist(hardState, entries, isLearner && !isBarrierUnsubmitted));
+    onSubmitted(host.persist(hardState, entries, isDeferrable && !isBarrierUnsubmitted));
   }
 
   /** Records that the record with {@code sequence} completes the current state. */
   void onSubmitted(long sequence) {
     submittedIndex = log.getLastIndex();
+    isHardStateUnsubmitted = false;
     pendingRecords.add(new PendingRecord(sequence, submittedIndex));
     if (isBarrierUnsubmitted) {
       isBarrierUnsubmitted = false;

@@ -3,18 +3,17 @@ package dev.coppice.raft;
 import static dev.coppice.raft.Replica.NO_DEADLINE;
 
 import dev.coppice.raft.RaftCounters.Event;
+import dev.coppice.raft.RaftMessage.CommitNotice;
 import dev.coppice.raft.RaftMessage.Ping;
 import dev.coppice.raft.RaftMessage.VoteGrant;
 import dev.coppice.raft.RaftMessage.VoteRequest;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
  * Failure detection and voting on a member that does not lead.
  *
  * <p>The timer runs only while the member has demand for a leader. It then pings the leader, and
- * starts a pre-vote if the leader stays silent for the randomized timeout.
+ * starts a pre-vote if the leader does not answer for the randomized timeout.
  */
 final class Election {
   private enum Phase {
@@ -26,9 +25,10 @@ final class Election {
   /** After a leader's failure is known, voters start this fraction of a timeout apart. */
   private static final int STAGGER_DIVISOR = 8;
 
+  final Ballot ballot;
+
   private final Replica replica;
   private final RandomGenerator random;
-  private final Set<Long> grantingMemberIds = new HashSet<>();
 
   private Phase phase = Phase.FOLLOWING;
 
@@ -44,20 +44,21 @@ final class Election {
   Election(Replica replica, RandomGenerator random) {
     this.replica = replica;
     this.random = random;
+    ballot = new Ballot(replica);
   }
 
   /** Returns whether a quorum has voted for this member in the current term. */
   boolean isWon() {
-    return phase == Phase.VOTING && hasQuorum();
+    return phase == Phase.VOTING && ballot.hasQuorum();
   }
 
   /**
    * Returns whether this member may stand for election. A voter whose demotion or removal is
-   * uncommitted may, because it can hold the longest log; its own vote does not count then.
+   * uncommitted may, because it can hold the longest log; its vote then counts only in the previous
+   * configuration.
    */
   boolean canCampaign() {
-    return replica.getConfiguration().isVoter(replica.memberId)
-        || replica.getCommittedConfiguration().isVoter(replica.memberId);
+    return replica.isQuorumVoter(replica.memberId);
   }
 
   void probeLeader() {
@@ -69,8 +70,14 @@ final class Election {
   }
 
   /** Probes on behalf of another member, unless the leader was active a moment ago. */
-  void onPeerDemand(long nowNanos) {
+  void onPeerDemand(long peerId, long nowNanos) {
     isProbing |= !hasActiveLeader(nowNanos);
+    if (phase == Phase.PRE_VOTING
+        && replica.isQuorumVoter(peerId)
+        && ballot.findGrant(peerId) == null) {
+      // The peer may have started after the request, and a quorum may need every voter.
+      replica.send(peerId, createVoteRequest());
+    }
   }
 
   /** Shortens the timeout. Voters start in configuration order, which avoids split votes. */
@@ -100,26 +107,29 @@ final class Election {
   }
 
   void onVoteRequest(long candidateId, VoteRequest request, long nowNanos) {
+    ballot.recordContact(candidateId, request.status(), nowNanos);
     long lastTerm = replica.log.getLastTerm();
     boolean isLogLonger =
         lastTerm != request.lastTerm()
             ? lastTerm > request.lastTerm()
             : replica.log.getLastIndex() > request.lastIndex();
     if (request.isPreVote()) {
-      onPreVoteRequest(candidateId, isLogLonger, nowNanos);
-    } else if (!isLogLonger
-        && (replica.getVotedFor() == 0 || replica.getVotedFor() == candidateId)) {
+      onPreVoteRequest(candidateId, request, isLogLonger, nowNanos);
+    } else if (!isLogLonger && replica.getVotedFor() == 0) {
+      // A vote is never repeated: the candidate may have led this term before it lost its state.
       replica.recordVote(candidateId);
       stopTimer();
-      sendGrant(candidateId, false, nowNanos);
+      sendGrant(candidateId, request, nowNanos);
     }
   }
 
   void onVoteGrant(long voterId, VoteGrant grant, long nowNanos) {
-    if (phase == (grant.isPreVote() ? Phase.PRE_VOTING : Phase.VOTING)) {
+    ballot.recordContact(voterId, grant.status(), nowNanos);
+    if (phase == (grant.isPreVote() ? Phase.PRE_VOTING : Phase.VOTING)
+        && grant.candidateBootId() == replica.getStatus().bootId()) {
       replica.leaseHorizon.extend(nowNanos, grant.leaseHorizonNanos());
-      grantingMemberIds.add(voterId);
-      if (grant.isPreVote() && hasQuorum()) {
+      ballot.addGrant(voterId, grant.status(), grant.isPreVote());
+      if (grant.isPreVote() && ballot.hasQuorum()) {
         startElection(nowNanos);
       }
     }
@@ -129,7 +139,7 @@ final class Election {
     replica.counters.increment(Event.PRE_VOTE_STARTED);
     replica.leaderId = 0;
     requestVotes(Phase.PRE_VOTING, nowNanos);
-    if (hasQuorum()) {
+    if (ballot.hasQuorum()) {
       startElection(nowNanos);
     }
   }
@@ -144,11 +154,11 @@ final class Election {
   }
 
   /** Runs the timer if this member has demand, and stops it otherwise. */
-  void poll(long nowNanos, boolean hasReadDemand) {
+  void poll(long nowNanos, boolean hasOtherDemand) {
     boolean hasTailDemand = replica.log.getLastIndex() > replica.getCommitIndex() && canCampaign();
     long[] voters = replica.getConfiguration().voters();
     boolean hasPeer = voters.length > 0 || replica.leaderId != 0;
-    if (!hasPeer || !(isProbing || hasReadDemand || hasTailDemand)) {
+    if (!hasPeer || !(isProbing || hasOtherDemand || hasTailDemand)) {
       stopTimer();
       return;
     }
@@ -171,11 +181,18 @@ final class Election {
     }
   }
 
-  private void onPreVoteRequest(long candidateId, boolean isLogLonger, long nowNanos) {
+  private void onPreVoteRequest(
+      long candidateId, VoteRequest request, boolean isLogLonger, long nowNanos) {
     if (hasActiveLeader(nowNanos)) {
       replica.counters.increment(Event.PRE_VOTE_REFUSED_FOR_ACTIVE_LEADER);
     } else if (isLogLonger) {
       replica.counters.increment(Event.PRE_VOTE_REFUSED_FOR_LONGER_LOG);
+      if (!canCampaign()) {
+        // The candidate needs this former voter only until it knows that the change is committed.
+        long index = replica.getCommitIndex();
+        replica.send(
+            candidateId, new CommitNotice(replica.getTerm(), index, replica.log.getTerm(index)));
+      }
       if (phase == Phase.FOLLOWING) {
         long timeoutNanos = replica.options.minElectionTimeoutNanos();
         expedite(nowNanos, random.nextLong(timeoutNanos / 4, timeoutNanos / 2));
@@ -183,7 +200,7 @@ final class Election {
     } else {
       // The candidate may be unable to receive, so its demand must not depend on it alone.
       isProbing = true;
-      sendGrant(candidateId, true, nowNanos);
+      sendGrant(candidateId, request, nowNanos);
     }
   }
 
@@ -199,20 +216,29 @@ final class Election {
 
   private void requestVotes(Phase newPhase, long nowNanos) {
     phase = newPhase;
-    grantingMemberIds.clear();
-    grantingMemberIds.add(replica.memberId);
+    ballot.startRound();
     restartTimer(nowNanos);
-    replica.sendToVoters(
-        new VoteRequest(
-            replica.getTerm(),
-            newPhase == Phase.PRE_VOTING,
-            replica.log.getLastIndex(),
-            replica.log.getLastTerm()));
+    replica.sendToVoters(createVoteRequest());
   }
 
-  private void sendGrant(long candidateId, boolean isPreVote, long nowNanos) {
-    long horizonNanos = replica.leaseHorizon.getRemainingNanos(nowNanos);
-    replica.send(candidateId, new VoteGrant(replica.getTerm(), isPreVote, horizonNanos));
+  private VoteRequest createVoteRequest() {
+    return new VoteRequest(
+        replica.getTerm(),
+        phase == Phase.PRE_VOTING,
+        replica.log.getLastIndex(),
+        replica.log.getLastTerm(),
+        replica.getStatus());
+  }
+
+  private void sendGrant(long candidateId, VoteRequest request, long nowNanos) {
+    replica.send(
+        candidateId,
+        new VoteGrant(
+            replica.getTerm(),
+            request.isPreVote(),
+            replica.leaseHorizon.getRemainingNanos(nowNanos),
+            request.status().bootId(),
+            replica.getStatus()));
   }
 
   private void sendPing(long nowNanos) {
@@ -228,12 +254,6 @@ final class Election {
     isPingUnanswered = true;
     lastPingNanos = nowNanos;
     pingDeadlineNanos = nowNanos + replica.getRetryIntervalNanos();
-  }
-
-  private boolean hasQuorum() {
-    Configuration configuration = replica.getConfiguration();
-    return grantingMemberIds.stream().filter(configuration::isVoter).count()
-        >= configuration.getQuorumSize();
   }
 
   private boolean hasActiveLeader(long nowNanos) {

@@ -4,13 +4,14 @@ import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.AppendRejection;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.AppendResponse;
+import dev.coppice.raft.RaftMessage.RecoveryPoint;
 
 /** The receiving side of replication, for voters and learners. */
 final class Follower {
   private final Replica replica;
   private final RaftLog log;
 
-  /** The term to which the next four fields refer. */
+  /** The term to which the next six fields refer. */
   private long term;
 
   private long sourceId;
@@ -20,6 +21,13 @@ final class Follower {
   private long receivedIndex;
 
   private long reportedMatchIndex;
+
+  /** The part of {@code receivedIndex} that the leader has committed. */
+  private long leaderCommitIndex;
+
+  /** The index of the leader's {@link RecoveryPoint} for this run, or 0. */
+  private long recoveryIndex;
+
   private boolean isResponseDue;
   private boolean isResponseUrgent;
   private long leaderCompactedIndex;
@@ -39,6 +47,12 @@ final class Follower {
       acceptedSequence = 0;
       receivedIndex = 0;
       reportedMatchIndex = 0;
+      leaderCommitIndex = 0;
+      recoveryIndex = 0;
+    }
+    RecoveryPoint point = request.recoveryPoint();
+    if (recoveryIndex == 0 && point != null && point.bootId() == replica.getStatus().bootId()) {
+      recoveryIndex = point.index();
     }
     replica.leaseHorizon.extend(nowNanos, request.leaseHorizonNanos());
     if (findCommittedConflictIndex(request) != 0) {
@@ -82,7 +96,18 @@ final class Follower {
   /** Takes a commit index from the leader of the current term. */
   void onLeaderCommit(long commitIndex) {
     if (term == replica.getTerm()) {
-      replica.advanceCommitIndex(Math.min(commitIndex, receivedIndex));
+      leaderCommitIndex = Math.max(leaderCommitIndex, Math.min(commitIndex, receivedIndex));
+      replica.advanceCommitIndex(leaderCommitIndex);
+    }
+  }
+
+  /** Ends the recovery once its entry is both committed and durable here. */
+  void pollRecovery() {
+    if (replica.isRecovering()
+        && recoveryIndex != 0
+        && Math.min(leaderCommitIndex, replica.durability.getDurableIndex()) >= recoveryIndex) {
+      replica.endRecovery();
+      isResponseUrgent = true;
     }
   }
 
@@ -129,8 +154,13 @@ final class Follower {
       replica.send(
           sourceId,
           new AppendResponse(
-              term, acceptedSequence, receivedIndex, matchIndex, replica.appliedIndex),
-          !isResponseUrgent && (isLearner || !hasNewMatch));
+              term,
+              acceptedSequence,
+              receivedIndex,
+              matchIndex,
+              replica.appliedIndex,
+              replica.getStatus()),
+          !isResponseUrgent && !replica.isRecovering() && (isLearner || !hasNewMatch));
       reportedMatchIndex = matchIndex;
     }
     isResponseDue = false;
@@ -161,7 +191,9 @@ final class Follower {
   private void reject(AppendRequest request) {
     long hintIndex = log.findLastIndex(request.previousIndex() - 1, request.previousTerm());
     replica.send(
-        sourceId, new AppendRejection(term, request.sequence(), hintIndex, log.getTerm(hintIndex)));
+        sourceId,
+        new AppendRejection(
+            term, request.sequence(), hintIndex, log.getTerm(hintIndex), replica.getStatus()));
     if (request.previousIndex() == request.compactedIndex()) {
       replica.counters.increment(Event.SNAPSHOT_REQUIRED);
       unreportedSnapshotIndex = request.compactedIndex();

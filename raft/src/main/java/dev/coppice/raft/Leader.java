@@ -3,6 +3,7 @@ package dev.coppice.raft;
 import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.AppendRejection;
 import dev.coppice.raft.RaftMessage.AppendResponse;
+import dev.coppice.raft.RaftMessage.MemberStatus;
 import dev.coppice.raft.RaftMessage.ReadRequest;
 import dev.coppice.raft.RaftMessage.TimeoutNow;
 import java.util.Arrays;
@@ -31,18 +32,40 @@ final class Leader {
   private long transferDeadlineNanos;
   private boolean isTransferSent;
 
-  Leader(Replica replica, ReadTracker localReads, long nowNanos) {
+  Leader(Replica replica, ReadTracker localReads, Ballot ballot, long nowNanos) {
     this.replica = replica;
-    replication = new Replication(replica);
+    replication = new Replication(replica, ballot.getRequiredErasedVoters());
     leases = new LeaseTable(replica);
     readConfirmer = new ReadConfirmer(replica, replication, leases, localReads);
     removalNotifier = new RemovalNotifier(replica);
     termStartIndex = append(Entry.EMPTY_COMMAND, null, nowNanos);
     replication.updateMembers();
+    for (long voterId : replica.getQuorumVoters()) {
+      MemberStatus status = ballot.findGrant(voterId);
+      Progress progress = replication.findProgress(voterId);
+      if (status != null && progress != null) {
+        progress.onStatus(status);
+      }
+    }
+    replication.offerRecoveryPoint(termStartIndex);
+    if (dependsOnErasedVoter()) {
+      replica.counters.increment(Event.ELECTION_WON_WITH_ERASED_VOTER);
+    }
   }
 
   boolean isReady() {
-    return replica.appliedIndex >= termStartIndex && !isTransfereeConfirmed();
+    return replica.appliedIndex >= termStartIndex
+        && !isTransfereeConfirmed()
+        && !dependsOnErasedVoter();
+  }
+
+  boolean canReconfigure() {
+    return replica.appliedIndex >= Math.max(termStartIndex, replica.log.getConfigurationIndex())
+        && transfereeId == 0;
+  }
+
+  long[] getErasedVoters() {
+    return replication.getErasedVoters().clone();
   }
 
   long getReportableIndex() {
@@ -74,10 +97,7 @@ final class Leader {
   }
 
   boolean proposeConfiguration(Configuration proposed, long nowNanos) {
-    if (!isReady()
-        || transfereeId != 0
-        || replica.log.getConfigurationIndex() > replica.appliedIndex
-        || !isSafeChange(proposed, nowNanos)) {
+    if (!canReconfigure() || !isSafeChange(proposed, nowNanos)) {
       return false;
     }
     append(Entry.EMPTY_COMMAND, proposed, nowNanos);
@@ -122,6 +142,13 @@ final class Leader {
     replication.verifyQuorum(nowNanos);
   }
 
+  void probeMember(long memberId, long nowNanos) {
+    Progress progress = replication.findProgress(memberId);
+    if (progress != null) {
+      progress.requestConfirmationIfIdle(nowNanos);
+    }
+  }
+
   void onReadRequest(long memberId, ReadRequest request, long nowNanos) {
     readConfirmer.onRequest(memberId, request, nowNanos);
   }
@@ -141,14 +168,16 @@ final class Leader {
 
   /** Advances the commit and reportable indexes, and sends whatever is due. */
   void poll(long nowNanos) {
-    long quorumIndex = replication.getQuorumMatchIndex();
-    if (quorumIndex >= termStartIndex) {
-      replica.advanceCommitIndex(quorumIndex);
+    // An entry after TimeoutNow would make the target of a transfer lose its election.
+    if (replication.needsRecoveryPoint() && !(transfereeId != 0 && isTransferSent)) {
+      replication.offerRecoveryPoint(append(Entry.EMPTY_COMMAND, null, nowNanos));
     }
+    advanceCommitIndex();
+    replication.releaseErasedVoters(termStartIndex);
     if (replica.getCommitIndex() >= termStartIndex) {
       readConfirmer.poll(nowNanos);
     }
-    if (replica.appliedIndex >= termStartIndex) {
+    if (replica.appliedIndex >= termStartIndex && !dependsOnErasedVoter()) {
       leases.poll(nowNanos);
     }
     replication.compactLog(nowNanos);
@@ -158,9 +187,32 @@ final class Leader {
     replica.scheduleTick(replication.getQuorumDeadlineNanos());
   }
 
+  private void advanceCommitIndex() {
+    long quorumIndex = replication.getQuorumMatchIndex();
+    if (quorumIndex < termStartIndex) {
+      return;
+    }
+    boolean isChangePending = replica.getCommitIndex() < replica.log.getConfigurationIndex();
+    replica.advanceCommitIndex(quorumIndex);
+    if (isChangePending && quorumIndex >= replica.log.getConfigurationIndex()) {
+      replication.updateMembers();
+      // Later entries no longer need the previous configuration.
+      replica.advanceCommitIndex(replication.getQuorumMatchIndex());
+    }
+    if (replica.isRecovering() && replica.durability.getDurableIndex() >= termStartIndex) {
+      replica.endRecovery();
+    }
+  }
+
+  /** Such a leader commits on too few disks, so it acknowledges no write. */
+  private boolean dependsOnErasedVoter() {
+    return replication.getErasedVoters().length > 0;
+  }
+
   private boolean isTransfereeConfirmed() {
     Progress progress = transfereeId == 0 ? null : replication.findProgress(transfereeId);
     return progress != null
+        && progress.isRecovered()
         && progress.getAcknowledgedSequence() >= transferSequence
         && progress.getMatchIndex() >= transferIndex;
   }
@@ -194,11 +246,12 @@ final class Leader {
         Arrays.stream(proposed.voters()).filter(id -> !current.isVoter(id)).toArray();
     long removedVoterCount =
         Arrays.stream(current.voters()).filter(id -> !proposed.isVoter(id)).count();
-    long responsiveVoterCount =
-        Arrays.stream(proposed.voters()).filter(id -> isResponsive(id, nowNanos)).count();
+
     return proposed.isVoter(replica.memberId)
+        // The previous quorum may need a former voter until enough members know of the commit.
+        && Arrays.stream(current.voters()).allMatch(proposed::contains)
         && addedVoters.length + removedVoterCount <= 1
         && Arrays.stream(addedVoters).allMatch(id -> isCaughtUp(id, nowNanos))
-        && responsiveVoterCount >= proposed.getQuorumSize();
+        && replication.hasResponsiveQuorum(proposed, nowNanos);
   }
 }

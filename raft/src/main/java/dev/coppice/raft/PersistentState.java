@@ -15,16 +15,16 @@ public record PersistentState(HardState hardState, SnapshotMetadata snapshot, Li
   private static final SnapshotMetadata EMPTY_SNAPSHOT =
       new SnapshotMetadata(0, 0, Configuration.EMPTY);
 
-  /** Returns the state of a replica that is created when the first message for it arrives. */
+  /** Returns the state of a new member, or of one that has lost its state. */
   public static PersistentState createEmpty() {
-    return new PersistentState(new HardState(0, 0, 0, false), EMPTY_SNAPSHOT, List.of());
+    return new PersistentState(new HardState(0, 0, 0, false, true), EMPTY_SNAPSHOT, List.of());
   }
 
   /**
-   * Returns the state of an initial voter of a new group: one committed configuration entry. Any
-   * non-empty subset of the voters may start from it, all with the same {@code configuration}; the
-   * other members start from {@link #createEmpty}. The host must store this state as a checkpoint
-   * before the first record of {@link RaftHost#persist}.
+   * Returns the state of an initial voter of a new group: one committed configuration entry. Every
+   * voter starts from it, with the same {@code configuration}, and the first election needs them
+   * all; the other members start from {@link #createEmpty}. The host must store this state as a
+   * checkpoint before the first record of {@link RaftHost#persist}.
    */
   public static PersistentState createBootstrap(Configuration configuration) {
     if (configuration.voters().length == 0 || configuration.version() < 1) {
@@ -32,7 +32,7 @@ public record PersistentState(HardState hardState, SnapshotMetadata snapshot, Li
           "configuration=%s must have a voter and a positive version".formatted(configuration));
     }
     return new PersistentState(
-        new HardState(BOOTSTRAP_TERM, 0, BOOTSTRAP_INDEX, false),
+        new HardState(BOOTSTRAP_TERM, 0, BOOTSTRAP_INDEX, false, false),
         EMPTY_SNAPSHOT,
         List.of(new Entry(BOOTSTRAP_TERM, BOOTSTRAP_INDEX, Entry.EMPTY_COMMAND, configuration)));
   }

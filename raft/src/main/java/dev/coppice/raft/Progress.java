@@ -6,8 +6,11 @@ import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.AppendRejection;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.AppendResponse;
+import dev.coppice.raft.RaftMessage.MemberStatus;
+import dev.coppice.raft.RaftMessage.RecoveryPoint;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's replication stream to one member.
@@ -25,6 +28,12 @@ final class Progress {
 
   /** The leader's last index when it started to track the member. */
   private final long initialIndex;
+
+  /** The sender of the latest reply. Until the first, the member is presumed to have recovered. */
+  private MemberStatus status = new MemberStatus(0, RecoveryState.RECOVERED);
+
+  /** The first entry that was appended after a recovering member's run became known. */
+  private @Nullable RecoveryPoint recoveryPoint;
 
   private long nextIndex;
   private long matchIndex;
@@ -46,7 +55,7 @@ final class Progress {
   private boolean isSnapshotRequired;
 
   /** Whether the member required a snapshot and has not caught up since. */
-  private boolean isRecovering;
+  private boolean isCatchingUp;
 
   private boolean isSendForced = true;
   private boolean isConfirmationRequested;
@@ -79,17 +88,72 @@ final class Progress {
     return acknowledgedSequence;
   }
 
-  /** Returns when the member will have been silent for {@code timeoutNanos}, if it owes a reply. */
-  long getSilenceDeadlineNanos(long timeoutNanos) {
+  RecoveryState getState() {
+    return status.state();
+  }
+
+  boolean isRecovered() {
+    return status.state() == RecoveryState.RECOVERED;
+  }
+
+  /**
+   * Returns whether the member's acknowledgment of {@code index} counts. A recovering member counts
+   * only for entries that were created after its start: other members may have acknowledged an
+   * earlier entry before they voted for a leader that this member has forgotten.
+   */
+  boolean isCountedFor(long index) {
+    return isRecovered() || (recoveryPoint != null && index >= recoveryPoint.index());
+  }
+
+  boolean needsRecoveryPoint() {
+    return !isRecovered() && recoveryPoint == null;
+  }
+
+  /** Takes the index of an entry that was appended after the latest {@link #onStatus}. */
+  void offerRecoveryPoint(long index) {
+    if (needsRecoveryPoint()) {
+      recoveryPoint = new RecoveryPoint(status.bootId(), index);
+    }
+  }
+
+  /**
+   * Records the sender of a reply. Runs cannot be ordered, so a late reply of an earlier run also
+   * discards what is known of the present one, until that replies again.
+   */
+  void onStatus(MemberStatus newStatus) {
+    if (newStatus.bootId() != status.bootId()) {
+      if (matchIndex > 0) {
+        replica.counters.increment(Event.MATCH_INDEX_REGRESSED);
+      }
+      status = newStatus;
+      recoveryPoint = null;
+      matchIndex = 0;
+      appliedIndex = 0;
+      acknowledgedSequence = 0;
+      isSnapshotRequired = false;
+    } else if (newStatus.state() == RecoveryState.RECOVERED) {
+      status = newStatus;
+      recoveryPoint = null;
+    }
+  }
+
+  /**
+   * Returns when the member will have been unresponsive for {@code timeoutNanos}, if it owes a
+   * reply.
+   */
+  long getResponseDeadlineNanos(long timeoutNanos) {
     return awaitingSinceNanos == NO_DEADLINE ? NO_DEADLINE : awaitingSinceNanos + timeoutNanos;
   }
 
   boolean isResponsive(long nowNanos) {
-    return nowNanos < getSilenceDeadlineNanos(options.maxElectionTimeoutNanos());
+    return nowNanos < getResponseDeadlineNanos(options.maxElectionTimeoutNanos());
   }
 
   boolean isCaughtUp(long nowNanos) {
-    return isResponsive(nowNanos) && matchIndex >= initialIndex && isNear(matchIndex);
+    return isRecovered()
+        && isResponsive(nowNanos)
+        && matchIndex >= initialIndex
+        && isNear(matchIndex);
   }
 
   /** Returns whether one window of appends takes the member from {@code index} to the commit. */
@@ -106,8 +170,8 @@ final class Progress {
   }
 
   /** Returns whether the larger retention limit applies, so that one snapshot is enough. */
-  boolean isRecovering(long nowNanos) {
-    return isRecovering && isResponsive(nowNanos);
+  boolean isCatchingUp(long nowNanos) {
+    return isCatchingUp && isResponsive(nowNanos);
   }
 
   /** Makes the next poll send an append, and repeat it until the member has answered. */
@@ -129,6 +193,7 @@ final class Progress {
   }
 
   void onResponse(AppendResponse response, long nowNanos) {
+    onStatus(response.status());
     if (!isSnapshotRequired) {
       probeIntervalNanos = replica.getRetryIntervalNanos();
     }
@@ -146,20 +211,17 @@ final class Progress {
       restartAt(snapshotIndex + 1, true);
     }
     appliedIndex = Math.max(appliedIndex, response.appliedIndex());
-    isRecovering &= !isCaughtUp(nowNanos);
+    isCatchingUp &= !isCaughtUp(nowNanos);
   }
 
   void onRejection(AppendRejection rejection, long nowNanos) {
+    onStatus(rejection.status());
     boolean isStale = rejection.sequence() < Math.max(rewindSequence, acknowledgedSequence);
     onReply(rejection.sequence(), nowNanos);
     if (isStale) {
       return;
     }
-    if (rejection.hintIndex() < matchIndex) {
-      replica.counters.increment(Event.MATCH_INDEX_REGRESSED);
-      matchIndex = 0;
-      appliedIndex = 0;
-    }
+
     if (rejection.hintIndex() >= log.getCompactedIndex()) {
       replica.counters.increment(Event.REPLICATION_REWOUND);
       long index = log.findLastIndex(rejection.hintIndex(), rejection.hintTerm());
@@ -167,7 +229,7 @@ final class Progress {
       restartAt(index + 1, !log.matches(index, rejection.hintTerm()));
     } else if (!isSnapshotRequired) {
       isSnapshotRequired = true;
-      isRecovering = true;
+      isCatchingUp = true;
       restartAt(log.getCompactedIndex() + 1, true);
     }
   }
@@ -179,6 +241,7 @@ final class Progress {
    * @param isLeaseHolder whether reporting waits for the member's applied index
    */
   void poll(long nowNanos, long intervalNanos, boolean isLeaseHolder) {
+    boolean isCommitAwaited = isLeaseHolder || !isRecovered();
     if (nextIndex <= log.getCompactedIndex()) {
       nextIndex = log.getCompactedIndex() + 1;
       isSendForced |= !isSearching;
@@ -202,12 +265,12 @@ final class Progress {
       // A commit index that nothing waits for is delayed, so that the next entry can carry it. It
       // must still arrive before the member pings for it.
       boolean isAwaited =
-          hasEntries || isLeaseHolder || sentCommitIndex < log.getConfigurationIndex();
+          hasEntries || isCommitAwaited || sentCommitIndex < log.getConfigurationIndex();
       long dueNanos =
           lastSendNanos + (isAwaited ? intervalNanos : replica.getRetryIntervalNanos() / 2);
       if (isImmediate || nowNanos >= dueNanos) {
         do {
-          sendAppend(nowNanos, isLeaseHolder);
+          sendAppend(nowNanos, isCommitAwaited);
         } while (canSendEntries(nowNanos));
       } else {
         replica.scheduleTick(dueNanos);
@@ -219,6 +282,7 @@ final class Progress {
   private boolean isResponseOutstanding() {
     return awaitingSinceNanos != NO_DEADLINE
         || isSearching
+        || !isRecovered()
         || matchIndex < nextIndex - 1
         || appliedIndex < sentCommitIndex
         || acknowledgedSequence < requiredSequence;
@@ -226,10 +290,7 @@ final class Progress {
 
   /** A learner gets only committed entries, so that one append makes it apply them. */
   private long getSendableIndex() {
-    boolean isVoter =
-        replica.getConfiguration().isVoter(memberId)
-            || replica.getCommittedConfiguration().isVoter(memberId);
-    return isVoter ? log.getLastIndex() : replica.getCommitIndex();
+    return replica.isQuorumVoter(memberId) ? log.getLastIndex() : replica.getCommitIndex();
   }
 
   private boolean canSendEntries(long nowNanos) {
@@ -239,7 +300,7 @@ final class Progress {
         && log.getSizeBytes(matchIndex, nextIndex - 1) < options.maxInflightBytes();
   }
 
-  private void sendAppend(long nowNanos, boolean isLeaseHolder) {
+  private void sendAppend(long nowNanos, boolean isCommitAwaited) {
     long previousIndex = nextIndex - 1;
     List<Entry> entries =
         canSendEntries(nowNanos)
@@ -251,7 +312,7 @@ final class Progress {
     if (isConfirmationRequested) {
       requiredSequence = sentSequence;
     }
-    boolean isUrgent = isSendForced || (isLeaseHolder && commitIndex > sentCommitIndex);
+    boolean isUrgent = isSendForced || (isCommitAwaited && commitIndex > sentCommitIndex);
     replica.send(
         memberId,
         new AppendRequest(
@@ -263,7 +324,8 @@ final class Progress {
             commitIndex,
             log.getCompactedIndex(),
             replica.leaseHorizon.getRemainingNanos(nowNanos),
-            isUrgent),
+            isUrgent,
+            recoveryPoint),
         !isUrgent && entries.isEmpty());
     sentCommitIndex = commitIndex;
     isSendForced = false;

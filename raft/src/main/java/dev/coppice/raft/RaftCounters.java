@@ -25,7 +25,9 @@ public final class RaftCounters {
     LEASE_GRANTED,
     LEASE_REFUSED,
     LEASE_RELEASED_BY_REMOVAL,
-    REMOVED
+    REMOVED,
+    RECOVERED,
+    ELECTION_WON_WITH_ERASED_VOTER
   }
 
   private final long[] counts = new long[Event.values().length];

@@ -7,8 +7,7 @@ import java.util.List;
  *
  * <p>All methods are called synchronously on the owner thread. {@link #apply} and the {@code on...}
  * callbacks are called only from {@link RaftNode#flush}, and may call any method of the node except
- * {@code flush}; the running flush completes that work. {@link #send} and {@link #persist} must not
- * call the node.
+ * {@code flush}; the running flush completes that work. The other methods must not call the node.
  */
 public interface RaftHost {
   /** Returns a monotonic time, which must keep advancing while the process is paused. */
@@ -31,6 +30,14 @@ public interface RaftHost {
    * @return a positive sequence, greater than all those that this node has seen before
    */
   long persist(HardState hardState, List<Entry> entries, boolean isDeferrable);
+
+  /**
+   * Returns whether the member's disk is known to be gone. It then counts as an empty voter that
+   * agrees with everything, so that one half of an even number of voters can replace it. A leader
+   * that depends on this is not {@linkplain RaftNode#isReadyLeader ready}, and can only change the
+   * configuration.
+   */
+  boolean isErased(long memberId);
 
   /** Applies a committed entry. {@link RaftNode#getAppliedIndex} already includes it. */
   void apply(Entry entry);

@@ -1,11 +1,18 @@
 package dev.coppice.raft;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message between two members of one group. The host treats it as opaque data. */
 public sealed interface RaftMessage {
   /** Returns the sender's current term, in a pre-vote too. */
   long term();
+
+  /** Identifies one run of the sender by a random non-zero {@code bootId}, and gives its state. */
+  record MemberStatus(long bootId, RecoveryState state) {}
+
+  /** The entry at {@code index} was created after the run with {@code bootId} had started. */
+  record RecoveryPoint(long bootId, long index) {}
 
   /**
    * Replicates entries. Without entries it is answered without waiting for the disk.
@@ -14,6 +21,7 @@ public sealed interface RaftMessage {
    * @param compactedIndex the leader has no entries up to this index
    * @param leaseHorizonNanos the time until all leases that the leader knows of have expired
    * @param isUrgent whether to respond at once, as well as when the entries are durable
+   * @param recoveryPoint ends the recipient's recovery once it is committed
    */
   record AppendRequest(
       long term,
@@ -24,7 +32,8 @@ public sealed interface RaftMessage {
       long commitIndex,
       long compactedIndex,
       long leaseHorizonNanos,
-      boolean isUrgent)
+      boolean isUrgent,
+      @Nullable RecoveryPoint recoveryPoint)
       implements RaftMessage {}
 
   /**
@@ -35,19 +44,35 @@ public sealed interface RaftMessage {
    * @param matchIndex the durable prefix of {@code receivedIndex}
    */
   record AppendResponse(
-      long term, long sequence, long receivedIndex, long matchIndex, long appliedIndex)
+      long term,
+      long sequence,
+      long receivedIndex,
+      long matchIndex,
+      long appliedIndex,
+      MemberStatus status)
       implements RaftMessage {}
 
   /** Rejects the append with {@code sequence}; the logs do not match after {@code hintIndex}. */
-  record AppendRejection(long term, long sequence, long hintIndex, long hintTerm)
+  record AppendRejection(
+      long term, long sequence, long hintIndex, long hintTerm, MemberStatus status)
       implements RaftMessage {}
 
   /** Asks for the vote of {@code term}, or whether a vote in the next term would be granted. */
-  record VoteRequest(long term, boolean isPreVote, long lastIndex, long lastTerm)
+  record VoteRequest(
+      long term, boolean isPreVote, long lastIndex, long lastTerm, MemberStatus status)
       implements RaftMessage {}
 
   /** Grants a vote, and tells when all leases that the voter knows of have expired. */
-  record VoteGrant(long term, boolean isPreVote, long leaseHorizonNanos) implements RaftMessage {}
+  record VoteGrant(
+      long term,
+      boolean isPreVote,
+      long leaseHorizonNanos,
+      long candidateBootId,
+      MemberStatus status)
+      implements RaftMessage {}
+
+  /** Tells a candidate that the entry at {@code index} with {@code entryTerm} is committed. */
+  record CommitNotice(long term, long index, long entryTerm) implements RaftMessage {}
 
   /** Makes a leader send an append, and any other member probe the leader. */
   record Ping(long term) implements RaftMessage {}
@@ -76,11 +101,11 @@ public sealed interface RaftMessage {
   /**
    * The part of a read request that the leader echoes, so that the requester stores nothing.
    *
-   * @param sessionId distinguishes the requester from its instances before a restart
+   * @param bootId distinguishes the requester from its instances before a restart
    * @param readId the latest read at the time of the request
    * @param sentNanos the requester's time, from which a lease runs
    */
-  record ReadContext(long sessionId, long readId, long sentNanos, boolean isLeaseRequested) {}
+  record ReadContext(long bootId, long readId, long sentNanos, boolean isLeaseRequested) {}
 
   /**
    * States that the committed configuration with {@code version} excludes the recipient.

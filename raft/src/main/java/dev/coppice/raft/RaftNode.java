@@ -26,8 +26,9 @@ public final class RaftNode {
   private boolean isRemovalNotified;
 
   /**
-   * Starts a member from durable {@code state}. The host's state machine must be at {@code
-   * state.snapshot().index()}; the first flush applies the later entries known to be committed.
+   * Starts a {@linkplain #isRecovering recovering} member from durable {@code state}. The host's
+   * state machine must be at {@code state.snapshot().index()}; the first flush applies the later
+   * entries known to be committed.
    */
   public RaftNode(
       long memberId,
@@ -39,8 +40,10 @@ public final class RaftNode {
       throw new IllegalArgumentException("memberId=0 is reserved for an unknown member");
     }
     this.host = host;
-    replica = new Replica(memberId, state, options, host);
-    roles = new Roles(replica, random, host.nanoTime());
+    // The time keeps boot ids distinct if the host seeds random equally after a restart.
+    long bootId = (random.nextLong() ^ host.nanoTime()) | 1;
+    replica = new Replica(memberId, state, options, host, bootId);
+    roles = new Roles(replica, random);
     notifiedTerm = replica.getTerm();
   }
 
@@ -102,18 +105,32 @@ public final class RaftNode {
   }
 
   /**
-   * Proposes the next configuration. Learners may change freely; at most one voter may be added or
-   * removed.
+   * Proposes the next configuration. Learners may change freely; at most one learner may become a
+   * voter, or one voter a learner.
    *
-   * @return false unless this member is a ready leader and stays a voter, the previous change is
-   *     applied, an added voter is a learner that {@link #isCaughtUp}, and a majority of {@code
-   *     voters} {@link #isResponsive}
+   * @return false unless this member {@link #canReconfigure} and stays a voter, an added voter is a
+   *     learner that {@link #isCaughtUp}, and a quorum of {@code voters} {@link #isResponsive}
    */
-  public boolean proposeConfiguration(long[] voters, long[] learners) {
+  public boolean proposeConfiguration(long[] voters, long[] learners, long[] demotedVoters) {
     Configuration proposed =
-        new Configuration(getConfiguration().version() + 1, voters.clone(), learners.clone());
+        new Configuration(
+            getConfiguration().version() + 1,
+            voters.clone(),
+            learners.clone(),
+            demotedVoters.clone());
     Leader leader = roles.getLeader();
     return leader != null && leader.proposeConfiguration(proposed, host.nanoTime());
+  }
+
+  /** Proposes a configuration without demoted voters. */
+  public boolean proposeConfiguration(long[] voters, long[] learners) {
+    return proposeConfiguration(voters, learners, new long[0]);
+  }
+
+  /** Returns whether this member leads, is not transferring, and has applied the last change. */
+  public boolean canReconfigure() {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.canReconfigure();
   }
 
   /**
@@ -128,17 +145,13 @@ public final class RaftNode {
     }
   }
 
-  /** Starts an election at once. Only a group's first election skips the pre-vote. */
+  /** Starts a pre-vote at once. */
   public void campaign() {
     if (isLeader() || !roles.isActive() || !roles.election.canCampaign()) {
       return;
     }
-    if (getTerm() == PersistentState.BOOTSTRAP_TERM) {
-      roles.election.startElection(host.nanoTime());
-    } else {
-      roles.election.probeLeader();
-      roles.election.startPreVote(host.nanoTime());
-    }
+    roles.election.probeLeader();
+    roles.election.startPreVote(host.nanoTime());
   }
 
   /**
@@ -159,6 +172,59 @@ public final class RaftNode {
     if (!isLeader()) {
       roles.election.suspectLeader(host.nanoTime());
     }
+  }
+
+  /**
+   * Ends the recovery on the assertion that the disk has lost nothing, as plain Raft assumes. If it
+   * has, committed entries can be lost. A member that started empty keeps recovering.
+   */
+  public void trustDisk() {
+    if (getRecoveryState() == RecoveryState.RECOVERING) {
+      replica.endRecovery();
+    }
+  }
+
+  /**
+   * Returns whether this member has yet to see the commit of an entry that was created after its
+   * start. Until then its reads wait, it takes no lease, and it counts less in a {@link Quorum}.
+   */
+  public boolean isRecovering() {
+    return replica.isRecovering();
+  }
+
+  public RecoveryState getRecoveryState() {
+    return replica.getStatus().state();
+  }
+
+  /**
+   * Returns the absent or empty voters if the group has no leader, and the others would be a quorum
+   * only after {@link #trustDisk}. Otherwise the result is empty.
+   */
+  public long[] getAwaitedVoters() {
+    return getLeaderId() == 0 && roles.isActive()
+        ? roles.election.ballot.getAwaitedVoters(host.nanoTime())
+        : new long[0];
+  }
+
+  /** On the leader, returns the {@linkplain RaftHost#isErased erased} voters that it depends on. */
+  public long[] getErasedVoters() {
+    Leader leader = roles.getLeader();
+    return leader == null ? new long[0] : leader.getErasedVoters();
+  }
+
+  /** On the leader, makes a member owe a response; see {@link #isResponsive}. */
+  public void probeMember(long memberId) {
+    Leader leader = roles.getLeader();
+    if (leader != null) {
+      leader.probeMember(memberId, host.nanoTime());
+    }
+  }
+
+  /**
+   * Discards applied entries beyond {@code maxBytes}. A member that lacks them needs a snapshot.
+   */
+  public void trimLog(long maxBytes) {
+    replica.log.compact(replica.appliedIndex, 0, maxBytes);
   }
 
   /** Starts a linearizable read and returns its id for {@link RaftHost#onReadReady}. */
@@ -234,6 +300,10 @@ public final class RaftNode {
     return replica.memberId;
   }
 
+  long getBootId() {
+    return replica.getStatus().bootId();
+  }
+
   public long getTerm() {
     return replica.getTerm();
   }
@@ -299,7 +369,10 @@ public final class RaftNode {
     return replica.getAppliedConfiguration();
   }
 
-  /** On the leader, returns whether a member answers and lags by at most one window of appends. */
+  /**
+   * On the leader, returns whether a member has recovered, answers and lags by at most one window
+   * of appends.
+   */
   public boolean isCaughtUp(long memberId) {
     Leader leader = roles.getLeader();
     return leader != null && leader.isCaughtUp(memberId, host.nanoTime());
@@ -331,7 +404,8 @@ public final class RaftNode {
       roles.poll(host.nanoTime());
     }
     if (!roles.isRemoved() && replica.durability.hasUnsubmittedState()) {
-      replica.durability.submit(replica.getHardState(), replica.isLearner());
+      // No quorum waits for the entries of a learner, but its recovery does.
+      replica.durability.submit(replica.getHardState(), replica.isLearner() && !isRecovering());
     }
     notifyLeaderChange();
     if (isHalted()) {

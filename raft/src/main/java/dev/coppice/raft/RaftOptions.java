@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param minElectionTimeoutNanos lower bound of the randomized election timeout
  * @param maxElectionTimeoutNanos exclusive upper bound of the randomized election timeout
- * @param maxProbeIntervalNanos limit of the exponential backoff towards a silent member
+ * @param maxProbeIntervalNanos limit of the exponential backoff towards an unresponsive member
  * @param intervalPerLearnerNanos with many learners, appends to them are this far apart for each
  *     learner, which bounds the share of the leader's CPU that they take
  * @param isLeaseEnabled whether read leases are granted, and therefore waited for

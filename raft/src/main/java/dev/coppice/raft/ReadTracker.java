@@ -26,7 +26,6 @@ final class ReadTracker {
   }
 
   private final Replica replica;
-  private final long sessionId;
   private final List<Confirmation> confirmations = new ArrayList<>();
 
   // Invariant: readyReadId <= confirmedReadId <= requestedReadId <= lastReadId.
@@ -45,9 +44,8 @@ final class ReadTracker {
   private long leaseRenewalNanos = Long.MIN_VALUE;
   private long leaseExpiryNanos = Long.MIN_VALUE;
 
-  ReadTracker(Replica replica, long sessionId) {
+  ReadTracker(Replica replica) {
     this.replica = replica;
-    this.sessionId = sessionId;
   }
 
   long requestRead() {
@@ -80,7 +78,8 @@ final class ReadTracker {
 
   /** Returns the request that is due for the current leader, if any. */
   @Nullable ReadRequest pollRequest(long nowNanos) {
-    if (replica.leaderId == 0) {
+    // A request can confirm the leader's term, which a recovering member may have left before.
+    if (replica.leaderId == 0 || replica.isRecovering()) {
       return null;
     }
     if (requestTerm != replica.getTerm()) {
@@ -105,7 +104,8 @@ final class ReadTracker {
       lastRequestNanos = nowNanos;
       lastLeaseRequestNanos = isLeaseDue ? nowNanos : lastLeaseRequestNanos;
 
-      ReadContext context = new ReadContext(sessionId, lastReadId, nowNanos, isLeaseDue);
+      ReadContext context =
+          new ReadContext(replica.getStatus().bootId(), lastReadId, nowNanos, isLeaseDue);
       request = new ReadRequest(requestTerm, context, replica.appliedIndex, isDeferrable);
     }
     if (confirmedReadId < requestedReadId) {
@@ -119,7 +119,7 @@ final class ReadTracker {
 
   void onResponse(ReadResponse response) {
     ReadContext context = response.context();
-    if (context.sessionId() != sessionId) {
+    if (context.bootId() != replica.getStatus().bootId()) {
       return;
     }
     long durationNanos = replica.options.leaseDurationNanos();

@@ -2,6 +2,9 @@ package dev.coppice.raft;
 
 import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.HaltNotice;
+import dev.coppice.raft.RaftMessage.MemberStatus;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** The state that all roles of one member share. */
 final class Replica {
@@ -23,12 +26,18 @@ final class Replica {
   /** The earliest timer that the components registered during the latest pass of a flush. */
   long nextDeadlineNanos = NO_DEADLINE;
 
+  private final RaftHost host;
+  private MemberStatus status;
   private long term;
   private long votedFor;
   private long commitIndex;
   private boolean isHalted;
 
-  Replica(long memberId, PersistentState state, RaftOptions options, RaftHost host) {
+  Replica(long memberId, PersistentState state, RaftOptions options, RaftHost host, long bootId) {
+    this.host = host;
+    status =
+        new MemberStatus(
+            bootId, state.hardState().isEmpty() ? RecoveryState.EMPTY : RecoveryState.RECOVERING);
     this.memberId = memberId;
     this.options = options;
     log = new RaftLog(state.snapshot(), state.entries());
@@ -38,8 +47,8 @@ final class Replica {
     votedFor = state.hardState().votedFor();
     isHalted = state.hardState().isHalted();
     appliedIndex = state.snapshot().index();
-    commitIndex = appliedIndex;
-    advanceCommitIndex(state.hardState().commitIndex());
+    commitIndex = Math.max(appliedIndex, state.hardState().commitIndex());
+    checkCommitIndex(commitIndex);
     if (term > PersistentState.BOOTSTRAP_TERM) {
       leaseHorizon.onHistoryLost(host.nanoTime());
     }
@@ -61,6 +70,27 @@ final class Replica {
     return isHalted;
   }
 
+  MemberStatus getStatus() {
+    return status;
+  }
+
+  boolean isRecovering() {
+    return status.state() != RecoveryState.RECOVERED;
+  }
+
+  void endRecovery() {
+    if (status.state() == RecoveryState.EMPTY) {
+      // Once promoted, a member that restarted as empty would block an election by all voters.
+      durability.requireBarrier();
+    }
+    counters.increment(Event.RECOVERED);
+    status = new MemberStatus(status.bootId(), RecoveryState.RECOVERED);
+  }
+
+  boolean isErased(long otherId) {
+    return host.isErased(otherId);
+  }
+
   /** Halts this member durably, and then tells the others. */
   void halt() {
     isHalted = true;
@@ -73,7 +103,8 @@ final class Replica {
   }
 
   HardState getHardState() {
-    return new HardState(term, votedFor, commitIndex, isHalted);
+    return new HardState(
+        term, votedFor, commitIndex, isHalted, status.state() == RecoveryState.EMPTY);
   }
 
   Configuration getConfiguration() {
@@ -96,6 +127,20 @@ final class Replica {
     return log.getConfigurationAt(Math.max(commitIndex, log.getConfigurationIndex() - 1));
   }
 
+  /** Returns whether the member votes in the latest or in the committed configuration. */
+  boolean isQuorumVoter(long otherId) {
+    return getConfiguration().isVoter(otherId) || getCommittedConfiguration().isVoter(otherId);
+  }
+
+  /** Returns the members for which {@link #isQuorumVoter} holds. */
+  long[] getQuorumVoters() {
+    return LongStream.concat(
+            Arrays.stream(getConfiguration().voters()),
+            Arrays.stream(getCommittedConfiguration().voters()))
+        .distinct()
+        .toArray();
+  }
+
   /** Returns the interval between pings, and between attempts of an unanswered request. */
   long getRetryIntervalNanos() {
     return options.minElectionTimeoutNanos() / 3;
@@ -109,19 +154,25 @@ final class Replica {
   }
 
   void recordVote(long candidateId) {
-    if (votedFor != candidateId) {
-      votedFor = candidateId;
-      durability.requireBarrier();
-    }
+    votedFor = candidateId;
+    durability.requireBarrier();
   }
 
   void advanceCommitIndex(long index) {
+    checkCommitIndex(index);
+    if (commitIndex < log.getConfigurationIndex() && index >= log.getConfigurationIndex()) {
+      // After a restart, the quorum of the previous configuration would be required again.
+      durability.requireRecord();
+    }
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  private void checkCommitIndex(long index) {
     if (index > log.getLastIndex()) {
       throw new IllegalStateException(
           "memberId=%d: commitIndex=%d exceeds lastIndex=%d"
               .formatted(memberId, index, log.getLastIndex()));
     }
-    commitIndex = Math.max(commitIndex, index);
   }
 
   void appendEntry(Entry entry, long nowNanos) {
@@ -155,7 +206,7 @@ final class Replica {
   }
 
   void sendToVoters(RaftMessage message) {
-    for (long voterId : getConfiguration().voters()) {
+    for (long voterId : getQuorumVoters()) {
       if (voterId != memberId) {
         send(voterId, message);
       }

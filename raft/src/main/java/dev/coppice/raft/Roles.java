@@ -4,6 +4,7 @@ import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.AppendRejection;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.AppendResponse;
+import dev.coppice.raft.RaftMessage.CommitNotice;
 import dev.coppice.raft.RaftMessage.HaltNotice;
 import dev.coppice.raft.RaftMessage.NotLeader;
 import dev.coppice.raft.RaftMessage.Ping;
@@ -27,12 +28,11 @@ final class Roles {
   private @Nullable Leader leader;
   private boolean isRemoved;
 
-  Roles(Replica replica, RandomGenerator random, long nowNanos) {
+  Roles(Replica replica, RandomGenerator random) {
     this.replica = replica;
     election = new Election(replica, random);
     follower = new Follower(replica);
-    // The time keeps session ids distinct if the host seeds random equally after a restart.
-    reads = new ReadTracker(replica, random.nextLong() ^ nowNanos);
+    reads = new ReadTracker(replica);
   }
 
   /** Returns the leader state, or null if this member does not lead. */
@@ -113,8 +113,9 @@ final class Roles {
       stepDown();
     }
     if (leader == null) {
+      follower.pollRecovery();
       if (!election.isWon()) {
-        election.poll(nowNanos, reads.hasDemand(nowNanos));
+        election.poll(nowNanos, reads.hasDemand(nowNanos) || replica.isRecovering());
       }
       if (election.isWon()) {
         becomeLeader(nowNanos);
@@ -157,6 +158,8 @@ final class Roles {
       }
       case VoteRequest request when isCurrent -> election.onVoteRequest(fromId, request, nowNanos);
       case VoteGrant grant when isCurrent -> election.onVoteGrant(fromId, grant, nowNanos);
+      case CommitNotice notice when replica.log.matches(notice.index(), notice.entryTerm()) ->
+          replica.advanceCommitIndex(notice.index());
       case TimeoutNow _ when isCurrent && election.canCampaign() ->
           election.startElection(nowNanos);
       // A leader pings only after it has stepped down, possibly because it receives nothing.
@@ -166,7 +169,7 @@ final class Roles {
       }
       case ReadResponse response -> onReadResponse(fromId, response, nowNanos);
       case Ping _, ReadRequest _ -> {
-        election.onPeerDemand(nowNanos);
+        election.onPeerDemand(fromId, nowNanos);
         replica.send(fromId, new NotLeader(replica.getTerm()));
       }
       case AppendRequest _, VoteRequest _ -> replica.send(fromId, new NotLeader(replica.getTerm()));
@@ -207,7 +210,7 @@ final class Roles {
       replica.counters.increment(Event.ELECTION_WON_AS_NON_VOTER);
     }
     election.onLeaderContact(replica.memberId, nowNanos);
-    leader = new Leader(replica, reads, nowNanos);
+    leader = new Leader(replica, reads, election.ballot, nowNanos);
   }
 
   private void stepDown() {

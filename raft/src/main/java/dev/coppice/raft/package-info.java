@@ -6,6 +6,11 @@
  * membership changes, leadership transfer and ReadIndex, and deviates as follows:
  *
  * <ul>
+ *   <li>No disk is trusted to be current. Every member starts as recovering, and counts less in a
+ *       {@link dev.coppice.raft.Quorum} until it holds a committed entry that was created after its
+ *       start. This follows Michael et al., "Recovering Shared Objects Without Stable Storage"
+ *       (DISC 2017), and Dinis et al., "RR: A Fault Model for Efficient TEE Replication" (NDSS
+ *       2023).
  *   <li>There are no heartbeats. A leader sends only while a member lacks something or a read is
  *       pending, and an election timer runs only while its member has demand for a leader. An idle
  *       group has no timer, so its leader may have failed unnoticed.
@@ -17,10 +22,9 @@
  *       differ by less than 6%.
  * </ul>
  *
- * <p>Safety requires that a member id never loses durable state. In particular, the host must not
- * recreate a removed member as an empty replica when a late message for it arrives: it could vote
- * for a candidate with an obsolete configuration. A group that finds this requirement violated
- * {@linkplain dev.coppice.raft.RaftNode#isHalted halts}.
+ * <p>Safety requires that, at any time, fewer than a majority of the voters have lost durable state
+ * and not yet recovered, and that no member id runs twice at once. A group that finds this
+ * requirement violated {@linkplain dev.coppice.raft.RaftNode#isHalted halts}.
  */
 @NullMarked
 package dev.coppice.raft;

@@ -50,17 +50,21 @@ final class MembershipTest {
     group.partition(3);
     group.writeUntilReported(1);
     group.scheduler.runFor(SECOND);
-    assertThat(leader.proposeConfiguration(new long[] {1, 3}, none)).isFalse();
-    assertThat(leader.proposeConfiguration(new long[] {1, 2}, none)).isTrue();
-    assertThat(leader.proposeConfiguration(new long[] {1}, none)).isFalse();
+    assertThat(leader.proposeConfiguration(new long[] {1, 3}, new long[] {2})).isFalse();
+    assertThat(leader.proposeConfiguration(new long[] {1, 2}, none)).isFalse();
+    assertThat(leader.proposeConfiguration(new long[] {1, 2}, new long[] {3})).isTrue();
+    assertThat(leader.proposeConfiguration(new long[] {1}, new long[] {2, 3})).isFalse();
   }
 
   @Test
   void transferToMemberBeingRemovedIsIgnored() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
-    proposeConfiguration(group, new long[] {1, 2}, new long[0]);
+    proposeConfiguration(group, new long[] {1, 2}, new long[] {3});
     group.getMember(1).submit(node -> node.transferLeadership(3));
     assertThat(group.getNode(1).isReadyLeader()).isTrue();
+    group.waitUntilIdle();
+    assertThat(group.getNode(1).isReadyLeader()).isTrue();
+    proposeConfiguration(group, new long[] {1, 2}, new long[0]);
     group.waitUntilIdle();
     assertThat(group.getMember(3).isRemoved()).isTrue();
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.raft.RaftMessage.AppendResponse;
 import dev.coppice.raft.RaftMessage.HaltNotice;
+import dev.coppice.raft.RaftMessage.MemberStatus;
 import dev.coppice.raft.RaftMessage.ReadContext;
 import dev.coppice.raft.RaftMessage.ReadRequest;
 import dev.coppice.raft.RaftMessage.ReadResponse;
@@ -18,28 +19,31 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Exact message and storage interleavings on one node, and argument checks. */
+/** Exact message and storage interleavings on one node that has recovered, and argument checks. */
 final class RaftNodeTest {
   private static final Configuration VOTERS =
       new Configuration(1, new long[] {1, 2, 3}, new long[0]);
+
+  private static final MemberStatus PEER = new MemberStatus(7, RecoveryState.RECOVERED);
 
   private final RecordingHost host = new RecordingHost();
   private RaftNode node = createNode(PersistentState.createBootstrap(VOTERS));
 
   @Test
   void voteIsSentOnlyWhenDurable() {
-    node.step(2, new VoteRequest(2, false, 1, 1));
+    node.step(2, new VoteRequest(2, false, 1, 1, PEER));
     node.flush();
     assertThat(host.messages).isEmpty();
     completeWrites();
-    assertThat(host.messages).containsExactly(new VoteGrant(2, false, 0));
+    assertThat(host.messages)
+        .containsExactly(new VoteGrant(2, false, 0, PEER.bootId(), getOwnStatus()));
   }
 
   @Test
   void voteSurvivesRestart() {
-    node.step(2, new VoteRequest(2, false, 1, 1));
+    node.step(2, new VoteRequest(2, false, 1, 1, PEER));
     node = createNode(node.getPersistentState());
-    node.step(3, new VoteRequest(2, false, 1, 1));
+    node.step(3, new VoteRequest(2, false, 1, 1, PEER));
     completeWrites();
     assertThat(host.messages).isEmpty();
   }
@@ -48,13 +52,13 @@ final class RaftNodeTest {
   void entryOfEarlierTermIsNotCommittedByCounting() {
     receiveAppend(2, 1, 1, createEntry(2, 2));
     node.campaign();
-    node.step(3, new VoteGrant(2, true, 0));
-    node.step(3, new VoteGrant(3, false, 0));
+    node.step(3, new VoteGrant(2, true, 0, node.getBootId(), PEER));
+    node.step(3, new VoteGrant(3, false, 0, node.getBootId(), PEER));
     completeWrites();
-    node.step(3, new AppendResponse(3, 1, 2, 2, 1));
+    node.step(3, new AppendResponse(3, 1, 2, 2, 1, PEER));
     node.flush();
     assertThat(node.getCommitIndex()).isEqualTo(1);
-    node.step(3, new AppendResponse(3, 2, 3, 3, 1));
+    node.step(3, new AppendResponse(3, 2, 3, 3, 1, PEER));
     node.flush();
     assertThat(node.getCommitIndex()).isEqualTo(3);
   }
@@ -63,7 +67,7 @@ final class RaftNodeTest {
   void syncOfTruncatedEntryDoesNotAcknowledgeItsReplacement() {
     receiveAppend(2, 1, 1, createEntry(2, 2));
     long sequence = host.lastSequence;
-    node.step(3, new VoteRequest(3, false, 1, 1));
+    node.step(3, new VoteRequest(3, false, 1, 1, PEER));
     node.flush();
     receiveAppend(3, 1, 1, createEntry(3, 2));
     node.onDurable(sequence + 1);
@@ -72,7 +76,7 @@ final class RaftNodeTest {
         .noneMatch(
             message -> message instanceof AppendResponse response && response.matchIndex() == 2);
     completeWrites();
-    assertThat(host.messages).contains(new AppendResponse(3, 1, 2, 2, 1));
+    assertThat(host.messages).contains(new AppendResponse(3, 1, 2, 2, 1, getOwnStatus()));
   }
 
   @Test
@@ -87,7 +91,7 @@ final class RaftNodeTest {
     node.flush();
     assertThat(host.messages).isEmpty();
     completeWrites();
-    assertThat(host.messages).containsExactly(new AppendResponse(2, 1, 3, 3, 2));
+    assertThat(host.messages).containsExactly(new AppendResponse(2, 1, 3, 3, 2, getOwnStatus()));
   }
 
   @Test
@@ -113,7 +117,7 @@ final class RaftNodeTest {
     node = createNode(node.getPersistentState());
     host.messages.clear();
     node.step(3, new RemovalNotice(4, 9, true));
-    node.step(3, new VoteRequest(4, false, 9, 3));
+    node.step(3, new VoteRequest(4, false, 9, 3, PEER));
     node.step(3, new HaltNotice(4));
     node.campaign();
     node.requestRead();
@@ -143,7 +147,8 @@ final class RaftNodeTest {
   @Test
   void secondLeaderOfATermHalts() {
     node.campaign();
-    node.step(3, new VoteGrant(2, false, 0));
+    node.step(3, new VoteGrant(1, true, 0, node.getBootId(), PEER));
+    node.step(3, new VoteGrant(2, false, 0, node.getBootId(), PEER));
     completeWrites();
     assertThat(node.isLeader()).isTrue();
     receiveAppend(2, 1, 1);
@@ -204,9 +209,9 @@ final class RaftNodeTest {
   void replayOverwritesConflictingSuffixAndRejectsGaps() {
     PersistentState.Replayer replayer =
         new PersistentState.Replayer(PersistentState.createBootstrap(VOTERS));
-    HardState hardState = new HardState(3, 2, 1, false);
+    HardState hardState = new HardState(3, 2, 1, false, false);
     replayer.replayRecord(
-        new HardState(2, 0, 1, false), List.of(createEntry(2, 2), createEntry(2, 3)));
+        new HardState(2, 0, 1, false, false), List.of(createEntry(2, 2), createEntry(2, 3)));
     replayer.replayRecord(hardState, List.of(createEntry(3, 2)));
     assertThat(replayer.getState().hardState()).isEqualTo(hardState);
     assertThat(replayer.getState().entries()).extracting(Entry::term).containsExactly(1L, 3L);
@@ -229,14 +234,22 @@ final class RaftNodeTest {
 
   private RaftNode createNode(PersistentState state) {
     host.nowNanos += SECOND;
-    return new RaftNode(1, state, RaftOptions.createDefault(), host, new SplittableRandom(1));
+    var created =
+        new RaftNode(1, state, RaftOptions.createDefault(), host, new SplittableRandom(1));
+    created.trustDisk();
+    return created;
+  }
+
+  private MemberStatus getOwnStatus() {
+    return new MemberStatus(node.getBootId(), node.getRecoveryState());
   }
 
   /** Delivers an append from the member whose id equals {@code term}. */
   private void receiveAppend(long term, long previousIndex, long previousTerm, Entry... entries) {
     node.step(
         term,
-        new AppendRequest(term, 1, previousIndex, previousTerm, List.of(entries), 1, 0, 0, false));
+        new AppendRequest(
+            term, 1, previousIndex, previousTerm, List.of(entries), 1, 0, 0, false, null));
     node.flush();
   }
 
@@ -247,7 +260,16 @@ final class RaftNodeTest {
     node.step(
         term,
         new AppendRequest(
-            term, 1, previousIndex, previousTerm, List.of(entries), commitIndex, 0, 0, false));
+            term,
+            1,
+            previousIndex,
+            previousTerm,
+            List.of(entries),
+            commitIndex,
+            0,
+            0,
+            false,
+            null));
     node.flush();
   }
 
@@ -281,6 +303,11 @@ final class RaftNodeTest {
     @Override
     public long persist(HardState hardState, List<Entry> entries, boolean isDeferrable) {
       return ++lastSequence;
+    }
+
+    @Override
+    public boolean isErased(long memberId) {
+      return false;
     }
 
     @Override

@@ -28,8 +28,10 @@ final class RaftSimulationTest {
               }
             });
     if (SEED_COUNT >= DEFAULT_SEED_COUNT) {
-      // A scripted test reaches the excluded event.
-      assertThat(EnumSet.complementOf(EnumSet.of(Event.READ_QUEUE_OVERFLOWED)))
+      // Scripted tests reach the excluded events.
+      assertThat(
+              EnumSet.complementOf(
+                  EnumSet.of(Event.READ_QUEUE_OVERFLOWED, Event.ELECTION_WON_WITH_ERASED_VOTER)))
           .allSatisfy(event -> assertThat(counts.get(event)).as("%s", event).isPositive());
     }
   }
@@ -47,7 +49,9 @@ final class RaftSimulationTest {
     try {
       scenario.run();
     } catch (AssertionError | RuntimeException e) {
-      throw new AssertionError("failed with -Draft.firstSeed=%d".formatted(seed), e);
+      throw new AssertionError(
+          "failed with -Draft.firstSeed=%d%n%s".formatted(seed, scenario.group.describeMembers()),
+          e);
     }
     return scenario.group;
   }

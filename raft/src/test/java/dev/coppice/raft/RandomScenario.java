@@ -4,6 +4,7 @@ import static dev.coppice.raft.SafetyChecker.require;
 import static dev.coppice.raft.Scheduler.MILLISECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -22,6 +23,10 @@ final class RandomScenario {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final boolean isMembershipChanging;
+
+  /** The fault bound: how many members may have lost state and not yet recovered. */
+  private final int maxLostCount;
+
   private final double leaseProbability;
   private boolean isFaultPhase = true;
 
@@ -33,6 +38,9 @@ final class RandomScenario {
     scheduler = group.scheduler;
     network = group.network;
     isMembershipChanging = random.nextInt(3) > 0;
+    int voterCount = group.getNode(1).getConfiguration().voters().length;
+    maxLostCount =
+        random.nextInt(3) == 0 ? 0 : Math.min(voterCount / 2, isMembershipChanging ? 1 : 2);
     leaseProbability = pick(0, 2, 20, 100) / 100.0;
     network.latencyNanos = pick(0, 0, 0, 5, 50) * MILLISECOND;
     network.lossProbability = pick(0, 0, 2, 20) / 100.0;
@@ -112,7 +120,7 @@ final class RandomScenario {
     SimulatedMember member = pickTarget();
     long otherId = group.pickMemberId();
     long durationNanos = random.nextLong(pick(5, 500, 4000) * MILLISECOND);
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(maxLostCount > 0 ? 16 : 12)) {
       case 0, 1 -> crashTemporarily(member, durationNanos);
       case 2 -> {
         member.pause();
@@ -131,7 +139,25 @@ final class RandomScenario {
           group.getMembers().forEach(each -> crashTemporarily(each, durationNanos));
         }
       }
+      case 12, 13, 14, 15 -> loseState(member, durationNanos);
       default -> network.healLinks();
+    }
+  }
+
+  /** Empties the member's disk, or restores any of its earlier states. */
+  private void loseState(SimulatedMember member, long durationNanos) {
+    if (!member.hasLostState
+        && group.getMembers().stream().filter(other -> other.hasLostState).count()
+            >= maxLostCount) {
+      return;
+    }
+    crashTemporarily(member, durationNanos);
+    int writeCount = member.disk.getDurableWriteCount();
+    if (random.nextInt(5) == 0) {
+      member.eraseDisk();
+    } else {
+      member.rollBack(
+          writeCount - random.nextInt(Math.min(writeCount, (int) pick(3, 20, 100_000)) + 1));
     }
   }
 
@@ -185,7 +211,11 @@ final class RandomScenario {
     long memberId = pick(memberIds);
     long[] voters = removeId(configuration.voters(), memberId);
     long[] learners = removeId(configuration.learners(), memberId);
-    switch (random.nextInt(6)) {
+    int change = random.nextInt(6);
+    if (change < 2 && maxLostCount > 0 && voters.length < 2) {
+      return;
+    }
+    switch (change) {
       case 0 -> node.proposeConfiguration(voters, learners);
       case 1 -> node.proposeConfiguration(voters, addId(learners, memberId));
       case 2, 3, 4 -> node.proposeConfiguration(addId(voters, memberId), learners);
@@ -219,14 +249,34 @@ final class RandomScenario {
       long[] knownVoters = member.node.getConfiguration().voters();
       if (!committed.contains(member.memberId)
           && knownVoters.length > 0
-          && LongStream.of(knownVoters).noneMatch(committed::contains)) {
+          && (member.node.isRecovering()
+              || LongStream.of(knownVoters).noneMatch(committed::contains))) {
         member.crash();
       }
     }
   }
 
+  /**
+   * An empty voter and restarted ones can wait for an operator, who knows which disks are intact.
+   */
+  private void releaseWaitingGroup() {
+    List<SimulatedMember> running =
+        group.getMembers().stream().filter(SimulatedMember::isRunning).toList();
+    if (running.stream()
+            .anyMatch(
+                member ->
+                    member.node.getRecoveryState() == RecoveryState.EMPTY && member.hasLostState)
+        && running.stream().anyMatch(member -> member.node.getAwaitedVoters().length > 0)) {
+      running.stream()
+          .filter(member -> !member.hasLostState)
+          .forEach(member -> member.submit(RaftNode::trustDisk));
+      scheduler.runUntil(scheduler::isIdle, 10 * SECOND);
+    }
+  }
+
   private void checkConvergence() {
     scheduler.runUntil(scheduler::isIdle, 10 * SECOND);
+    releaseWaitingGroup();
     stopOrphans();
     group.waitUntilIdle();
     group.writeUntilReported(

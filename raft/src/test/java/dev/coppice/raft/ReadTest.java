@@ -108,9 +108,8 @@ final class ReadTest {
     group.waitUntilIdle();
     assertThat(group.getNode(2).hasReadLease()).isFalse();
     group.getMembers().forEach(SimulatedMember::crash);
-    group.getMember(2).restart();
-    group.getMember(3).restart();
-    assertThat(group.writeUntilReported(2, 3)).isLessThan(450 * MILLISECOND);
+    group.getMembers().forEach(SimulatedMember::restart);
+    assertThat(group.writeUntilReported(1, 2, 3)).isLessThan(450 * MILLISECOND);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.coppice.raft;
 import static dev.coppice.raft.Scheduler.MICROSECOND;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,8 @@ final class SimulatedDisk {
   private final RandomGenerator random;
   private final LongConsumer durabilityListener;
   private final ArrayDeque<Runnable> unsyncedWrites = new ArrayDeque<>();
+  private final PersistentState initialState;
+  private final List<Runnable> durableWrites = new ArrayList<>();
   private PersistentState.Replayer durableState;
   private long lastSequence;
   private long crashCount;
@@ -29,6 +32,7 @@ final class SimulatedDisk {
     this.scheduler = scheduler;
     this.random = random;
     this.durabilityListener = durabilityListener;
+    initialState = state;
     durableState = new PersistentState.Replayer(state);
   }
 
@@ -49,6 +53,24 @@ final class SimulatedDisk {
     unsyncedWrites.clear();
     isSyncing = false;
     crashCount++;
+  }
+
+  int getDurableWriteCount() {
+    return durableWrites.size();
+  }
+
+  /** Returns a crashed disk to its state after the first {@code writeCount} durable writes. */
+  void rollBack(int writeCount) {
+    durableWrites.subList(writeCount, durableWrites.size()).clear();
+    durableState = new PersistentState.Replayer(initialState);
+    durableWrites.forEach(Runnable::run);
+  }
+
+  /** Empties a crashed disk. */
+  void erase() {
+    durableWrites.add(
+        () -> durableState = new PersistentState.Replayer(PersistentState.createEmpty()));
+    durableWrites.getLast().run();
   }
 
   private long append(Runnable write) {
@@ -80,7 +102,8 @@ final class SimulatedDisk {
 
   private void completeWrites(int writeCount) {
     for (int i = 0; i < writeCount; i++) {
-      unsyncedWrites.removeFirst().run();
+      durableWrites.add(unsyncedWrites.removeFirst());
+      durableWrites.getLast().run();
     }
   }
 }

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** One group in virtual time. Member ids count from 1, voters first; the seed fixes the run. */
@@ -35,7 +36,7 @@ final class SimulatedGroup {
   private final List<SimulatedMember> members = new ArrayList<>();
   private final Map<Event, Long> stoppedNodeCounts = new EnumMap<>(Event.class);
 
-  /** Bootstraps member 1 and a random subset of the other voters. */
+  /** Bootstraps the voters. */
   SimulatedGroup(long seed, RaftOptions options, int voterCount, int learnerCount) {
     this.options = options;
     random = new SplittableRandom(seed);
@@ -46,10 +47,8 @@ final class SimulatedGroup {
             LongStream.rangeClosed(1, voterCount).toArray(),
             LongStream.rangeClosed(voterCount + 1, (long) voterCount + learnerCount).toArray());
     for (long memberId : configuration.getMembers()) {
-      boolean isBootstrapped =
-          memberId == 1 || (configuration.isVoter(memberId) && random.nextBoolean());
       addMember(
-          isBootstrapped
+          configuration.isVoter(memberId)
               ? PersistentState.createBootstrap(configuration)
               : PersistentState.createEmpty());
     }
@@ -174,6 +173,24 @@ final class SimulatedGroup {
     long startNanos = scheduler.getNowNanos();
     require(scheduler.runUntil(condition, PROGRESS_TIMEOUT_NANOS), "timeout: %s", description);
     return scheduler.getNowNanos() - startNanos;
+  }
+
+  String describeMembers() {
+    return members.stream()
+        .map(
+            member ->
+                "memberId=%d isRunning=%b hasLostState=%b %s term=%d leaderId=%d commitIndex=%d lastIndex=%d %s"
+                    .formatted(
+                        member.memberId,
+                        member.isRunning(),
+                        member.hasLostState,
+                        member.node.getRecoveryState(),
+                        member.node.getTerm(),
+                        member.node.getLeaderId(),
+                        member.node.getCommitIndex(),
+                        member.node.getLastIndex(),
+                        member.node.getConfiguration()))
+        .collect(Collectors.joining("\n"));
   }
 
   void addCounts(RaftCounters counters) {

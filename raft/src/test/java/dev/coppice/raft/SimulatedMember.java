@@ -27,6 +27,12 @@ final class SimulatedMember implements RaftHost {
 
   long snapshotCount;
 
+  /** The disk has lost durable state, and the member has not recovered since. */
+  boolean hasLostState;
+
+  /** The other members' hosts know that this member's disk is gone. */
+  boolean isErased;
+
   private final SimulatedGroup group;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -105,6 +111,21 @@ final class SimulatedMember implements RaftHost {
     }
   }
 
+  /** Crashes, and returns the disk to its state after {@code writeCount} durable writes. */
+  void rollBack(int writeCount) {
+    crash();
+    disk.rollBack(writeCount);
+    hasLostState = true;
+    isRemoved = false;
+  }
+
+  void eraseDisk() {
+    crash();
+    disk.erase();
+    hasLostState = true;
+    isRemoved = false;
+  }
+
   void pause() {
     isPaused = isRunning;
   }
@@ -156,6 +177,11 @@ final class SimulatedMember implements RaftHost {
   @Override
   public long persist(HardState hardState, List<Entry> entries, boolean isDeferrable) {
     return disk.appendRecord(hardState, entries);
+  }
+
+  @Override
+  public boolean isErased(long otherId) {
+    return group.getMember(otherId).isErased;
   }
 
   @Override
@@ -218,6 +244,7 @@ final class SimulatedMember implements RaftHost {
         "memberId=%d stopped although it is a member",
         memberId);
     isRemoved = true;
+    hasLostState = false;
     crash();
   }
 
@@ -236,6 +263,8 @@ final class SimulatedMember implements RaftHost {
     } else if (isRunning) {
       node.flush();
       require(!node.isHalted(), "memberId=%d halted", memberId);
+      hasLostState =
+          hasLostState && (node.isRecovering() || disk.getDurableState().hardState().isEmpty());
       checkLease();
       scheduleTick();
     }

@@ -1,6 +1,7 @@
 package dev.coppice.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -31,14 +32,12 @@ import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.membership.NodeConflictException;
-import dev.coppice.server.membership.RollbackDetector;
 import dev.coppice.server.message.NodeMessage.Announcement;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
-import dev.coppice.server.message.NodeMessage.WitnessReport;
-import dev.coppice.server.message.NodeMessage.WitnessRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.replica.RecoveryMonitor;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
@@ -52,10 +51,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A storage node without threads or sockets of its own. It starts in steps: replay the WAL, join a
- * cluster, check the disk against the peers, recover the replicas, serve.
+ * cluster, open the replicas, serve.
  */
 public final class Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+  private static final long EVICTION_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
   private final NodeConfig config;
   private final Workers workers;
@@ -63,9 +64,8 @@ public final class Node {
   private final Disk disk;
   private final NodeStore store;
   private final NodeRecord self;
-  private final Runnable onRollback;
+  private final Runnable onEvicted;
   private @Nullable NodeContext context;
-  private @Nullable RollbackDetector rollbackDetector;
   private volatile @Nullable NodeServices services;
   private @Nullable ClusterJoiner joiner;
   private @Nullable NodeAnnouncer announcer;
@@ -75,7 +75,7 @@ public final class Node {
   /**
    * Starts a node. Call it on the scheduler's thread.
    *
-   * @param onRollback the disk is an old copy: the caller must stop this node, call {@link
+   * @param onEvicted the cluster has evicted this node: the caller must stop this node, call {@link
    *     #resetDisk} and start a new one
    * @throws CorruptLogException if the WAL is damaged; the caller reacts in the same way
    */
@@ -85,11 +85,11 @@ public final class Node {
       Transport transport,
       Workers workers,
       Disk disk,
-      Runnable onRollback) {
+      Runnable onEvicted) {
     this.config = config;
     this.workers = workers;
     this.disk = disk;
-    this.onRollback = onRollback;
+    this.onEvicted = onEvicted;
     store = new NodeStore(disk, scheduler, workers, config.tuning());
     rpc = new Rpc(scheduler, transport, config.address());
     self =
@@ -119,6 +119,12 @@ public final class Node {
     return services != null;
   }
 
+  /** See {@link RecoveryMonitor#isRecovered}. Thread-safe. */
+  public boolean isRecovered() {
+    NodeServices current = services;
+    return current != null && current.recoveryMonitor.isRecovered();
+  }
+
   /** Returns the id of the node's cluster, or 0 if it has none yet. Thread-safe. */
   public long getClusterId() {
     return clusterId;
@@ -133,7 +139,7 @@ public final class Node {
     if (services == null) {
       throw createNotReadyError().toException();
     }
-    return services.reporter.getStats();
+    return services.getStats();
   }
 
   /** Returns the context of a node that is ready, for inspection on its owner thread. */
@@ -201,24 +207,26 @@ public final class Node {
             new SegmentCatalog(store.getSegments()),
             config.tuning(),
             new Counters());
-    var detector = new RollbackDetector(newContext, store, onRollback);
+
     context = newContext;
-    rollbackDetector = detector;
-    var newServices = new NodeServices(newContext, store, self, detector, config);
+
+    var newServices = new NodeServices(newContext, store, self, config);
     List<ReplicaCheckpoint> checkpoints = store.takeRecoveredReplicas();
     Runnable serve =
         () -> {
           services = newServices;
           newServices.start();
-          // The rollback check may have learned that a recovered replica is no longer a member.
-          newServices.replicas.tick();
         };
     announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
-    announcer.start(
-        () ->
-            detector.checkDisk(
-                checkpoints.stream().mapToLong(ReplicaCheckpoint::groupId).toArray(),
-                () -> newServices.replicas.recover(checkpoints, serve)));
+    announcer.start(() -> newServices.replicas.recover(checkpoints, serve));
+    rpc.getScheduler().scheduleRepeating(EVICTION_CHECK_INTERVAL_NANOS, () -> checkEviction(map));
+  }
+
+  private void checkEviction(ClusterMap map) {
+    NodeRecord known = map.getNode(self.nodeId());
+    if (known != null && known.isEvicted()) {
+      onEvicted.run();
+    }
   }
 
   private void handleRequest(Request request) {
@@ -243,9 +251,7 @@ public final class Node {
       // acknowledged already.
       case WriteRequest _, RelayedWrite _ when getPauseDetector().mayHaveDelayedInput() ->
           request.reply(new RedirectReply(0, null));
-      case WitnessRequest witness -> RollbackDetector.answerRequest(store, witness, request::reply);
-      case WitnessReport report when rollbackDetector != null ->
-          rollbackDetector.checkReport(report);
+
       case Message _ when services != null -> services.dispatch(request);
       case MapPageRequest _, SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
           request.reply(createNotReadyError());

@@ -151,20 +151,20 @@ public final class NodeProcess implements AutoCloseable {
             plannerOptions,
             options.cpuCapacity(),
             MachineId.read());
-    Runnable onRollback =
+    Runnable onEvicted =
         () -> {
           LOGGER.error(
-              "A peer has seen more of this node's log than its disk holds. It rejoins as a new"
+              "A recovery has evicted this node. It sets its data aside and rejoins as a new"
                   + " node.");
           loop.close();
           Thread.ofPlatform().start(() -> restartWithEmptyDisk(loop));
         };
     try {
-      return new Node(config, loop, transport, workers, disk, onRollback);
+      return new Node(config, loop, transport, workers, disk, onEvicted);
     } catch (CorruptLogException e) {
       LOGGER.error("The log is damaged, so the node rejoins as a new node: {}", e.getMessage());
       Node.resetDisk(disk);
-      return new Node(config, loop, transport, workers, disk, onRollback);
+      return new Node(config, loop, transport, workers, disk, onEvicted);
     }
   }
 
@@ -200,6 +200,11 @@ public final class NodeProcess implements AutoCloseable {
     @Override
     public boolean isReady() {
       return run.node().isReady();
+    }
+
+    @Override
+    public boolean isRecovered() {
+      return run.node().isRecovered();
     }
 
     @Override

@@ -25,6 +25,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.directory.Directory;
@@ -37,24 +38,25 @@ import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.ShardLeader;
 import dev.coppice.server.idshard.ShardReader;
 import dev.coppice.server.membership.LoadReporter;
-import dev.coppice.server.membership.RollbackDetector;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
 import dev.coppice.server.message.NodeMessage.CreateGroup;
 import dev.coppice.server.message.NodeMessage.DirectoryRequest;
 import dev.coppice.server.message.NodeMessage.HandoffReadiness;
 import dev.coppice.server.message.NodeMessage.LeaderRequest;
-import dev.coppice.server.message.NodeMessage.NodeReport;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RelayRequest;
+import dev.coppice.server.message.NodeMessage.ReplacementNotice;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotRelease;
 import dev.coppice.server.message.NodeMessage.SnapshotRequest;
+import dev.coppice.server.message.NodeMessage.StateLossNotice;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.LoadMeter;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.query.ScanService;
 import dev.coppice.server.replica.GroupFactory;
 import dev.coppice.server.replica.LeaderRole;
+import dev.coppice.server.replica.RecoveryMonitor;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.replica.SnapshotServer;
@@ -70,10 +72,9 @@ final class NodeServices implements GroupFactory {
   private static final long DIRECTORY_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
 
   final ReplicaSet replicas;
-  final LoadReporter reporter;
+  final RecoveryMonitor recoveryMonitor;
+  private final LoadReporter reporter;
   private final NodeContext context;
-  private final NodeStore store;
-  private final RollbackDetector rollbackDetector;
   private final PlannerOptions plannerOptions;
   private final CellWriter cellWriter;
   private final ScanService scanService;
@@ -82,17 +83,11 @@ final class NodeServices implements GroupFactory {
   private final SnapshotServer snapshotServer;
   private final MapServer mapServer;
 
-  NodeServices(
-      NodeContext context,
-      NodeStore store,
-      NodeRecord self,
-      RollbackDetector rollbackDetector,
-      NodeConfig config) {
+  NodeServices(NodeContext context, NodeStore store, NodeRecord self, NodeConfig config) {
     this.context = context;
-    this.store = store;
-    this.rollbackDetector = rollbackDetector;
     plannerOptions = config.plannerOptions();
     replicas = new ReplicaSet(context, store, this);
+    recoveryMonitor = new RecoveryMonitor(replicas, self);
     cellWriter = new CellWriter(context, replicas.getContacts());
     var loadMeter =
         new LoadMeter(context.scheduler(), context.workers().getParallelism(Workers.Lane.SCAN));
@@ -150,22 +145,23 @@ final class NodeServices implements GroupFactory {
         : new DirectoryLeader(context, replica, plannerOptions);
   }
 
+  NodeStats getStats() {
+    return reporter.getStats(recoveryMonitor.isRecovered());
+  }
+
   void dispatch(Request request) {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
       case ScanRequest scan -> scanService.scan(scan, request);
       case RaftBatch batch -> {
-        if (rollbackDetector.witness(batch.sender())) {
-          batch.packets().forEach(replicas::deliver);
-        }
+        recoveryMonitor.checkRecipients(batch);
+        batch.packets().forEach(replicas::deliver);
       }
+      case ReplacementNotice notice -> replicas.getContacts().recordReplacement(notice);
+      case StateLossNotice notice -> recoveryMonitor.handleNotice(notice);
       case WriteRequest write ->
           replicas.handleLeaderRequest(Ids.getShardGroupId(write.shardIndex()), request);
-      case NodeReport report -> {
-        if (rollbackDetector.witness(report.position())) {
-          replicas.handleLeaderRequest(Ids.DIRECTORY, request);
-        }
-      }
+
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
       case RelayRequest relay ->
@@ -177,7 +173,7 @@ final class NodeServices implements GroupFactory {
       case ExportRequest export -> shardReader.exportPage(export, request);
       case MapPageRequest page -> request.reply(mapServer.getPage(page));
       case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
-      case StatsRequest _ -> request.reply(new StatsReply(reporter.getStats()));
+      case StatsRequest _ -> request.reply(new StatsReply(getStats()));
       case StatusRequest status ->
           callDirectory(
               status,
@@ -215,7 +211,7 @@ final class NodeServices implements GroupFactory {
     replicas.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();
-    store.saveWitnessedPositions();
+    recoveryMonitor.tick(reporter.hasReported());
     reporter.scheduleReport();
   }
 }

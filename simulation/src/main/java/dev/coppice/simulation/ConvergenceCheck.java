@@ -161,11 +161,19 @@ final class ConvergenceCheck {
       int voterCount = placement.voterNodeIds().length;
       int learnerCount = placement.learnerNodeIds().length;
       int replicaCount = replicaCounts.getOrDefault(placement.groupId(), 0);
+      if (placement.demotedNodeIds().length > 0) {
+        return Ids.formatGroup(placement.groupId()) + " has a demoted voter";
+      }
       if (voterCount != getExpectedVoterCount(placement.groupId())
           || replicaCount != voterCount + learnerCount) {
         return "%s has voterCount=%d, learnerCount=%d and replicaCount=%d"
             .formatted(
                 Ids.formatGroup(placement.groupId()), voterCount, learnerCount, replicaCount);
+      }
+    }
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      if (!machine.isRecovered()) {
+        return machine.getAddress() + " has not recovered";
       }
     }
     return findTreeDefect(ownersByLeafId);
@@ -188,6 +196,9 @@ final class ConvergenceCheck {
     }
     if (!replica.isServing()) {
       return "is not serving";
+    }
+    if (replica.isRecovering()) {
+      return "is recovering";
     }
     if (replica.isReconfiguring()) {
       return "changes its membership";

@@ -4,7 +4,7 @@ package dev.coppice.simulation;
 enum Fault {
   /** The process ends; the kernel closes its connections and keeps its unsynced writes. */
   KILL,
-  /** The machine falls silent and loses or tears its unsynced writes. */
+  /** The machine stops answering and loses or tears its unsynced writes. */
   POWER_LOSS,
   CLUSTER_POWER_LOSS,
   CRASH_IN_DISK_OPERATION,
@@ -25,13 +25,10 @@ enum Fault {
   /** The target's fsyncs, scans, copies or segment builds stop. */
   STALLED_WORKER,
   FULL_DISK,
-  /** The target restarts from a current copy of its files. */
-  MOVED_DISK,
+
   EMPTY_DISK,
-  /** The target restarts from an old copy of its files. */
+  /** The target restarts from a block-level snapshot of any earlier state. */
   OLD_DISK,
-  /** The target restarts from an old block-level snapshot, which looks like its own disk. */
-  OLD_SNAPSHOT,
   /** A byte of the WAL changes while the target is down. */
   CORRUPT_LOG,
   /** A byte of a segment changes while the target is down. */
@@ -39,7 +36,7 @@ enum Fault {
   /** A byte of a segment changes while the target runs. */
   CORRUPT_OPEN_SEGMENT;
 
-  /** Returns whether the fault destroys synced data, which only one machine per run may lose. */
+  /** Returns whether the fault destroys synced data; see {@link DiskLosses}. */
   boolean isDestructive() {
     return compareTo(EMPTY_DISK) >= 0;
   }

@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -16,8 +17,8 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
- * Injects faults, which may overlap. Any number of nodes may fail at once, but at most one disk per
- * run loses synced data: two could hold the only copies of a committed write.
+ * Injects faults, which may overlap. Any number of nodes may fail at once, but {@link DiskLosses}
+ * bounds the loss of synced data.
  */
 final class FaultInjector {
   private static final DurationRange REORDERING_DELAY = new DurationRange(1, 2000);
@@ -31,7 +32,7 @@ final class FaultInjector {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final Map<String, InMemoryDisk> oldDisksByAddress = new HashMap<>();
-  private boolean mayDestroyData;
+  private final DiskLosses diskLosses;
   private long endNanos;
 
   FaultInjector(Environment environment, SimulatedCluster cluster, Workload workload) {
@@ -41,7 +42,7 @@ final class FaultInjector {
     events = environment.events();
     random = events.getRandom();
     network = environment.network();
-    mayDestroyData = environment.parameters().nodeCount() >= 3;
+    diskLosses = new DiskLosses(environment, cluster, this::getEndNanos);
   }
 
   /** Returns the time by which every fault so far has ended. */
@@ -53,12 +54,9 @@ final class FaultInjector {
     events.runFor(endNanos - events.getNowNanos());
   }
 
-  /** Takes the copy that a later {@link Fault#OLD_DISK} or {@link Fault#OLD_SNAPSHOT} restores. */
+  /** Takes the snapshot that the next {@link Fault#OLD_DISK} restores, instead of a random one. */
   void saveDisk(SimulatedMachine machine) {
-    InMemoryDisk copy = machine.getDisk().copy();
-    copy.crash(random);
-    copy.setCapacityBytes(Long.MAX_VALUE);
-    oldDisksByAddress.put(machine.getAddress(), copy);
+    oldDisksByAddress.put(machine.getAddress(), machine.getDisk().copy());
   }
 
   void addRule(Rule rule, long durationNanos) {
@@ -69,12 +67,14 @@ final class FaultInjector {
   /** Injects {@code fault}, unless it is impossible now. Returns whether it did. */
   boolean inject(Fault fault, SimulatedMachine target, long durationNanos) {
     if (!target.isRunning()
-        || (fault.isDestructive() && !mayDestroyData)
+        || (fault.isDestructive() && !diskLosses.mayLoseData(target))
         || !tryInject(fault, target, durationNanos)) {
       return false;
     }
-    mayDestroyData &= !fault.isDestructive();
     extendEnd(durationNanos);
+    if (fault.isDestructive()) {
+      diskLosses.recordLoss(fault, target);
+    }
     environment.coverage().increment("fault", fault);
     environment.trace(
         fault + " address=" + target.getAddress() + " durationNanos=" + durationNanos);
@@ -107,18 +107,13 @@ final class FaultInjector {
           target.getWorkers().stall(events.choose(List.of(Lane.values())), durationNanos);
       case FULL_DISK -> fillDisk(target, durationNanos);
       case EMPTY_DISK -> restartWithDisk(target, new InMemoryDisk(), durationNanos);
-      case MOVED_DISK -> {
-        target.crash(durationNanos, /* isPowerLoss= */ false);
-        target.getDisk().list().forEach(target.getDisk()::markCopied);
-      }
-      case OLD_DISK, OLD_SNAPSHOT -> {
-        InMemoryDisk oldDisk = oldDisksByAddress.remove(target.getAddress());
-        if (oldDisk == null) {
-          return false;
-        }
-        if (fault == Fault.OLD_DISK) {
-          markRestoredFiles(oldDisk, target.getDisk());
-        }
+      case OLD_DISK -> {
+        InMemoryDisk oldDisk =
+            requireNonNullElseGet(
+                oldDisksByAddress.remove(target.getAddress()),
+                target.getDiskHistory()::chooseSnapshot);
+        oldDisk.crash(random);
+        oldDisk.setCapacityBytes(Long.MAX_VALUE);
         restartWithDisk(target, oldDisk, durationNanos);
       }
       case CORRUPT_LOG, CORRUPT_SEGMENT, CORRUPT_OPEN_SEGMENT -> {
@@ -212,16 +207,6 @@ final class FaultInjector {
     // With capacityBytes=0, another program takes whatever space the node frees.
     disk.setCapacityBytes(random.nextInt(4) == 0 ? 0 : usedBytes + random.nextInt(2000));
     events.schedule(durationNanos, () -> target.getDisk().setCapacityBytes(Long.MAX_VALUE));
-  }
-
-  /** Restores all files, or only those that differ, as {@code rsync -a --delete} does. */
-  private void markRestoredFiles(InMemoryDisk oldDisk, InMemoryDisk currentDisk) {
-    List<String> currentNames = random.nextBoolean() ? currentDisk.list() : List.of();
-    for (String name : oldDisk.list()) {
-      if (!currentNames.contains(name) || currentDisk.getSize(name) != oldDisk.getSize(name)) {
-        oldDisk.markCopied(name);
-      }
-    }
   }
 
   private static void restartWithDisk(

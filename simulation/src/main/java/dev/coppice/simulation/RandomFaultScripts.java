@@ -25,9 +25,6 @@ final class RandomFaultScripts {
   private static final DurationRange BURST_INTERVAL = new DurationRange(20, 1000);
   private static final DurationRange ORDER_INTERVAL = new DurationRange(50, 2000);
 
-  /** Restarted nodes exchange their WAL positions within this time. */
-  private static final long WITNESS_NANOS = MILLISECONDS.toNanos(2000);
-
   private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(120);
   private static final int MAX_DRAIN_ATTEMPT_COUNT = 5;
 
@@ -60,6 +57,20 @@ final class RandomFaultScripts {
     List<Fault> faults =
         Arrays.stream(Fault.values()).filter(_ -> random.nextDouble() < probability).toList();
     injectFaults(simulation, faults.isEmpty() ? List.of(Fault.values()) : faults);
+  }
+
+  /** Restores and empties disks again and again, while other nodes restart or are absent. */
+  static void restoreDisks(Simulation simulation) {
+    injectFaults(
+        simulation,
+        List.of(
+            Fault.OLD_DISK,
+            Fault.OLD_DISK,
+            Fault.OLD_DISK,
+            Fault.EMPTY_DISK,
+            Fault.KILL,
+            Fault.ISOLATION,
+            Fault.PAUSE));
   }
 
   /** Tears the WAL during appends and rollovers, and cuts all power at an acknowledgment. */
@@ -170,38 +181,6 @@ final class RandomFaultScripts {
     }
   }
 
-  /**
-   * Restores an old copy during whatever faults are active. The guarantees exclude a crash of the
-   * witnesses before they have saved the target's position, so that case is skipped.
-   */
-  private static void restoreOldDisk(Simulation simulation, SimulatedMachine target) {
-    EventQueue events = simulation.events;
-    List<SimulatedMachine> witnesses = simulation.cluster.getReadyMachines();
-    simulation.faults.saveDisk(target);
-    events.runFor(events.draw(FAULT_INTERVAL));
-    if (witnesses.stream().allMatch(SimulatedMachine::isReady)) {
-      simulation.faults.inject(Fault.OLD_DISK, target, events.draw(FAULT_DURATION));
-      events.runFor(ReplicaScripts.WITNESS_SAVE_NANOS);
-    }
-  }
-
-  /**
-   * Restores an old snapshot while the other nodes are up. If no witness is reachable, it cannot be
-   * told from a restart, and the guarantees exclude it.
-   */
-  private static void restoreOldSnapshot(Simulation simulation, SimulatedMachine target) {
-    EventQueue events = simulation.events;
-    simulation.faults.saveDisk(target);
-    events.runFor(events.draw(FAULT_INTERVAL));
-    if (simulation.faults.getEndNanos() + WITNESS_NANOS > events.getNowNanos()) {
-      simulation.faults.waitUntilEnded();
-      events.runFor(WITNESS_NANOS);
-    }
-    simulation.faults.inject(Fault.OLD_SNAPSHOT, target, events.draw(FAULT_DURATION));
-    simulation.faults.waitUntilEnded();
-    events.runUntil(target::isReady, 2 * WITNESS_NANOS);
-  }
-
   private static void injectFaults(Simulation simulation, List<Fault> faults) {
     EventQueue events = simulation.events;
     simulation.environment.trace("faults=" + faults);
@@ -210,17 +189,14 @@ final class RandomFaultScripts {
     while (events.getNowNanos() < endNanos) {
       Fault fault = events.choose(faults);
       SimulatedMachine target = simulation.cluster.chooseMachine();
-      if (fault == Fault.OLD_DISK) {
-        restoreOldDisk(simulation, target);
-      } else if (fault == Fault.OLD_SNAPSHOT) {
-        restoreOldSnapshot(simulation, target);
-      } else {
-        events.runFor(events.draw(FAULT_INTERVAL));
-        // The fault interrupts requests in flight.
-        simulation.workload.sendBurst(8);
-        events.runFor(events.getRandom().nextLong(MILLISECONDS.toNanos(20)));
-        simulation.faults.inject(fault, target, events.draw(FAULT_DURATION));
+      if (fault == Fault.OLD_DISK && events.getRandom().nextBoolean()) {
+        simulation.faults.saveDisk(target);
       }
+      events.runFor(events.draw(FAULT_INTERVAL));
+      // The fault interrupts requests in flight.
+      simulation.workload.sendBurst(8);
+      events.runFor(events.getRandom().nextLong(MILLISECONDS.toNanos(20)));
+      simulation.faults.inject(fault, target, events.draw(FAULT_DURATION));
     }
   }
 }

@@ -6,19 +6,21 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.simulation.Operator.Order;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
 /** Scripts that make one replica stale and then read from it. */
 final class ReplicaScripts {
-  /** A witness saves a position within this time. */
-  static final long WITNESS_SAVE_NANOS = MILLISECONDS.toNanos(700);
 
-  private static final long SHORT_LAG_NANOS = MILLISECONDS.toNanos(2500);
-  private static final long LONG_LAG_NANOS = MILLISECONDS.toNanos(4000);
+  /** The last one outlasts the demotion of the lagging voter. */
+  private static final List<Duration> LAG_DURATIONS =
+      List.of(Duration.ofMillis(2500), Duration.ofSeconds(4), Duration.ofSeconds(9));
+
+  private static final long DEMOTION_NANOS = SECONDS.toNanos(12);
   private static final long DOWNTIME_NANOS = MILLISECONDS.toNanos(50);
-  private static final DurationRange SILENCE_DURATION = new DurationRange(3000, 12_000);
+  private static final DurationRange OUTAGE_DURATION = new DurationRange(3000, 12_000);
   private static final DurationRange BURST_INTERVAL = new DurationRange(50, 600);
   private static final DurationRange ORDER_INTERVAL = new DurationRange(50, 1000);
   private static final DurationRange ABSENCE_DURATION = new DurationRange(700, 5000);
@@ -27,7 +29,7 @@ final class ReplicaScripts {
   private static final List<Order> HANDOFF_ORDERS = List.of(Order.SPLIT, Order.MERGE);
 
   /** The roles of a cell's voters in the loss of the target's disk. */
-  record Voters(SimulatedMachine target, SimulatedMachine lagging, SimulatedMachine witness) {}
+  record Voters(SimulatedMachine target, SimulatedMachine lagging, SimulatedMachine current) {}
 
   private ReplicaScripts() {}
 
@@ -94,17 +96,16 @@ final class ReplicaScripts {
    * would elect a leader that lacks the writes.
    */
   static void loseDiskWhileReplicaLags(Simulation simulation) {
-    long lagNanos = simulation.events.choose(List.of(SHORT_LAG_NANOS, LONG_LAG_NANOS));
-    Voters voters = writeWhileVoterLags(simulation, lagNanos);
-    String witnessAddress = voters.witness().getAddress();
+    Voters voters = writeWhileVoterLags(simulation);
+    String currentAddress = voters.current().getAddress();
     simulation.faults.inject(
-        simulation.events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.OLD_SNAPSHOT)),
+        simulation.events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK)),
         voters.target(),
         DOWNTIME_NANOS);
     simulation.faults.addRule(
         (source, destination, type) ->
             type.equals("RaftBatch")
-                    && (source.equals(witnessAddress) || destination.equals(witnessAddress))
+                    && (source.equals(currentAddress) || destination.equals(currentAddress))
                 ? Rule.DROP
                 : 0,
         SECONDS.toNanos(3));
@@ -113,16 +114,16 @@ final class ReplicaScripts {
 
   /**
    * As {@link #loseDiskWhileReplicaLags}, but the only voter that has the writes is paused, cut off
-   * or down while the other returns with an old copy of its files, perhaps several times.
+   * or down while the other returns with an old disk, perhaps several times.
    */
-  static void restoreCopyWhileWitnessIsSilent(Simulation simulation) {
+  static void restoreDiskWhileVoterIsAbsent(Simulation simulation) {
     EventQueue events = simulation.events;
     Voters voters = writeWhileVoterLags(simulation);
-    long silenceNanos = events.draw(SILENCE_DURATION);
+    long outageNanos = events.draw(OUTAGE_DURATION);
     simulation.faults.inject(
         events.choose(List.of(Fault.PAUSE, Fault.ISOLATION, Fault.KILL, Fault.POWER_LOSS)),
-        voters.witness(),
-        silenceNanos);
+        voters.current(),
+        outageNanos);
     simulation.faults.inject(Fault.OLD_DISK, voters.target(), DOWNTIME_NANOS);
     for (int restartCount = events.getRandom().nextInt(3); restartCount > 0; restartCount--) {
       events.runFor(events.draw(READ_INTERVAL));
@@ -132,13 +133,43 @@ final class ReplicaScripts {
     readUntilFaultsEnd(simulation, voters.lagging());
   }
 
-  /** Saves the target's disk, and then writes all points while the lagging voter is cut off. */
-  static Voters writeWhileVoterLags(Simulation simulation) {
-    return writeWhileVoterLags(simulation, LONG_LAG_NANOS);
+  /**
+   * One node stays down for long, and another restarts from its own, an old or an empty disk. The
+   * cluster must serve again without the first, and without an operator.
+   */
+  static void restartWhileNodeIsDown(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.convergence.waitUntilConverged();
+    var machines = new ArrayList<>(simulation.cluster.getMachines());
+    Collections.shuffle(machines, events.getRandom());
+    simulation.faults.inject(
+        events.choose(List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE)),
+        machines.get(0),
+        3 * DEMOTION_NANOS);
+    if (events.getRandom().nextBoolean()) {
+      simulation.workload.upsertAll();
+    }
+    events.runFor(DEMOTION_NANOS);
+    Fault fault =
+        events.choose(
+            List.of(Fault.KILL, Fault.CLUSTER_POWER_LOSS, Fault.OLD_DISK, Fault.EMPTY_DISK));
+    for (SimulatedMachine target :
+        machines.subList(1, fault == Fault.CLUSTER_POWER_LOSS ? machines.size() : 2)) {
+      simulation.faults.inject(
+          fault == Fault.CLUSTER_POWER_LOSS ? Fault.POWER_LOSS : fault, target, DOWNTIME_NANOS);
+    }
+    events.runFor(DEMOTION_NANOS);
+    simulation.workload.takeFailure();
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("after " + fault + " while one node was down");
+    simulation.workload.readAll();
+    simulation.workload.requireSuccess("after " + fault + " while one node was down");
   }
 
-  private static Voters writeWhileVoterLags(Simulation simulation, long lagNanos) {
+  /** Saves the target's disk, and then writes all points while the lagging voter is cut off. */
+  static Voters writeWhileVoterLags(Simulation simulation) {
     EventQueue events = simulation.events;
+    long lagNanos = events.choose(LAG_DURATIONS).toNanos();
     simulation.convergence.waitUntilConverged();
     Placement cell = events.choose(simulation.cluster.getCellPlacements());
     var machines = new ArrayList<>(simulation.cluster.getVoters(cell));

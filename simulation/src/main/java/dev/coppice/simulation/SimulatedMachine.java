@@ -20,6 +20,7 @@ final class SimulatedMachine {
   private final Environment environment;
   private final EventQueue events;
   private final NodeConfig config;
+  private final DiskHistory diskHistory;
   private InMemoryDisk disk = new InMemoryDisk();
   private SimulatedProcess process;
   private SimulatedWorkers workers;
@@ -27,11 +28,14 @@ final class SimulatedMachine {
   private @Nullable StepDetector stepDetector;
   private @Nullable Consumer<StepDetector.Occurrence> stepListener;
   private boolean isResetAllowed;
+  private long crashWindowEndNanos;
+  private long crashDowntimeNanos;
 
   SimulatedMachine(Environment environment, NodeConfig config) {
     this.environment = environment;
     this.config = config;
     events = environment.events();
+    diskHistory = new DiskHistory(events.getRandom());
     startProcess();
   }
 
@@ -49,6 +53,14 @@ final class SimulatedMachine {
 
   InMemoryDisk getDisk() {
     return disk;
+  }
+
+  DiskHistory getDiskHistory() {
+    return diskHistory;
+  }
+
+  boolean isRecovered() {
+    return node != null && node.isRecovered();
   }
 
   boolean isRunning() {
@@ -111,19 +123,22 @@ final class SimulatedMachine {
    * example between a write and its fsync; the rest of the task affects a discarded disk.
    */
   void crashDuringDiskOperation(long windowNanos, long downtimeNanos) {
-    long deadlineNanos = events.getNowNanos() + windowNanos;
-    InMemoryDisk armedDisk = disk;
-    armedDisk.setOperationListener(
-        () -> {
-          if (isRunning()
-              && disk.equals(armedDisk)
-              && events.getNowNanos() < deadlineNanos
-              && events.getRandom().nextInt(MEAN_OPERATIONS_BEFORE_CRASH) == 0) {
-            environment.coverage().increment("disk_operations_interrupted");
-            disk = disk.copy();
-            crash(downtimeNanos, /* isPowerLoss= */ events.getRandom().nextInt(4) > 0);
-          }
-        });
+    crashWindowEndNanos = events.getNowNanos() + windowNanos;
+    crashDowntimeNanos = downtimeNanos;
+  }
+
+  private void handleDiskOperation(InMemoryDisk usedDisk) {
+    if (!isRunning() || !disk.equals(usedDisk)) {
+      return;
+    }
+    diskHistory.recordOperation(disk);
+    if (events.getNowNanos() < crashWindowEndNanos
+        && events.getRandom().nextInt(MEAN_OPERATIONS_BEFORE_CRASH) == 0) {
+      environment.coverage().increment("disk_operations_interrupted");
+      crashWindowEndNanos = 0;
+      disk = disk.copy();
+      crash(crashDowntimeNanos, /* isPowerLoss= */ events.getRandom().nextInt(4) > 0);
+    }
   }
 
   /** Gives the next process a disk that lacks synced data, which it may set aside once. */
@@ -145,6 +160,8 @@ final class SimulatedMachine {
   private void startProcess() {
     var newProcess = new SimulatedProcess(environment);
     process = newProcess;
+    InMemoryDisk usedDisk = disk;
+    usedDisk.setOperationListener(() -> handleDiskOperation(usedDisk));
     workers = new SimulatedWorkers(environment, newProcess);
     var transport = environment.network().createTransport(getAddress(), newProcess, Role.NODE);
     newProcess.setTurnListener(this::reportSteps);
@@ -153,12 +170,7 @@ final class SimulatedMachine {
           try {
             var newNode =
                 new Node(
-                    config,
-                    newProcess,
-                    transport,
-                    workers,
-                    disk,
-                    () -> resetDisk("rollbacks_detected"));
+                    config, newProcess, transport, workers, disk, () -> resetDisk("evictions"));
             node = newProcess.isAlive() ? newNode : null;
           } catch (CorruptLogException e) {
             if (!isResetAllowed) {
@@ -183,8 +195,7 @@ final class SimulatedMachine {
       return;
     }
     if (!isResetAllowed) {
-      throw new AssertionError(
-          "address=%s reports a rollback of an intact disk".formatted(getAddress()));
+      throw new AssertionError("address=%s sets an intact disk aside".formatted(getAddress()));
     }
     isResetAllowed = false;
     environment.coverage().increment(counterName);

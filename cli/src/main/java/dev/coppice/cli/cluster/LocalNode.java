@@ -210,6 +210,9 @@ public final class LocalNode {
     if (!settings.isBalancerEnabled()) {
       command.add("--no-balancer");
     }
+    if (settings.isDiskTrusted()) {
+      command.add("--trust-disks");
+    }
     if (!settings.isLeaseEnabled()) {
       command.add("--no-leases");
     }

@@ -9,6 +9,7 @@ import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
+import dev.coppice.protocol.status.NodeStats;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -57,9 +58,13 @@ final class ReadinessProbe implements AutoCloseable {
     }
     for (String address : addresses) {
       // The directory may not have noticed a restart, so the node must also answer by itself.
-      long nodeId = connection.getNodeStatsAsync(address).join().nodeId();
-      if (status.nodes().stream().noneMatch(node -> node.nodeId() == nodeId && isServing(node))) {
+      NodeStats stats = connection.getNodeStatsAsync(address).join();
+      if (status.nodes().stream()
+          .noneMatch(node -> node.nodeId() == stats.nodeId() && isServing(node))) {
         return Optional.of("node %s is not up".formatted(address));
+      }
+      if (!stats.isRecovered()) {
+        return Optional.of("node %s is recovering".formatted(address));
       }
     }
     long upCount = status.nodes().stream().filter(node -> node.state() == NodeState.UP).count();

@@ -6,13 +6,18 @@ package dev.coppice.protocol.cluster;
  * @param maxCellSize the point count above which a cell splits
  * @param isBalancerEnabled whether the cluster reacts to query load
  * @param isLeaseEnabled whether replicas read under leases instead of ReadIndex
+ * @param isDiskTrusted whether a restarted replica counts at once, as in plain Raft. Any majority
+ *     then serves, also after a restart of all nodes. It is off because one restored disk can then
+ *     lose acknowledged writes; turn it on only where no disk is ever restored from a copy or a
+ *     snapshot. See journal/restart-rule.md.
  */
 public record ClusterSettings(
     int dimension,
     int shardCount,
     int maxCellSize,
     boolean isBalancerEnabled,
-    boolean isLeaseEnabled) {
+    boolean isLeaseEnabled,
+    boolean isDiskTrusted) {
   public static final int DEFAULT_SHARD_COUNT = 64;
   public static final int DEFAULT_MAX_CELL_SIZE = 130_000;
 
@@ -21,4 +26,14 @@ public record ClusterSettings(
 
   /** The voters of the directory and of an ID shard, in a cluster with at least as many nodes. */
   public static final int METADATA_VOTER_COUNT = 5;
+
+  /** Creates settings that trust no disk. */
+  public ClusterSettings(
+      int dimension,
+      int shardCount,
+      int maxCellSize,
+      boolean isBalancerEnabled,
+      boolean isLeaseEnabled) {
+    this(dimension, shardCount, maxCellSize, isBalancerEnabled, isLeaseEnabled, false);
+  }
 }

@@ -2,6 +2,7 @@ package dev.coppice.protocol.cluster;
 
 import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /**
  * One record of the cluster map. Each key has a single writer at a time, so copies merge by keeping
@@ -50,9 +51,19 @@ public sealed interface Fact {
     }
   }
 
-  /** The nodes that hold a group. The group's log writes it. A retired cell has no voters. */
-  record Placement(long groupId, long version, long[] voterNodeIds, long[] learnerNodeIds)
+  /**
+   * The nodes that hold a group. The group's log writes it. A retired cell has no voters.
+   *
+   * @param demotedNodeIds the part of {@code voterNodeIds} that counts in no quorum until it
+   *     returns
+   */
+  record Placement(
+      long groupId, long version, long[] voterNodeIds, long[] learnerNodeIds, long[] demotedNodeIds)
       implements Fact {
+    public Placement(long groupId, long version, long[] voterNodeIds, long[] learnerNodeIds) {
+      this(groupId, version, voterNodeIds, learnerNodeIds, new long[0]);
+    }
+
     public static Placement createRetired(long groupId) {
       return new Placement(groupId, Long.MAX_VALUE, new long[0], new long[0]);
     }
@@ -60,6 +71,15 @@ public sealed interface Fact {
     public boolean hasNode(long nodeId) {
       return LongArrayList.wrap(voterNodeIds).contains(nodeId)
           || LongArrayList.wrap(learnerNodeIds).contains(nodeId);
+    }
+
+    /** Returns the voters that are not demoted. */
+    public long[] getActiveVoterNodeIds() {
+      return demotedNodeIds.length == 0
+          ? voterNodeIds
+          : Arrays.stream(voterNodeIds)
+              .filter(nodeId -> !LongArrayList.wrap(demotedNodeIds).contains(nodeId))
+              .toArray();
     }
 
     public boolean isRetired() {

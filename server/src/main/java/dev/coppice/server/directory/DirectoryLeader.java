@@ -18,6 +18,7 @@ import dev.coppice.server.balancer.Decision;
 import dev.coppice.server.balancer.Planner;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.balancer.PlannerRunner;
+import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.NodeMessage.DirectoryRequest;
 import dev.coppice.server.message.NodeMessage.NodeReport;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
@@ -177,6 +178,12 @@ public final class DirectoryLeader implements LeaderRole {
             .noneMatch(placement -> placement.hasNode(node.nodeId()));
   }
 
+  /** Finds a new node that was not admitted here, because its groups needed it before that. */
+  private boolean hasSuccessor(NodeRecord node) {
+    NodeRecord holder = findNodes(node.address()).getFirst();
+    return holder.state() != NodeState.DOWN && !NodeAnnouncer.hasSupersededRecord(holder);
+  }
+
   private void updateNode(NodeRecord node) {
     NodeRecord previous = nodes.put(node.nodeId(), node);
     addPendingFact(node);
@@ -229,7 +236,7 @@ public final class DirectoryLeader implements LeaderRole {
       boolean isLive = node.state() == NodeState.UP || node.state() == NodeState.DRAINING;
       if (isLive && failureDetector.isSilent(node.nodeId())) {
         updateNode(node.withState(NodeState.DOWN));
-      } else if (node.state() == NodeState.DOWN && isRemoved(node)) {
+      } else if (node.state() == NodeState.DOWN && (isRemoved(node) || hasSuccessor(node))) {
         updateNode(node.withState(NodeState.REPLACED));
       }
     }

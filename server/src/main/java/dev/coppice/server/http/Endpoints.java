@@ -84,14 +84,23 @@ final class Endpoints {
               .orTimeout(STATS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
               .thenApplyAsync(stats -> metrics.createResponse(stats, node.isReady()), workers);
       case HEALTH -> completedFuture(createOkResponse());
-      case READINESS ->
-          node.isReady()
-              ? completedFuture(createOkResponse())
-              : CompletableFuture.failedFuture(ClusterConnector.createNotReadyException());
+      case READINESS -> checkReadiness();
       case OPENAPI -> loadAsset("openapi.json");
       case DASHBOARD -> loadAsset("dashboard/index.html");
       case DASHBOARD_ASSET -> loadAsset("dashboard/" + request.getParameter());
     };
+  }
+
+  private CompletableFuture<Response> checkReadiness() {
+    if (node.isRecovered()) {
+      return completedFuture(createOkResponse());
+    }
+    return CompletableFuture.failedFuture(
+        node.isReady()
+            ? new CoppiceException(
+                ErrorCode.UNAVAILABLE,
+                "the node serves, but some of its replicas are still recovering")
+            : ClusterConnector.createNotReadyException());
   }
 
   private CompletableFuture<Response> search(Request request, Search search, Executor executor) {

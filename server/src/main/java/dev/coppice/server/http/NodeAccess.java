@@ -10,6 +10,9 @@ public interface NodeAccess {
   /** Returns whether the node has joined a cluster and serves client requests. */
   boolean isReady();
 
+  /** Returns whether the node counts fully in all its groups, so that another may be stopped. */
+  boolean isRecovered();
+
   /** Returns the id of the node's cluster, or 0 if it has not joined one. */
   long getClusterId();
 

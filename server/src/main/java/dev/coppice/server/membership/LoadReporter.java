@@ -25,12 +25,12 @@ public final class LoadReporter {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final NodeContext context;
-  private final NodeStore store;
   private final NodeRecord self;
   private final LoadSampler sampler;
   private final ReportFilter filter;
   private boolean isScheduled;
   private boolean isInFlight;
+  private boolean hasReported;
 
   public LoadReporter(
       NodeContext context,
@@ -40,13 +40,17 @@ public final class LoadReporter {
       QueryCoordinator coordinator,
       double cpuCapacity) {
     this.context = context;
-    this.store = store;
     this.self = self;
     sampler = new LoadSampler(context, store, replicas, coordinator, cpuCapacity);
     filter = new ReportFilter(context.getSettings().maxCellSize());
   }
 
-  public NodeStats getStats() {
+  /** Returns whether the directory has updated the map since the start. */
+  public boolean hasReported() {
+    return hasReported;
+  }
+
+  public NodeStats getStats(boolean isRecovered) {
     List<NodeStats.Counter> counters =
         Arrays.stream(Counter.values())
             .filter(counter -> counter != Counter.COPIED_BYTES)
@@ -57,6 +61,7 @@ public final class LoadReporter {
             .toList();
     return new NodeStats(
         context.nodeId(),
+        isRecovered,
         context.workers().getProcessCpuNanos(),
         context.counters().get(Counter.COPIED_BYTES),
         sampler.getLoad(),
@@ -87,7 +92,6 @@ public final class LoadReporter {
     var message =
         new NodeReport(
             self,
-            store.getPosition(),
             sampler.getLoad(),
             selection.replicas(),
             selection.isComplete(),
@@ -104,6 +108,7 @@ public final class LoadReporter {
               isInFlight = false;
               if (outcome.reply() instanceof ReportReply reply) {
                 map.merge(reply.delta());
+                hasReported = true;
                 reply
                     .orders()
                     .forEach(

@@ -63,6 +63,11 @@ public final class NodeAnnouncer {
         });
   }
 
+  /** Returns false if the node is certain to have had its address since it joined. */
+  public static boolean hasSupersededRecord(NodeRecord node) {
+    return node.version() >>> Integer.SIZE != 0;
+  }
+
   /** Merges the record of a member. A new node is introduced by the directory alone. */
   public void learn(Announcement announcement) {
     if (map.getNode(announcement.node().nodeId()) != null) {

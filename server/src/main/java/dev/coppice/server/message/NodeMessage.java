@@ -35,26 +35,17 @@ public sealed interface NodeMessage extends Message {
   /** The seed's identity, and its map unless it has no cluster yet. */
   record JoinReply(NodeRecord node, @Nullable MapDelta map) implements NodeMessage {}
 
-  /**
-   * How far a node's WAL was durable at the start of the run that {@code bootId} names, and since.
-   */
-  record DiskPosition(long nodeId, long bootId, long bootSequence, long durableSequence) {}
+  /** Tells a candidate that {@code successor} now has the address of the node {@code nodeId}. */
+  record ReplacementNotice(long nodeId, NodeRecord successor) implements NodeMessage {}
 
-  /**
-   * Asks for the highest {@link DiskPosition} that the receiver has seen from a node.
-   *
-   * @param position if not null, the receiver makes it durable before it answers
-   */
-  record WitnessRequest(long nodeId, @Nullable DiskPosition position) implements NodeMessage {}
-
-  /** The reply to a {@link WitnessRequest}; also sent unasked to a node that claims less. */
-  record WitnessReport(DiskPosition position) implements NodeMessage {}
+  /** Tells a group that the node {@code nodeId} is a member, but has none of its state. */
+  record StateLossNotice(long groupId, long nodeId) implements NodeMessage {}
 
   /** One Raft message between two members. */
   record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}
 
   /** The Raft messages of one turn, for all groups. */
-  record RaftBatch(DiskPosition sender, List<RaftPacket> packets) implements NodeMessage {}
+  record RaftBatch(List<RaftPacket> packets) implements NodeMessage {}
 
   /** Creates the first replica of a new cell. */
   record CreateGroup(Placement placement) implements NodeMessage {}
@@ -200,7 +191,6 @@ public sealed interface NodeMessage extends Message {
    */
   record NodeReport(
       NodeRecord node,
-      DiskPosition position,
       NodeLoad load,
       List<ReplicaReport> replicas,
       boolean isComplete,

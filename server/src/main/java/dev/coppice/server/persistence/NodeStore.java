@@ -5,25 +5,18 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Scheduler;
-import dev.coppice.server.message.NodeMessage.DiskPosition;
 import dev.coppice.server.persistence.WalRecord.MapChange;
 import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
-import dev.coppice.server.persistence.WalRecord.PendingCheck;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.persistence.WalRecord.ReplicaRemoval;
-import dev.coppice.server.persistence.WalRecord.WitnessChange;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import dev.coppice.server.storage.WriteAheadLog;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The durable state of a node: its identity, its map and the logs and checkpoints of its replicas.
  */
 public final class NodeStore {
-  /** The file by which an operator declares that a copied data directory is current. */
-  public static final String ACCEPT_COPY_FILE = "accept-copy";
+  /** Names the files by which 0.3.0 recognized a copied directory. */
+  private static final String OBSOLETE_MARKER_PREFIX = "boot-";
 
   /** The subject id of the node's own checkpoint, which no group has. */
   private static final long NODE_SUBJECT = 0;
@@ -43,11 +36,7 @@ public final class NodeStore {
   private final DiskSegmentStorage segments;
   private final CheckpointTracker checkpoints;
   private final RecoveredState state = new RecoveredState();
-  private final boolean isRestart;
-  private final PendingCheck bootCheck;
-  private final long bootId;
-  private final Long2ObjectMap<DiskPosition> unsavedPositions =
-      new Long2ObjectLinkedOpenHashMap<>();
+
   private List<ReplicaCheckpoint> recoveredReplicas;
 
   /**
@@ -63,12 +52,9 @@ public final class NodeStore {
             workers,
             tuning.walFileBytes(),
             walRecord -> state.replay(walRecord.sequence(), CODEC.decode(walRecord.payload())));
-    bootId = scheduler.getRandom().nextLong();
-    isRestart = wal.getLastSequence() > 0;
-    bootCheck = createBootCheck(disk);
-    BootMarker marker = BootMarker.create(disk, bootId);
-    state.bootMarker = marker;
-    state.pendingCheck = bootCheck;
+    disk.list().stream()
+        .filter(name -> name.startsWith(OBSOLETE_MARKER_PREFIX))
+        .forEach(disk::delete);
     segments = new DiskSegmentStorage(disk);
     checkpoints = new CheckpointTracker(wal, segments, workers);
     List<RecoveredState.RecoveredReplica> replicas = state.takeReplicas();
@@ -89,24 +75,6 @@ public final class NodeStore {
       state.nodeId = Ids.generateNodeId(scheduler.getRandom());
     }
     checkpointNode();
-    whenAllDurable(
-        () -> {
-          marker.deleteOtherMarkers(disk);
-          disk.delete(ACCEPT_COPY_FILE);
-        });
-  }
-
-  private PendingCheck createBootCheck(Disk disk) {
-    PendingCheck check =
-        Objects.requireNonNullElse(
-            state.pendingCheck, new PendingCheck(wal.getLastSequence(), false));
-    boolean isCopy =
-        check.isCopy()
-            || state.bootMarker == null
-            || !state.bootMarker.isOriginal(disk)
-            || wal.isTailReplaced();
-    return new PendingCheck(
-        check.bootSequence(), isRestart && isCopy && !disk.list().contains(ACCEPT_COPY_FILE));
   }
 
   public long getNodeId() {
@@ -123,45 +91,6 @@ public final class NodeStore {
 
   public DiskSegmentStorage getSegments() {
     return segments;
-  }
-
-  public DiskPosition getPosition() {
-    return new DiskPosition(
-        state.nodeId, bootId, bootCheck.bootSequence(), wal.getDurableSequence());
-  }
-
-  /** Returns whether the node got its identity in an earlier run. */
-  public boolean isRestart() {
-    return isRestart;
-  }
-
-  /** Returns whether the files may not be the ones that the node last wrote. */
-  public boolean isCopy() {
-    return bootCheck.isCopy();
-  }
-
-  /**
-   * Records that this copy is current, and passes to {@code onDurable} a position that the copy has
-   * from now on, and that its original lacks.
-   */
-  public void supersedeOriginal(Consumer<DiskPosition> onDurable) {
-    long sequence = wal.getLastSequence() + 1;
-    state.pendingCheck = new PendingCheck(sequence, true);
-    checkpointNode();
-    whenAllDurable(
-        () ->
-            onDurable.accept(
-                new DiskPosition(state.nodeId, bootId, bootCheck.bootSequence(), sequence)));
-  }
-
-  /**
-   * Records that this run has passed its rollback check. The node must not announce its position
-   * before {@code onDurable} runs: its next run would claim less than its peers have seen.
-   */
-  public void completeRollbackCheck(Runnable onDurable) {
-    state.pendingCheck = null;
-    checkpointNode();
-    whenAllDurable(onDurable);
   }
 
   /** Returns the replicas that the WAL held, once. */
@@ -214,26 +143,6 @@ public final class NodeStore {
     checkpoints.releaseFile(fileId);
   }
 
-  public DiskPosition getWitnessedPosition(long nodeId) {
-    return state.witnessedPositions.getOrDefault(nodeId, new DiskPosition(nodeId, 0, 0, 0));
-  }
-
-  /** Remembers a position, unless it is below the last one of that node. */
-  public void witness(DiskPosition position) {
-    if (position.durableSequence() >= getWitnessedPosition(position.nodeId()).durableSequence()
-        && !position.equals(state.witnessedPositions.put(position.nodeId(), position))) {
-      unsavedPositions.put(position.nodeId(), position);
-    }
-  }
-
-  /** Saves the witnessed positions that changed. */
-  public void saveWitnessedPositions() {
-    if (!unsavedPositions.isEmpty()) {
-      wal.appendLazily(CODEC.encode(new WitnessChange(List.copyOf(unsavedPositions.values()))));
-      unsavedPositions.clear();
-    }
-  }
-
   /**
    * Shortens the WAL, and passes each group that needs a newer checkpoint to {@code
    * checkpointGroup}.
@@ -256,12 +165,7 @@ public final class NodeStore {
             .toList();
     var checkpoint =
         new NodeCheckpoint(
-            state.nodeId,
-            map == null ? null : map.createDelta(0),
-            removals,
-            List.copyOf(state.witnessedPositions.values()),
-            state.bootMarker,
-            state.pendingCheck);
+            state.nodeId, map == null ? null : map.createDelta(0), removals, List.of(), null, null);
     appendCheckpoint(NODE_SUBJECT, checkpoint, new long[0]);
   }
 

@@ -2,10 +2,8 @@ package dev.coppice.server.persistence;
 
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.raft.PersistentState;
-import dev.coppice.server.message.NodeMessage.DiskPosition;
 import dev.coppice.server.persistence.WalRecord.MapChange;
 import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
-import dev.coppice.server.persistence.WalRecord.PendingCheck;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.persistence.WalRecord.ReplicaRemoval;
@@ -28,11 +26,9 @@ public final class RecoveredState {
 
   private final Long2ObjectMap<ReplayedReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
   final Long2LongMap removedMemberIds = new Long2LongLinkedOpenHashMap();
-  final Long2ObjectMap<DiskPosition> witnessedPositions = new Long2ObjectLinkedOpenHashMap<>();
+
   long nodeId;
   @Nullable ClusterMap map;
-  @Nullable BootMarker bootMarker;
-  @Nullable PendingCheck pendingCheck;
 
   /**
    * Applies one record. One whose checkpoint was deleted is skipped: a later checkpoint covers it.
@@ -41,20 +37,18 @@ public final class RecoveredState {
     switch (walRecord) {
       case NodeCheckpoint checkpoint -> {
         nodeId = checkpoint.nodeId();
-        bootMarker = checkpoint.bootMarker();
-        pendingCheck = checkpoint.pendingCheck();
+
         map = checkpoint.map() == null ? null : ClusterMap.create(checkpoint.map());
         checkpoint
             .removals()
             .forEach(removal -> removedMemberIds.put(removal.groupId(), removal.memberId()));
-        recordPositions(checkpoint.witnessedPositions());
       }
       case MapChange change -> {
         if (map != null) {
           map.learn(change.facts());
         }
       }
-      case WitnessChange change -> recordPositions(change.positions());
+      case WitnessChange _ -> {}
       case ReplicaCheckpoint checkpoint ->
           replicas.put(
               checkpoint.groupId(),
@@ -86,9 +80,5 @@ public final class RecoveredState {
     }
     replicas.clear();
     return recovered;
-  }
-
-  private void recordPositions(List<DiskPosition> positions) {
-    positions.forEach(position -> witnessedPositions.put(position.nodeId(), position));
   }
 }

@@ -6,7 +6,6 @@ import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.server.message.MachineImage;
-import dev.coppice.server.message.NodeMessage.DiskPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +15,7 @@ public sealed interface WalRecord {
    * The state of the node apart from its replicas.
    *
    * @param map null until the node has joined a cluster
-   * @param bootMarker null in version 1 of the WAL
-   * @param pendingCheck null once the run has passed its rollback check
+   * @param witnessedPositions unused since 0.4.0, as are the two components after it
    */
   record NodeCheckpoint(
       long nodeId,
@@ -28,19 +26,19 @@ public sealed interface WalRecord {
       @Nullable PendingCheck pendingCheck)
       implements WalRecord {}
 
-  /**
-   * What the rollback check needs to know of the disk. It survives restarts until the check passes,
-   * because each run appends to the WAL and creates a new marker.
-   *
-   * @param bootSequence the end of the WAL before the first run that did not pass
-   * @param isCopy whether the files may not be the ones that the node last wrote
-   */
+  /** Only decoded, from the logs of 0.3.0 and earlier. */
+  record DiskPosition(long nodeId, long bootId, long bootSequence, long durableSequence) {}
+
+  /** Only decoded, from the logs of 0.3.0. */
+  record BootMarker(long bootId, long changedNanos) {}
+
+  /** Only decoded, from the logs of 0.3.0. */
   record PendingCheck(long bootSequence, boolean isCopy) {}
 
   /** Facts that changed the map. They are also the forwarding stubs of cells that left the node. */
   record MapChange(List<Fact> facts) implements WalRecord {}
 
-  /** Positions that peers have announced. */
+  /** Only decoded, from the logs of 0.3.0 and earlier. */
   record WitnessChange(List<DiskPosition> positions) implements WalRecord {}
 
   /** The whole state of one replica. */

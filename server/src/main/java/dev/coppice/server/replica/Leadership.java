@@ -16,6 +16,7 @@ final class Leadership {
   private final Replica replica;
   private final ProposalQueue proposals;
   private final ReadBarrier readBarrier;
+  private final VoterMonitor voterMonitor;
   private @Nullable LeaderRole role;
   private long roleTerm;
   private @Nullable Reconfigurer reconfigurer;
@@ -25,6 +26,15 @@ final class Leadership {
     this.replica = replica;
     this.proposals = proposals;
     this.readBarrier = readBarrier;
+    voterMonitor = new VoterMonitor(owner, replica);
+  }
+
+  void tick() {
+    voterMonitor.demoteAbsentVoter();
+    Reconfigure replacement = reconfigurer == null ? voterMonitor.planReplacement() : null;
+    if (replacement != null) {
+      reconfigure(replacement);
+    }
   }
 
   @Nullable LeaderRole getRole() {
@@ -64,10 +74,11 @@ final class Leadership {
       owner.context.counters().increment(Counter.ELECTIONS_WON);
       owner.onStructureChanged();
     }
+    voterMonitor.promoteReturnedVoter();
   }
 
   void closeIfOutdated() {
-    if (role != null && (!replica.getRaft().isLeader() || replica.getTerm() != roleTerm)) {
+    if (!replica.getRaft().isLeader() || (role != null && replica.getTerm() != roleTerm)) {
       close();
     }
   }

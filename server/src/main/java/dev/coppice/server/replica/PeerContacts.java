@@ -1,9 +1,14 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.server.message.NodeMessage.ReplacementNotice;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 
 /** What this node has recently heard from the others, whatever the group. */
@@ -11,12 +16,41 @@ public final class PeerContacts {
   private final NodeContext context;
   private final Long2LongMap lastContactNanos = new Long2LongOpenHashMap();
 
+  private final Long2LongMap successorNodeIds = new Long2LongOpenHashMap();
+
   PeerContacts(NodeContext context) {
     this.context = context;
   }
 
   void recordContact(long nodeId) {
     lastContactNanos.put(nodeId, context.nanoTime());
+    successorNodeIds.remove(nodeId);
+  }
+
+  /** Records what the directory may be unable to publish, because it needs the replaced node. */
+  public void recordReplacement(ReplacementNotice notice) {
+    if (notice.successor().address().equals(context.map().getAddress(notice.nodeId()))) {
+      successorNodeIds.put(notice.nodeId(), notice.successor().nodeId());
+      context.map().learn(List.of(notice.successor()));
+    }
+  }
+
+  /** Returns the node that has taken over the address of {@code nodeId}. */
+  OptionalLong findSuccessor(long nodeId) {
+    NodeRecord node = context.map().getNode(nodeId);
+    if (node == null
+        || (node.state() != NodeState.REPLACED && !successorNodeIds.containsKey(nodeId))) {
+      return OptionalLong.empty();
+    }
+    return context.map().getNodes().stream()
+        .filter(other -> other.address().equals(node.address()))
+        .filter(
+            other ->
+                node.state() == NodeState.REPLACED
+                    ? other.state() != NodeState.REPLACED
+                    : other.nodeId() == successorNodeIds.get(nodeId))
+        .mapToLong(NodeRecord::nodeId)
+        .findFirst();
   }
 
   /** Returns whether the node is this one, or was heard from within {@code intervalNanos}. */
@@ -47,9 +81,10 @@ public final class PeerContacts {
 
   private static boolean hasMajority(Placement placement, LongPredicate isCounted) {
     int count = 0;
-    for (long nodeId : placement.voterNodeIds()) {
+    long[] voterNodeIds = placement.getActiveVoterNodeIds();
+    for (long nodeId : voterNodeIds) {
       count += isCounted.test(nodeId) ? 1 : 0;
     }
-    return count > placement.voterNodeIds().length / 2;
+    return count > voterNodeIds.length / 2;
   }
 }

@@ -1,5 +1,8 @@
 package dev.coppice.server.replica;
 
+import static dev.coppice.server.replica.MemberIds.append;
+import static dev.coppice.server.replica.MemberIds.contains;
+import static dev.coppice.server.replica.MemberIds.remove;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,7 +15,6 @@ import dev.coppice.raft.Configuration;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -82,7 +84,7 @@ final class Reconfigurer {
   /** Starts the next change, if one is possible now. Returns true once nothing is left to try. */
   private boolean takeStep(RaftNode raft) {
     Configuration current = raft.getConfiguration();
-    if (!raft.isReadyLeader() || current.version() != raft.getAppliedConfiguration().version()) {
+    if (!raft.canReconfigure()) {
       return false;
     }
     long[] learners = getTargetLearners(current);
@@ -90,9 +92,12 @@ final class Reconfigurer {
       propose(current.voters(), learners);
       return false;
     }
-    long[] newVoters = Arrays.stream(learners).filter(this::isTargetVoter).toArray();
+    long[] newVoters =
+        Arrays.stream(learners)
+            .filter(learner -> isTargetVoter(learner) && !current.isDemoted(learner))
+            .toArray();
     for (long learner : newVoters) {
-      if (raft.isCaughtUp(learner) && raft.isResponsive(learner)) {
+      if (raft.isCaughtUp(learner)) {
         propose(append(current.voters(), learner), remove(learners, learner));
         return false;
       }
@@ -100,16 +105,17 @@ final class Reconfigurer {
     if (newVoters.length > 0) {
       return false;
     }
-    // Silent voters go first and the leader last, so that each step keeps a working majority.
+    // Absent voters go first and the leader last, so that each step keeps a working majority.
     Optional<Long> surplusVoter =
-        Arrays.stream(current.voters())
+        Arrays.stream(current.getNominalVoters())
             .filter(voter -> !isTargetVoter(voter))
             .boxed()
             .min(
                 Comparator.comparing((Long voter) -> voter == raft.getMemberId())
-                    .thenComparing(voter -> isResponsive(raft, voter)));
+                    .thenComparing(current::isVoter)
+                    .thenComparing(raft::isResponsive));
     if (surplusVoter.isPresent() && isNeededForRedundancy(raft, current, surplusVoter.get())) {
-      // The order rests on old reports, unless the probe shows that the voter is silent.
+      // The order rests on old reports, unless the probe shows that the voter is absent.
       replica.updateRaft(RaftNode::probeLeader);
       return scheduler.nanoTime() - startNanos > PROBE_NANOS;
     }
@@ -161,18 +167,24 @@ final class Reconfigurer {
 
   private boolean isNeededForRedundancy(RaftNode raft, Configuration current, long voter) {
     NodeRecord node = map.getNode(Ids.getNodeId(voter));
-    return current.voters().length <= MIN_REDUNDANT_VOTER_COUNT
-        && raft.isCaughtUp(voter)
+    return current.getNominalVoters().length <= MIN_REDUNDANT_VOTER_COUNT
+        && (raft.isCaughtUp(voter) || current.getNominalVoters().length <= 2)
         && node != null
         && node.state() == NodeState.UP;
   }
 
+  /** Makes the voter a learner, which the next step removes unless the target has it. */
   private void removeVoter(RaftNode raft, Configuration current, long voter) {
     long[] voters = remove(current.voters(), voter);
-    if (Arrays.stream(voters).filter(member -> isResponsive(raft, member)).count()
-        > voters.length / 2) {
-      propose(
-          voters, isTargetMember(voter) ? append(current.learners(), voter) : current.learners());
+    long[] learners = remove(current.learners(), voter);
+    if (current.isDemoted(voter)
+        || Arrays.stream(voters).filter(raft::isResponsive).count()
+            > (current.getNominalVoters().length - 1) / 2) {
+
+      replica.updateRaft(
+          node ->
+              node.proposeConfiguration(
+                  voters, append(learners, voter), remove(current.demotedVoters(), voter)));
     }
   }
 
@@ -185,32 +197,23 @@ final class Reconfigurer {
             .filter(memberNodeIds::add)
             .map(nodeId -> Ids.createMemberId(nodeId, current.version() + 1));
     return LongStream.concat(
-            Arrays.stream(current.learners()).filter(this::isTargetMember), newMembers)
+            Arrays.stream(current.learners())
+                .filter(learner -> isTargetMember(learner) || current.isDemoted(learner)),
+            newMembers)
         .toArray();
   }
 
   private void propose(long[] voters, long[] learners) {
-    replica.updateRaft(raft -> raft.proposeConfiguration(voters, learners));
-  }
-
-  private static boolean isResponsive(RaftNode raft, long memberId) {
-    return memberId == raft.getMemberId() || raft.isResponsive(memberId);
+    replica.updateRaft(
+        raft ->
+            raft.proposeConfiguration(voters, learners, raft.getConfiguration().demotedVoters()));
   }
 
   private boolean isTargetVoter(long memberId) {
-    return LongArrayList.wrap(target.voterNodeIds()).contains(Ids.getNodeId(memberId));
+    return contains(target.voterNodeIds(), Ids.getNodeId(memberId));
   }
 
   private boolean isTargetMember(long memberId) {
-    return isTargetVoter(memberId)
-        || LongArrayList.wrap(target.learnerNodeIds()).contains(Ids.getNodeId(memberId));
-  }
-
-  private static long[] append(long[] memberIds, long memberId) {
-    return LongStream.concat(Arrays.stream(memberIds), LongStream.of(memberId)).toArray();
-  }
-
-  private static long[] remove(long[] memberIds, long memberId) {
-    return Arrays.stream(memberIds).filter(member -> member != memberId).toArray();
+    return isTargetVoter(memberId) || contains(target.learnerNodeIds(), Ids.getNodeId(memberId));
   }
 }

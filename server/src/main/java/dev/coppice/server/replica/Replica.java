@@ -6,8 +6,10 @@ import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.Entry;
@@ -17,12 +19,14 @@ import dev.coppice.raft.RaftHost;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.raft.RaftOptions;
+import dev.coppice.raft.RecoveryState;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +70,9 @@ public final class Replica {
             options.withLeases(isLeaseEnabled, options.leaseDurationNanos()),
             new Host(),
             context.scheduler().getRandom());
+    if (context.getSettings().isDiskTrusted()) {
+      raft.trustDisk();
+    }
     readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
     proposals = new ProposalQueue(context.scheduler(), raft);
     leadership = new Leadership(owner, this, proposals, readBarrier);
@@ -106,6 +113,26 @@ public final class Replica {
   /** See {@link RaftNode#isHalted}. The node keeps such a replica, whatever its group decides. */
   public boolean isHalted() {
     return raft.isHalted();
+  }
+
+  /** See {@link RaftNode#isRecovering}. */
+  public boolean isRecovering() {
+    return raft.isRecovering();
+  }
+
+  /** Returns whether the replica started without state, and has not recovered since. */
+  public boolean isEmpty() {
+    return raft.getRecoveryState() == RecoveryState.EMPTY;
+  }
+
+  /** Returns the nodes of {@link RaftNode#getAwaitedVoters}. */
+  public long[] getAwaitedNodeIds() {
+    return Ids.getNodeIds(raft.getAwaitedVoters());
+  }
+
+  /** See {@link RaftNode#trustDisk}. Only an operator can know that the disk was not restored. */
+  public void trustDisk() {
+    updateRaft(RaftNode::trustDisk);
   }
 
   public boolean isReconfiguring() {
@@ -162,11 +189,23 @@ public final class Replica {
 
   /** Returns the reply to a request whose {@link #read} has failed. */
   public Message createReadFailure() {
-    return isClosed ? owner.createRedirect(groupId) : GroupCaller.createUnavailableError(groupId);
+    return isClosed ? owner.createRedirect(groupId) : createUnavailableError();
+  }
+
+  ErrorReply createUnavailableError() {
+    long[] awaitedNodeIds = getAwaitedNodeIds();
+    return awaitedNodeIds.length == 0
+        ? GroupCaller.createUnavailableError(groupId)
+        : Outages.createWaitingError(context.map(), groupId, awaitedNodeIds);
+  }
+
+  /** Returns whether the replica has applied nothing but the group's first configuration. */
+  boolean isNew() {
+    return raft.getAppliedIndex() <= 1 && !isEmpty();
   }
 
   /**
-   * Removes this replica, and all others that use the same file. Call it in the turn that caught
+   * Empties this replica, and all others that use the same file. Call it in the turn that caught
    * {@code corruption}, because the state machine may have applied only a part of a command.
    */
   public void dropAsCorrupt(CorruptSegmentException corruption) {
@@ -201,6 +240,7 @@ public final class Replica {
   }
 
   void tick() {
+    leadership.tick();
     LeaderRole leaderRole = getLeaderRole();
     if (leaderRole != null) {
       leaderRole.tick();
@@ -289,8 +329,8 @@ public final class Replica {
       isHaltReported = true;
       context.counters().increment(Counter.REPLICAS_HALTED);
       LOGGER.error(
-          "The replicas of {} have committed different entries, because a disk was rolled back. The"
-              + " group is halted and keeps its data; restore an export into a new cluster.",
+          "The replicas of {} have committed different entries, because several disks were"
+              + " restored. The group is halted and keeps its data; run `coppice recover`.",
           Ids.formatGroup(groupId));
     }
   }
@@ -308,8 +348,12 @@ public final class Replica {
                   new Placement(
                       groupId,
                       configuration.version(),
-                      Ids.getNodeIds(configuration.voters()),
-                      Ids.getNodeIds(configuration.learners()))));
+                      Ids.getNodeIds(configuration.getNominalVoters()),
+                      Arrays.stream(configuration.learners())
+                          .filter(id -> !configuration.isDemoted(id))
+                          .map(Ids::getNodeId)
+                          .toArray(),
+                      Ids.getNodeIds(configuration.demotedVoters()))));
     }
   }
 
@@ -333,6 +377,11 @@ public final class Replica {
           owner.store.append(new ReplicaAppend(groupId, hardState, entries), isDeferrable);
       notifyWhenDurable(sequence);
       return sequence;
+    }
+
+    @Override
+    public boolean isErased(long memberId) {
+      return owner.getContacts().findSuccessor(Ids.getNodeId(memberId)).isPresent();
     }
 
     @Override

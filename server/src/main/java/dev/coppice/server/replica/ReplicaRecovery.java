@@ -51,7 +51,13 @@ final class ReplicaRecovery {
             checkpoint.raft().snapshot().configuration(),
             checkpoint.image().getFileIds());
     Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::releaseFile);
-    replicas.store.removeReplica(checkpoint.groupId(), checkpoint.memberId());
+    if (isSoleCopy(checkpoint)) {
+      replicas.store.removeReplica(checkpoint.groupId(), checkpoint.memberId());
+    }
+  }
+
+  private static boolean isSoleCopy(ReplicaCheckpoint checkpoint) {
+    return checkpoint.raft().snapshot().configuration().voters().length == 1;
   }
 
   private void completeOne() {
@@ -69,6 +75,8 @@ final class ReplicaRecovery {
                 checkpoint.image().metadata(),
                 stores)
             .probeLeader();
+      } else if (!isSoleCopy(checkpoint)) {
+        replicas.startEmptyReplica(checkpoint.groupId(), checkpoint.memberId());
       }
     }
     onDone.run();

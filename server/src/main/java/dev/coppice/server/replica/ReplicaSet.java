@@ -62,8 +62,7 @@ public final class ReplicaSet {
     outbox =
         new RaftOutbox(
             context.scheduler(),
-            (nodeId, packets) ->
-                context.sendToNode(nodeId, new RaftBatch(store.getPosition(), packets)));
+            (nodeId, packets) -> context.sendToNode(nodeId, new RaftBatch(packets)));
     pacer =
         new WritePacer(
             context.scheduler(),
@@ -103,6 +102,24 @@ public final class ReplicaSet {
 
   public boolean contains(long groupId) {
     return replicas.containsKey(groupId);
+  }
+
+  /** Returns the local replica, whatever its state. */
+  public @Nullable Replica find(long groupId) {
+    return replicas.get(groupId);
+  }
+
+  /** Calls {@link Replica#trustDisk} on the replicas that wait, and returns their count. */
+  public int trustDisks(long[] groupIds) {
+    int count = 0;
+    for (long groupId : groupIds) {
+      Replica replica = replicas.get(groupId);
+      if (replica != null && replica.getAwaitedNodeIds().length > 0) {
+        replica.trustDisk();
+        count++;
+      }
+    }
+    return count;
   }
 
   /** Returns the local replica if it can serve reads. */
@@ -270,8 +287,8 @@ public final class ReplicaSet {
   }
 
   /**
-   * Makes the other groups of a silent leader test it now. Idle groups would otherwise start their
-   * timeouts only when a write needs them, one after the other.
+   * Makes the other groups of an unresponsive leader test it now. Idle groups would otherwise start
+   * their timeouts only when a write needs them, one after the other.
    */
   void onLeaderLost(long nodeId) {
     if (!contacts.isActive(nodeId, context.tuning().raft().minElectionTimeoutNanos())) {
@@ -348,10 +365,7 @@ public final class ReplicaSet {
             });
   }
 
-  /**
-   * A founding member must know its first configuration. Empty replicas never campaign, so two of
-   * them could not replace a first leader that has lost its disk.
-   */
+  /** A founding member must know its first configuration, because the first election needs it. */
   private @Nullable Replica createAddressedReplica(long groupId, long memberId) {
     Placement placement = context.map().getPlacement(groupId);
     if (Ids.getIncarnation(memberId) > 0 || (placement != null && placement.version() > 1)) {
@@ -371,6 +385,16 @@ public final class ReplicaSet {
         || (placement != null && isExcluded(placement, memberId))) {
       return null;
     }
+    return startWithoutData(groupId, memberId, state);
+  }
+
+  /** Replaces the group's stored state. The caller closes the previous replica, if there is one. */
+  void startEmptyReplica(long groupId, long memberId) {
+    startWithoutData(groupId, memberId, PersistentState.createEmpty());
+    onStructureChanged();
+  }
+
+  private Replica startWithoutData(long groupId, long memberId, PersistentState state) {
     Replica replica = startReplica(groupId, memberId, state, new byte[0], List.of());
     replica.checkpoint();
     return replica;

@@ -84,7 +84,12 @@ public final class Scrubber {
           replica.getGroupId(),
           replica.getRaft().getConfiguration(),
           getFileIds(replica).toArray());
-      replicas.remove(replica);
+      if (replica.getRaft().getConfiguration().voters().length == 1) {
+        replicas.remove(replica);
+      } else {
+        replicas.startEmptyReplica(replica.getGroupId(), replica.getRaft().getMemberId());
+        replica.close();
+      }
     }
   }
 
@@ -100,7 +105,7 @@ public final class Scrubber {
           Ids.formatGroup(groupId));
     } else {
       LOGGER.error(
-          "A segment file of {} is corrupt. The replica is dropped, and a peer replaces it.",
+          "A segment file of {} is corrupt. The replica is emptied, and copied again from a peer.",
           Ids.formatGroup(groupId));
     }
   }

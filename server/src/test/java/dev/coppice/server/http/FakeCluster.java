@@ -41,6 +41,11 @@ final class FakeCluster implements Cluster, NodeAccess {
   volatile Function<Write, CompletableFuture<Void>> writeHandler = this::applyWrite;
 
   @Override
+  public boolean isRecovered() {
+    return isReady();
+  }
+
+  @Override
   public boolean isReady() {
     return isReady;
   }
@@ -63,7 +68,8 @@ final class FakeCluster implements Cluster, NodeAccess {
   @Override
   public CompletableFuture<NodeStats> getStats() {
     return completedFuture(
-        new NodeStats(7, 2_500_000_000L, 42, LOAD, List.of(new NodeStats.Counter("scans", 9))));
+        new NodeStats(
+            7, true, 2_500_000_000L, 42, LOAD, List.of(new NodeStats.Counter("scans", 9))));
   }
 
   @Override

@@ -55,6 +55,6 @@ final class LogBackpressureTest {
   }
 
   private static RaftMessage createAppend(List<Entry> entries) {
-    return new RaftMessage.AppendRequest(1, 1, 0, 0, entries, 0, 0, 0, false);
+    return new RaftMessage.AppendRequest(1, 1, 0, 0, entries, 0, 0, 0, false, null);
   }
 }

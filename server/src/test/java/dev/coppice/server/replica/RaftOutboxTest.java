@@ -49,6 +49,6 @@ final class RaftOutboxTest {
         groupId,
         Ids.createMemberId(1, 0),
         Ids.createMemberId(nodeId, 0),
-        new RaftMessage.AppendRequest(1, 1, 0, 0, entries, 0, 0, 0, false));
+        new RaftMessage.AppendRequest(1, 1, 0, 0, entries, 0, 0, 0, false, null));
   }
 }

@@ -1,0 +1,99 @@
+package dev.coppice.raft;
+
+import dev.coppice.raft.RaftMessage.MemberStatus;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the grants of a candidate's pre-votes and votes, and finds the voters that it lacks. */
+final class Ballot {
+  /** A voter without a leader requests or grants a pre-vote within this many election timeouts. */
+  private static final int PRESENCE_TIMEOUT_FACTOR = 4;
+
+  private record Contact(RecoveryState state, long timeNanos) {}
+
+  private final Replica replica;
+  private final Map<Long, MemberStatus> grants = new HashMap<>();
+  private final Map<Long, Long> preVoteBootIds = new HashMap<>();
+  private final Map<Long, Contact> contacts = new HashMap<>();
+
+  Ballot(Replica replica) {
+    this.replica = replica;
+  }
+
+  void startRound() {
+    grants.clear();
+  }
+
+  /**
+   * Counts a grant. A recovering voter counts only in an election that began after its start: in an
+   * earlier one, other voters may have granted before it acknowledged entries that it then lost.
+   */
+  void addGrant(long voterId, MemberStatus status, boolean isPreVote) {
+    if (isPreVote) {
+      preVoteBootIds.put(voterId, status.bootId());
+    }
+    if (status.state() == RecoveryState.RECOVERED
+        || preVoteBootIds.getOrDefault(voterId, 0L) == status.bootId()) {
+      grants.put(voterId, status);
+    }
+  }
+
+  void recordContact(long memberId, MemberStatus status, long nowNanos) {
+    contacts.put(memberId, new Contact(status.state(), nowNanos));
+  }
+
+  @Nullable MemberStatus findGrant(long voterId) {
+    return grants.get(voterId);
+  }
+
+  boolean hasQuorum() {
+    return Quorum.isReached(replica, id -> withErasedVoter(id, findGrantedState(id)));
+  }
+
+  /** Returns the {@linkplain RaftHost#isErased erased} voters if the quorum depends on them. */
+  long[] getRequiredErasedVoters() {
+    return Quorum.isReached(replica, this::findGrantedState)
+        ? new long[0]
+        : Arrays.stream(replica.getQuorumVoters())
+            .filter(id -> findGrantedState(id) == null && replica.isErased(id))
+            .toArray();
+  }
+
+  /** See {@link RaftNode#getAwaitedVoters}. */
+  long[] getAwaitedVoters(long nowNanos) {
+    if (Quorum.isReached(replica, id -> withErasedVoter(id, findPresentState(id, nowNanos)))
+        || !Quorum.isReached(replica, id -> withErasedVoter(id, findTrustedState(id, nowNanos)))) {
+      return new long[0];
+    }
+    return Arrays.stream(replica.getQuorumVoters())
+        .filter(id -> findTrustedState(id, nowNanos) != RecoveryState.RECOVERED)
+        .toArray();
+  }
+
+  private @Nullable RecoveryState findGrantedState(long voterId) {
+    MemberStatus status = voterId == replica.memberId ? replica.getStatus() : grants.get(voterId);
+    return status == null ? null : status.state();
+  }
+
+  private @Nullable RecoveryState findPresentState(long voterId, long nowNanos) {
+    if (voterId == replica.memberId) {
+      return replica.getStatus().state();
+    }
+    Contact contact = contacts.get(voterId);
+    long timeoutNanos = PRESENCE_TIMEOUT_FACTOR * replica.options.maxElectionTimeoutNanos();
+    return contact != null && nowNanos - contact.timeNanos() < timeoutNanos
+        ? contact.state()
+        : null;
+  }
+
+  private @Nullable RecoveryState findTrustedState(long voterId, long nowNanos) {
+    RecoveryState state = findPresentState(voterId, nowNanos);
+    return state == RecoveryState.RECOVERING ? RecoveryState.RECOVERED : state;
+  }
+
+  private @Nullable RecoveryState withErasedVoter(long voterId, @Nullable RecoveryState state) {
+    return state == null && replica.isErased(voterId) ? RecoveryState.EMPTY : state;
+  }
+}

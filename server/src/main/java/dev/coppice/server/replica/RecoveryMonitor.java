@@ -1,0 +1,151 @@
+package dev.coppice.server.replica;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.raft.RaftMessage.VoteRequest;
+import dev.coppice.raft.RaftNode;
+import dev.coppice.server.message.NodeMessage.RaftBatch;
+import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.message.NodeMessage.ReplacementNotice;
+import dev.coppice.server.message.NodeMessage.StateLossNotice;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the recovery of a node's replicas: tells their groups what the node has lost, logs the
+ * groups that wait, and decides when the node has recovered.
+ */
+public final class RecoveryMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryMonitor.class);
+  private static final long FIRST_WARNING_DELAY_NANOS = SECONDS.toNanos(3);
+  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(30);
+
+  private final ReplicaSet replicas;
+  private final NodeContext context;
+  private final NodeRecord self;
+  private long nextWarningNanos = Long.MAX_VALUE;
+
+  /** The node has had every replica that the map expects; it cannot lose one unnoticed later. */
+  private boolean isMapChecked;
+
+  private volatile boolean isRecovered;
+
+  public RecoveryMonitor(ReplicaSet replicas, NodeRecord self) {
+    this.replicas = replicas;
+    this.self = self;
+    context = replicas.context;
+  }
+
+  /**
+   * Returns whether, at the last tick, the node counted fully in every group of which it or its
+   * predecessor is a voter. Another node may then be stopped. Thread-safe.
+   */
+  public boolean isRecovered() {
+    return isRecovered;
+  }
+
+  /** {@code isMapCurrent} tells whether the directory has updated the map since the start. */
+  public void tick(boolean isMapCurrent) {
+    List<Replica> all = replicas.getAll();
+    for (Replica replica : all) {
+      if (replica.getRaft().getConfiguration().version() == 0 && replica.getLeaderNodeId() == 0) {
+        announceLoss(replica.getGroupId());
+      }
+    }
+    isMapChecked = isMapChecked || (checkMap() && isMapCurrent);
+    isRecovered = isMapChecked && all.stream().noneMatch(this::isImpaired);
+    logWaitingGroups(all);
+  }
+
+  /** Tells a candidate that the voter which it expects at this address is gone. */
+  public void checkRecipients(RaftBatch batch) {
+    for (RaftPacket packet : batch.packets()) {
+      long nodeId = Ids.getNodeId(packet.toMemberId());
+      if (nodeId != self.nodeId() && packet.message() instanceof VoteRequest) {
+        context.sendToNode(
+            Ids.getNodeId(packet.fromMemberId()), new ReplacementNotice(nodeId, self));
+      }
+    }
+  }
+
+  /** Makes an idle group contact the member on the sender's node. */
+  public void handleNotice(StateLossNotice notice) {
+    Replica replica = replicas.find(notice.groupId());
+    if (replica != null) {
+      replica.probeLeader();
+      Arrays.stream(replica.getRaft().getConfiguration().getMembers())
+          .filter(memberId -> Ids.getNodeId(memberId) == notice.nodeId())
+          .forEach(memberId -> replica.updateRaft(raft -> raft.probeMember(memberId)));
+    }
+  }
+
+  /** Returns whether no group expects a missing replica here, or a predecessor of this node. */
+  private boolean checkMap() {
+    LongSet predecessorIds = new LongOpenHashSet();
+    for (NodeRecord node : context.map().getNodes()) {
+      if (node.nodeId() != self.nodeId() && node.address().equals(self.address())) {
+        predecessorIds.add(node.nodeId());
+      }
+    }
+    boolean isComplete = true;
+    for (Placement placement : context.map().getActivePlacements()) {
+      for (long nodeId : placement.voterNodeIds()) {
+        if (nodeId == self.nodeId() && !replicas.contains(placement.groupId())) {
+          announceLoss(placement.groupId());
+          isComplete = false;
+        }
+        isComplete &= !predecessorIds.contains(nodeId);
+      }
+    }
+    return isComplete;
+  }
+
+  private void announceLoss(long groupId) {
+    Placement placement = context.map().getPlacement(groupId);
+    if (placement != null) {
+      for (long nodeId : MemberIds.remove(placement.voterNodeIds(), self.nodeId())) {
+        context.sendToNode(nodeId, new StateLossNotice(groupId, self.nodeId()));
+      }
+    }
+  }
+
+  /**
+   * A replica from the disk matters even if it is no voter now, because it may have been one. The
+   * group of a new cell is left out, because it holds nothing yet.
+   */
+  private boolean isImpaired(Replica replica) {
+    if (replica.isRecovering() && !replica.isEmpty()) {
+      return !(isRecovered && replica.isNew());
+    }
+    RaftNode raft = replica.getRaft();
+    Placement placement = context.map().getPlacement(replica.getGroupId());
+    return (replica.isEmpty() || !raft.getAppliedConfiguration().isVoter(raft.getMemberId()))
+        && placement != null
+        && MemberIds.contains(placement.voterNodeIds(), self.nodeId());
+  }
+
+  private void logWaitingGroups(List<Replica> all) {
+    List<Replica> waiting =
+        all.stream().filter(replica -> replica.getAwaitedNodeIds().length > 0).toList();
+    long nowNanos = context.nanoTime();
+    if (waiting.isEmpty()) {
+      nextWarningNanos = Long.MAX_VALUE;
+    } else if (nextWarningNanos == Long.MAX_VALUE) {
+      nextWarningNanos = nowNanos + FIRST_WARNING_DELAY_NANOS;
+    } else if (nowNanos >= nextWarningNanos) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOGGER.warn(
+          "{} groups of this node are unavailable. For example, {}",
+          waiting.size(),
+          waiting.getFirst().createUnavailableError().message());
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.coppice.server.replica;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.raft.Configuration;
+import dev.coppice.raft.RaftNode;
+import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.runtime.Counters.Counter;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Demotes the absent voters of a group, and promotes them when they have caught up.
+ *
+ * <p>A restarted voter cannot recover while one of three is absent, because it may have lost what
+ * only that one holds. After the demotion, the one remaining voter holds every committed entry.
+ */
+final class VoterMonitor {
+  private static final long MAX_ABSENCE_NANOS = SECONDS.toNanos(5);
+
+  private final ReplicaSet owner;
+  private final Replica replica;
+  private final RaftNode raft;
+  private final Long2LongMap absentSinceNanos = new Long2LongOpenHashMap();
+
+  VoterMonitor(ReplicaSet owner, Replica replica) {
+    this.owner = owner;
+    this.replica = replica;
+    raft = replica.getRaft();
+  }
+
+  /** Demotes at most one voter. Call it periodically, whether or not the replica leads. */
+  void demoteAbsentVoter() {
+    if (!raft.isLeader() || owner.context.getSettings().isDiskTrusted()) {
+      absentSinceNanos.clear();
+      return;
+    }
+    long nowNanos = owner.context.nanoTime();
+    for (long voter : raft.getConfiguration().voters()) {
+      if (raft.isResponsive(voter)) {
+        absentSinceNanos.remove(voter);
+        if (owner.isNodeDown(Ids.getNodeId(voter))) {
+          // An idle group would not notice the absence.
+          replica.updateRaft(node -> node.probeMember(voter));
+        }
+      } else if (nowNanos - absentSinceNanos.computeIfAbsent(voter, _ -> nowNanos)
+              >= MAX_ABSENCE_NANOS
+          && tryDemote(voter)) {
+        absentSinceNanos.remove(voter);
+      }
+    }
+  }
+
+  void promoteReturnedVoter() {
+    Configuration current = raft.getConfiguration();
+    for (long voter : current.demotedVoters()) {
+      if (raft.isCaughtUp(voter)
+          && raft.proposeConfiguration(
+              MemberIds.append(current.voters(), voter),
+              MemberIds.remove(current.learners(), voter),
+              MemberIds.remove(current.demotedVoters(), voter))) {
+        onProposed(Counter.VOTERS_PROMOTED);
+        return;
+      }
+    }
+  }
+
+  /**
+   * Returns the membership in which each {@linkplain RaftNode#getErasedVoters erased voter} is
+   * replaced by its successor, or null if there is none. The planner cannot give this order,
+   * because the directory may depend on the same voter.
+   */
+  @Nullable Reconfigure planReplacement() {
+    long[] erasedNodeIds = Ids.getNodeIds(raft.getErasedVoters());
+    if (erasedNodeIds.length == 0) {
+      return null;
+    }
+    Configuration current = raft.getConfiguration();
+    long[] voterNodeIds = Ids.getNodeIds(current.getNominalVoters());
+    long[] targetNodeIds =
+        Arrays.stream(voterNodeIds)
+            .map(
+                nodeId ->
+                    MemberIds.contains(erasedNodeIds, nodeId)
+                        ? owner.getContacts().findSuccessor(nodeId).orElse(nodeId)
+                        : nodeId)
+            .distinct()
+            .toArray();
+    return Arrays.equals(targetNodeIds, voterNodeIds)
+        ? null
+        : new Reconfigure(replica.getGroupId(), targetNodeIds, new long[0], 0);
+  }
+
+  /** Keeps a majority of the nominal voters, so that no write is acknowledged on fewer disks. */
+  private boolean tryDemote(long voter) {
+    Configuration current = raft.getConfiguration();
+    boolean isProposed =
+        current.voters().length - 1 > current.getNominalVoters().length / 2
+            && raft.proposeConfiguration(
+                MemberIds.remove(current.voters(), voter),
+                MemberIds.append(current.learners(), voter),
+                MemberIds.append(current.demotedVoters(), voter));
+    if (isProposed) {
+      onProposed(Counter.VOTERS_DEMOTED);
+    }
+    return isProposed;
+  }
+
+  private void onProposed(Counter counter) {
+    owner.context.counters().increment(counter);
+    replica.updateRaft(_ -> {});
+  }
+}

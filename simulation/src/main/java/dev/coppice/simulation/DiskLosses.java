@@ -1,0 +1,87 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.replica.Replica;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a run within the fault bound, and acts as the operator of groups that wait.
+ *
+ * <p>A machine may lose synced data once the previous one to do so reports that it has recovered,
+ * which is what an operator sees. A group can wait for good only if one of its replicas has no data
+ * left and another is recovering too. The operator then trusts the disks that have lost nothing.
+ */
+final class DiskLosses {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long OPERATOR_DELAY_NANOS = SECONDS.toNanos(3);
+
+  private final Environment environment;
+  private final SimulatedCluster cluster;
+  private final LongSupplier getFaultEndNanos;
+
+  /** The machine that last lost data. */
+  private @Nullable SimulatedMachine victim;
+
+  /** The victim has a damaged segment file, which it may find at any later time. */
+  private boolean isDamageLatent;
+
+  DiskLosses(Environment environment, SimulatedCluster cluster, LongSupplier getFaultEndNanos) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.getFaultEndNanos = getFaultEndNanos;
+  }
+
+  boolean mayLoseData(SimulatedMachine target) {
+    return environment.parameters().nodeCount() >= 2
+        && (victim == null || victim.equals(target) || (victim.isRecovered() && !isDamageLatent));
+  }
+
+  void recordLoss(Fault fault, SimulatedMachine target) {
+    if (victim == null) {
+      releaseWaitingGroups();
+    } else {
+      environment.coverage().increment("repeated_disk_losses");
+    }
+    victim = target;
+    isDamageLatent |=
+        fault == Fault.CORRUPT_SEGMENT
+            || fault == Fault.CORRUPT_OPEN_SEGMENT
+            || fault == Fault.CORRUPT_LOG;
+  }
+
+  private void releaseWaitingGroups() {
+    EventQueue events = environment.events();
+    events.schedule(POLL_INTERVAL_NANOS, this::releaseWaitingGroups);
+    if (events.getNowNanos() < getFaultEndNanos.getAsLong() + OPERATOR_DELAY_NANOS) {
+      return;
+    }
+    for (SimulatedMachine machine : cluster.getReadyMachines()) {
+      for (Replica replica : machine.getReplicas()) {
+        if (!machine.equals(victim)
+            && replica.isRecovering()
+            && Arrays.stream(replica.getAwaitedNodeIds())
+                .anyMatch(nodeId -> hasNoData(nodeId, replica.getGroupId()))) {
+          environment.trace(
+              "trust address="
+                  + machine.getAddress()
+                  + " "
+                  + Ids.formatGroup(replica.getGroupId()));
+          environment.coverage().increment("disks_trusted");
+          machine.getProcess().execute(replica::trustDisk);
+        }
+      }
+    }
+  }
+
+  private boolean hasNoData(long nodeId, long groupId) {
+    return cluster.getReadyMachines().stream()
+        .filter(machine -> machine.getNodeId() == nodeId)
+        .map(machine -> machine.findReplica(groupId))
+        .allMatch(replica -> replica == null || replica.isEmpty());
+  }
+}
