@@ -1,5 +1,7 @@
 package dev.coppice.index;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.List;
 import static dev.coppice.index.BenchmarkData.DIMENSION;
 import static java.util.stream.Collectors.joining;
 
@@ -16,9 +18,9 @@ import java.util.TreeMap;
 
 /**
  * Times segment builds and searches on one thread, in CPU time. The arguments are two float32 .npy
- * files: base and queries. The base is divided into cells by k-means. As in a cluster, a query
+ * files: base and queries. The base is divided into cells by 2-means. As in a cluster, a query
  * searches its nearest cell and then, with that radius, the cells that no bisector excludes. System
- * properties: dimension, cells, k, batches (comma-separated sizes), seconds (of all timed runs).
+ * properties: dimension, maxCellSize, k, batches (comma-separated sizes), seconds (of all timed runs).
  */
 final class ScanBenchmark {
   private static final int K = Integer.getInteger("k", 20);
@@ -40,11 +42,15 @@ final class ScanBenchmark {
   private final Query[] queries = new Query[QUERY_COUNT];
 
   private ScanBenchmark(SegmentCatalog catalog, float[][] base, float[][] queryVectors) {
-    float[][] centers = BenchmarkData.findCenters(base, Integer.getInteger("cells", 13));
-    stores = new PointStore[centers.length];
-    Arrays.setAll(stores, _ -> new PointStore(DIMENSION, true, catalog));
-    for (int id = 0; id < base.length; id++) {
-      stores[BenchmarkData.findNearestCenter(centers, base[id])].insert(id, 1, base[id], 0);
+    List<BenchmarkData.Cell> cells =
+        BenchmarkData.divideIntoCells(base, Integer.getInteger("maxCellSize", 110_000));
+    stores = new PointStore[cells.size()];
+    long id = 0;
+    for (int cell = 0; cell < stores.length; cell++) {
+      stores[cell] = new PointStore(DIMENSION, true, catalog);
+      for (float[] row : cells.get(cell).rows()) {
+        stores[cell].insert(id++, 1, row, 0);
+      }
     }
     long startNanos = getCpuNanos();
     Arrays.stream(stores).forEach(store -> StoreFixtures.runMaintenance(store, true));
@@ -52,11 +58,8 @@ final class ScanBenchmark {
     snapshots = Arrays.stream(stores).map(PointStore::acquireSnapshot).toArray(Snapshot[]::new);
     for (int index = 0; index < QUERY_COUNT; index++) {
       float[] vector = queryVectors[index % queryVectors.length];
-      queries[index] =
-          new Query(
-              vector,
-              BenchmarkData.findNearestCenter(centers, vector),
-              BenchmarkData.computeCellBounds(centers, vector));
+      double[] bounds = cells.stream().mapToDouble(cell -> cell.computeBound(vector)).toArray();
+      queries[index] = new Query(vector, DoubleArrayList.wrap(bounds).indexOf(0.0), bounds);
     }
   }
 
@@ -96,7 +99,7 @@ final class ScanBenchmark {
         }
       }
     }
-    System.out.printf("%d parts, rows by code bytes %s%n", partCount, rowCountByCodeBytes);
+    System.out.printf("%d cells, %d parts, rows by code bytes %s%n", stores.length, partCount, rowCountByCodeBytes);
   }
 
   /** Interleaves the batch sizes, so that a change in the machine's load affects all of them. */
