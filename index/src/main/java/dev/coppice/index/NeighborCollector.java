@@ -25,6 +25,12 @@ public final class NeighborCollector {
     idSet = new LongOpenHashSet(k, 0.5f);
   }
 
+  /** Returns whether an entry is within the radius and precedes the k-th one, if there is one. */
+  boolean isCandidate(long id, double squaredDistance) {
+    return squaredDistance <= squaredRadiusLimit
+        && (size < ids.length || precedes(id, squaredDistance, size - 1));
+  }
+
   /** Adds an entry if it is within the radius and among the k smallest. */
   public void offer(long id, double squaredDistance) {
     boolean isLast = size == 0 || !precedes(id, squaredDistance, size - 1);

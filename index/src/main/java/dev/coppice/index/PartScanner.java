@@ -25,6 +25,9 @@ import it.unimi.dsi.fastutil.shorts.ShortArrays;
 final class PartScanner {
   private static final int MIN_SELECTION_COUNT = 8;
 
+  /** Re-ranking so few rows costs less than preparing the query for their codes. */
+  private static final int MAX_UNFILTERED_ROW_COUNT = 48;
+
   private final PartQuery partQuery;
   private final RowScorer scorer;
   private final Reranker reranker;
@@ -48,11 +51,16 @@ final class PartScanner {
   /** Scans one part of the segment of {@code view}, and returns the number of rows it scored. */
   int scanPart(QueryScan scan, RowView view, int viewIndex, Part part) {
     PartModel model = part.model();
-    if (!partQuery.project(model, scan.getQuery())) {
+    if (part.isSortedTie()) {
+      reranker.offerTiedRows(scan, view, part);
+      return Math.min(model.rowCount(), scan.getRank());
+    }
+    if (model.rowCount() <= MAX_UNFILTERED_ROW_COUNT) {
       reranker.rerankRange(
           scan, view, viewIndex, part.firstRow(), part.firstRow() + model.rowCount());
       return model.rowCount();
     }
+    partQuery.project(model, scan.getQuery());
     if (partQuery.isPartExcluded(model, scan.getSquaredRadius())) {
       return 0;
     }

@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.Part;
 import static dev.coppice.index.Shortlist.BATCH_SIZE;
 
 import dev.coppice.geometry.Distance;
@@ -58,6 +59,24 @@ final class Reranker {
         buffer.estimateSquaredDistances(scan.getQuery(), liveRows, count, estimates);
         addToShortlist(scan, viewIndex, liveRows, 0, count);
       }
+    }
+  }
+
+  /** Offers the live rows of a part that {@link Part#isSortedTie}, until the collector excludes one. */
+  void offerTiedRows(QueryScan scan, RowView view, Part part) {
+    float[] commonVector = part.model().featureMap().centroid();
+    double squaredDistance = Distance.computeSquaredDistance(scan.getQuery(), commonVector);
+    if (squaredDistance > scan.getSquaredRadius()) {
+      return;
+    }
+    int end = part.firstRow() + part.model().rowCount();
+    for (int row = view.findLiveRow(part.firstRow()); row < end; row = view.findLiveRow(row + 1)) {
+      verifier.copyVector(view.source(), row, vector, 0);
+      long id = view.source().getId(row);
+      if (!scan.getCollector().isCandidate(id, squaredDistance)) {
+        return;
+      }
+      scan.getCollector().offer(id, squaredDistance);
     }
   }
 

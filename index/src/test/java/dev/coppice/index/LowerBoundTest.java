@@ -45,15 +45,18 @@ class LowerBoundTest {
       checkPart(segment, part, sampler.get());
       checkPart(segment, part, part.model().featureMap().centroid());
       checkPart(segment, part, family.createSampler(dimension, 1, ~SEED).get());
+      for (float distance : new float[] {1e2f, 1e4f, 1e6f, 1e12f, Float.MAX_VALUE}) {
+        float[] distantQuery = sampler.get();
+        distantQuery[index % dimension] = distance;
+        checkPart(segment, part, distantQuery);
+      }
     }
   }
 
   private static void checkPart(Segment segment, Part part, float[] query) {
     PartModel model = part.model();
     var partQuery = new PartQuery(query.length);
-    if (!partQuery.project(model, query)) {
-      return;
-    }
+    partQuery.project(model, query);
     var blockVerifier = new BlockVerifier();
     blockVerifier.startPart(model);
     var scorer = new RowScorer(query.length, partQuery, blockVerifier);

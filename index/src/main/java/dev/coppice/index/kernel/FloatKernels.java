@@ -14,7 +14,7 @@ import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Float32 linear algebra. Except for the squared distances, which only filter, every method adds in
+ * Float32 linear algebra. Except for {@link #estimateSquaredDistances}, which only filters, every method adds in
  * a fixed order: the same rows give the same segment whether or not the code is compiled yet.
  */
 public final class FloatKernels {
@@ -104,14 +104,33 @@ public final class FloatKernels {
       sum3.intoArray(target, targetOffset + column + 3 * LANES);
     }
     for (; columnCount - column >= LANES; column += LANES) {
-      FloatVector sum = FloatVector.zero(SPECIES);
-      for (int row = 0; row < rowCount; row++) {
-        sum =
+      // Four rows at a time, because one chain of additions would wait for their latency.
+      FloatVector sum0 = FloatVector.zero(SPECIES);
+      FloatVector sum1 = sum0;
+      int row = 0;
+      for (; rowCount - row >= 4; row += 4) {
+        int offset = row * columnCount + column;
+        FloatVector first =
+            FloatVector.fromArray(SPECIES, matrix, offset).mul(weights[weightOffset + row]);
+        FloatVector second =
+            FloatVector.fromArray(SPECIES, matrix, offset + columnCount)
+                .mul(weights[weightOffset + row + 1]);
+        FloatVector third =
+            FloatVector.fromArray(SPECIES, matrix, offset + 2 * columnCount)
+                .mul(weights[weightOffset + row + 2]);
+        FloatVector fourth =
+            FloatVector.fromArray(SPECIES, matrix, offset + 3 * columnCount)
+                .mul(weights[weightOffset + row + 3]);
+        sum0 = first.add(second).add(sum0);
+        sum1 = third.add(fourth).add(sum1);
+      }
+      for (; row < rowCount; row++) {
+        sum0 =
             FloatVector.fromArray(SPECIES, matrix, row * columnCount + column)
                 .mul(weights[weightOffset + row])
-                .add(sum);
+                .add(sum0);
       }
-      sum.intoArray(target, targetOffset + column);
+      sum0.add(sum1).intoArray(target, targetOffset + column);
     }
     for (; column < columnCount; column++) {
       float sum = 0;
@@ -132,7 +151,12 @@ public final class FloatKernels {
               .sub(FloatVector.fromArray(SPECIES, query, index));
       sums = difference.mul(difference).add(sums);
     }
-    float sum = sums.reduceLanes(VectorOperators.ADD);
+    sums = LANES > 32 ? sums.add(sums.rearrange(SWAP_32)) : sums;
+    sums = LANES > 16 ? sums.add(sums.rearrange(SWAP_16)) : sums;
+    sums = LANES > 8 ? sums.add(sums.rearrange(SWAP_8)) : sums;
+    sums = LANES > 4 ? sums.add(sums.rearrange(SWAP_4)) : sums;
+    sums = LANES > 2 ? sums.add(sums.rearrange(SWAP_2)) : sums;
+    float sum = sums.add(sums.rearrange(SWAP_1)).lane(0);
     for (; index < query.length; index++) {
       float difference = rows[offset + index] - query[index];
       sum += difference * difference;

@@ -1,5 +1,7 @@
 package dev.coppice.index.part;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.IntToLongFunction;
 import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -43,18 +45,33 @@ public final class PartEncoder {
     columns = new float[dimension + 1][0];
   }
 
-  /** Divides the first {@code rowCount} rows of {@code source} into parts and encodes them. */
-  public static List<EncodedPart> encodeRows(VectorSource source, int rowCount, int dimension) {
+  /**
+   * Divides the first {@code rowCount} rows of {@code source} into parts and encodes them. The rows
+   * of a part that {@link PartModel#hasIdenticalRows} are in ascending order of unsigned id.
+   */
+  public static List<EncodedPart> encodeRows(
+      VectorSource source, IntToLongFunction getId, int rowCount, int dimension) {
     int maxRowCount = Math.min(rowCount, Partitioner.getMaxPartRowCount(dimension));
     var encoder = new PartEncoder(source, dimension, maxRowCount);
     List<EncodedPart> parts = new ArrayList<>();
-    int[] rows = IntStream.range(0, rowCount).toArray();
+    var duplicates = DuplicateGroups.find(source, rowCount, dimension);
+    duplicates.groups().forEach(group -> parts.add(encoder.encodePart(group, null)));
+    int[] rows = duplicates.otherRows();
     for (int round = 0; rows.length > 0; round++) {
       var outliers = new IntArrayList();
       for (int[] group : Partitioner.partitionRows(source, rows, dimension, round, outliers)) {
         parts.add(encoder.encodePart(group, round == 0 ? outliers : null));
       }
       rows = outliers.toIntArray();
+    }
+    for (EncodedPart part : parts) {
+      // Identical rows have identical codes, so they may be reordered after encoding.
+      if (part.model().hasIdenticalRows()) {
+        IntArrays.quickSort(
+            part.rows(),
+            (first, second) ->
+                Long.compareUnsigned(getId.applyAsLong(first), getId.applyAsLong(second)));
+      }
     }
     return parts;
   }

@@ -20,6 +20,16 @@ public record PartModel(
     return ScoreKernels.getBlockCount(rowCount);
   }
 
+  /** Returns whether every row equals the centroid. */
+  public boolean hasIdenticalRows() {
+    // The scale brings any other part's largest component to 1 or more, so it cannot round to 0.
+    boolean isEveryFeatureZero = featureMap.axisCount() == 0;
+    for (int feature = 0; feature < boxGrid.minima().length; feature++) {
+      isEveryFeatureZero &= boxGrid.minima()[feature] == 0 && boxGrid.maxima()[feature] == 0;
+    }
+    return isEveryFeatureZero;
+  }
+
   /** Returns the size of the codes of all stages. */
   public long getCodeBytes() {
     return (long) getBlockCount() * codebook.getWordCount() * ScoreKernels.WORD_BYTES;

@@ -1,5 +1,6 @@
 package dev.coppice.index.part;
 
+import dev.coppice.geometry.Distance;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 
 import dev.coppice.index.kernel.CheckedChunks;
@@ -12,8 +13,14 @@ import java.util.Arrays;
  * methods take the same model. Reused from part to part without allocation.
  */
 public final class PartQuery {
-  /** Beyond this normalized norm, codes cannot tell rows apart and float32 may overflow. */
-  private static final float MAX_SQUARED_NORM = 0x1p30f;
+  /**
+   * Rounding errors grow with the distance of the query. One that is more than this many radii from
+   * the centroid is replaced by the point at that distance in its direction.
+   */
+  private static final double MAX_RELATIVE_NORM = 32;
+
+  /** Covers the float64 rounding of two squared distances whose difference is taken. */
+  private static final double DIFFERENCE_MARGIN = 0x1p-38;
 
   private final float[] normalized;
   private final float[] features;
@@ -22,7 +29,7 @@ public final class PartQuery {
   private final float[] gaps;
 
   private final int[] boxEdges = new int[2 * BoxGrid.MAX_AXIS_COUNT];
-  private double featureError;
+  private final RadiusMap radiusMap = new RadiusMap();
 
   /** Creates the buffers for queries of one dimension. */
   public PartQuery(int dimension) {
@@ -35,24 +42,36 @@ public final class PartQuery {
     return features;
   }
 
-  /** Returns how far the computed features of the query and of a row may be off, together. */
-  double getFeatureError() {
-    return featureError;
+  RadiusMap getRadiusMap() {
+    return radiusMap;
   }
 
-  /** Computes the query's features; returns false if it is too distant for any filter to work. */
-  public boolean project(PartModel model, float[] query) {
+  /** Computes the query's features, and what a search radius means for them. */
+  public void project(PartModel model, float[] query) {
     FeatureMap map = model.featureMap();
-    FeatureMap.normalize(query, map.centroid(), map.scale(), normalized);
+    double scale = map.scale();
+    double partRadius = model.radius() * scale;
+    double maxNorm = MAX_RELATIVE_NORM * partRadius;
+    FeatureMap.normalize(query, map.centroid(), scale, normalized);
     float squaredNorm = Matrices.computeSquaredNorm(normalized, 0, query.length);
-    if (squaredNorm > MAX_SQUARED_NORM) {
-      return false;
+    double factor = scale * scale;
+    double offset = 0;
+    if (squaredNorm > 2 * maxNorm * maxNorm) {
+      // docs/scan-proof.md, "Distant queries".
+      double fullSquaredNorm = factor * Distance.computeSquaredDistance(query, map.centroid());
+      double contraction = maxNorm / Math.sqrt(fullSquaredNorm);
+      FeatureMap.normalize(query, map.centroid(), contraction * scale, normalized);
+      squaredNorm = Matrices.computeSquaredNorm(normalized, 0, query.length);
+      factor *= contraction * (1 + DIFFERENCE_MARGIN);
+      offset =
+          partRadius * partRadius
+              - contraction * (1 - contraction) * fullSquaredNorm * (1 - DIFFERENCE_MARGIN);
     }
-    featureError =
+    double featureError =
         map.computeQueryFeatures(normalized, squaredNorm, features)
-            + map.getRelativeError() * (Math.sqrt(squaredNorm) + model.radius() * map.scale());
+            + map.getRelativeError() * (Math.sqrt(squaredNorm) + partRadius);
+    radiusMap.set(factor, offset, featureError);
     computeGaps(model.boxGrid().minima(), model.boxGrid().maxima());
-    return true;
   }
 
   private void computeGaps(float[] minima, float[] maxima) {
@@ -73,8 +92,7 @@ public final class PartQuery {
   /** Returns whether the ranges of the features prove that no row is within the radius. */
   public boolean isPartExcluded(PartModel model, double squaredRadius) {
     return sumSquaredGaps(model)
-        > ScoreBound.getSquaredFeatureRadius(
-            squaredRadius, model.featureMap().scale(), featureError);
+        > radiusMap.getSquaredFeatureRadius(squaredRadius);
   }
 
   /**
@@ -101,8 +119,7 @@ public final class PartQuery {
     Arrays.fill(scores, model.getBlockCount(), boxBlockCount * BLOCK_SIZE, ScoreKernels.EXCLUDED);
     double scoreScale = 1 / (grid.step() * grid.step());
     bound.set(
-        model.featureMap().scale(),
-        featureError,
+        radiusMap,
         scoreScale,
         1 - scoreScale * sumSquaredGaps(model),
         0);

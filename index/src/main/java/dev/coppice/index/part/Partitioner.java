@@ -1,5 +1,7 @@
 package dev.coppice.index.part;
 
+import dev.coppice.index.kernel.ScoreKernels;
+import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,8 +9,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Groups rows into parts by recursive 2-means. A group is divided while it is too large or has a
- * gap between two clusters. Outliers are pooled and grouped again, because one distant row would
+ * Groups rows into parts recursively. A group is divided where balls or a 2-means hyperplane
+ * separate its clusters, and while it is too large. Outliers are pooled and grouped again, because one distant row would
  * coarsen the codes of its whole part.
  *
  * <p>The grouping affects only speed, so overflow and NaN need only leave it terminating.
@@ -18,6 +20,7 @@ final class Partitioner {
   private static final int MAX_PART_COMPONENT_COUNT = 1 << 22;
   private static final int MIN_PART_ROW_COUNT = 96;
   private static final int SAMPLE_COUNT = 256;
+  private static final int BALL_SAMPLE_COUNT = 1024;
 
   /** Below this depth only median splits follow, which bounds the build time for any input. */
   private static final int MAX_DEPTH = 24;
@@ -27,6 +30,9 @@ final class Partitioner {
 
   /** A row is an outlier if its squared norm exceeds the 90th percentile by this factor. */
   private static final float OUTLIER_FACTOR = 2.5f;
+
+  /** It is one too if it exceeds the median by this factor, since a pool has many outliers. */
+  private static final float MEDIAN_OUTLIER_FACTOR = 16;
 
   private final VectorSource source;
   private final int dimension;
@@ -63,13 +69,50 @@ final class Partitioner {
 
   private void divideRows(int[] rows, int depth) {
     boolean isTooLarge = rows.length > maxPartRowCount;
-    if (!isTooLarge && (rows.length < 4 * MIN_PART_ROW_COUNT || depth >= MAX_DEPTH)) {
+    if (!isTooLarge && (rows.length <= ScoreKernels.BLOCK_SIZE || depth >= MAX_DEPTH)) {
       parts.add(rows);
       return;
     }
-    Bisector bisector = Bisector.fit(sampleVectors(rows), dimension);
+    if (depth < MAX_DEPTH && tryDivideByBalls(rows, depth)) {
+      return;
+    }
+    if (isTooLarge || rows.length >= 4 * MIN_PART_ROW_COUNT) {
+      divideByHyperplane(rows, depth);
+    } else {
+      addWithoutOutliers(rows);
+    }
+  }
+
+  private boolean tryDivideByBalls(int[] rows, int depth) {
+    if (rows.length <= MIN_PART_ROW_COUNT) {
+      return false;
+    }
+    int sampleCount =
+        Math.min(Math.min(rows.length, BALL_SAMPLE_COUNT), Math.max(SAMPLE_COUNT, maxPartRowCount / 8));
+    var balls =
+        new SeparatedBalls(
+            sampleVectors(rows, sampleCount),
+            dimension,
+            Math.ceilDiv(MIN_PART_ROW_COUNT * sampleCount, rows.length));
+    if (balls.getCount() == 0) {
+      return false;
+    }
+    var groups = new IntArrayList[balls.getCount() + 1];
+    Arrays.setAll(groups, _ -> new IntArrayList());
+    for (int row : rows) {
+      source.copyVector(row, vector, 0);
+      groups[balls.findBall(vector)].add(row);
+    }
+    for (IntArrayList group : groups) {
+      divideOrPoolRows(group.toIntArray(), depth);
+    }
+    return true;
+  }
+
+  private void divideByHyperplane(int[] rows, int depth) {
+    boolean isTooLarge = rows.length > maxPartRowCount;
+    Bisector bisector = Bisector.fit(sampleVectors(rows, SAMPLE_COUNT), dimension);
     float[] positions = new float[rows.length];
-    float[] squaredNorms = new float[rows.length];
     int lowerCount = 0;
     int gapCount = 0;
     for (int index = 0; index < rows.length; index++) {
@@ -77,7 +120,6 @@ final class Partitioner {
       bisector.subtractCenter(vector);
       float position = bisector.getPosition(vector, 0);
       positions[index] = position;
-      squaredNorms[index] = isTooLarge ? 0 : Matrices.computeSquaredNorm(vector, 0, dimension);
       lowerCount += position < 0 ? 1 : 0;
       gapCount += Math.abs(position) < Bisector.GAP_WIDTH ? 1 : 0;
     }
@@ -89,14 +131,18 @@ final class Partitioner {
     } else if (isTooLarge) {
       divideAtMedian(rows, positions, depth);
     } else {
-      addWithoutOutliers(rows, squaredNorms);
+      addWithoutOutliers(rows);
     }
   }
 
-  private float[] sampleVectors(int[] rows) {
-    float[] sample = new float[SAMPLE_COUNT * dimension];
-    for (int offset = 0; offset < sample.length; offset += dimension) {
-      source.copyVector(rows[random.nextInt(rows.length)], sample, offset);
+  /** Returns one row from each of {@code count} equal ranges of {@code rows}, in random order. */
+  private float[] sampleVectors(int[] rows, int count) {
+    float[] sample = new float[count * dimension];
+    for (int index = 0; index < count; index++) {
+      int offset = random.nextInt(index + 1) * dimension;
+      System.arraycopy(sample, offset, sample, index * dimension, dimension);
+      int position = (int) (((long) index * rows.length + random.nextInt(rows.length)) / count);
+      source.copyVector(rows[position], sample, offset);
     }
     return sample;
   }
@@ -119,10 +165,20 @@ final class Partitioner {
     divideRows(Arrays.copyOfRange(rows, half, rows.length), depth + 1);
   }
 
-  private void addWithoutOutliers(int[] rows, float[] squaredNorms) {
+  private void addWithoutOutliers(int[] rows) {
+    float[] center = computeTrimmedMean(sampleVectors(rows, SAMPLE_COUNT));
+    float[] squaredNorms = new float[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      source.copyVector(rows[index], vector, 0);
+      squaredNorms[index] = FloatKernels.estimateSquaredDistance(center, vector, 0);
+    }
     float[] sample = Matrices.sampleRows(squaredNorms, rows.length, 1, SAMPLE_COUNT, 0);
     Arrays.sort(sample);
-    float limit = Math.nextUp(OUTLIER_FACTOR * sample[SAMPLE_COUNT * 9 / 10]);
+    float limit =
+        Math.nextUp(
+            Math.min(
+                OUTLIER_FACTOR * sample[SAMPLE_COUNT * 9 / 10],
+                MEDIAN_OUTLIER_FACTOR * sample[SAMPLE_COUNT / 2]));
     int[] inliers = filterRows(rows, squaredNorms, limit, true);
     if (inliers.length < rows.length / 2) {
       parts.add(rows);
@@ -130,6 +186,26 @@ final class Partitioner {
       parts.add(inliers);
       outliers.addElements(outliers.size(), filterRows(rows, squaredNorms, limit, false));
     }
+  }
+
+  /** Returns the mean of the half of {@code sample} that is nearest to its mean. */
+  private float[] computeTrimmedMean(float[] sample) {
+    float[] mean = new float[dimension];
+    float[] weights = new float[SAMPLE_COUNT];
+    Arrays.fill(weights, 1f / SAMPLE_COUNT);
+    FloatKernels.combineRows(sample, SAMPLE_COUNT, dimension, weights, 0, mean, 0);
+    long[] keys = new long[SAMPLE_COUNT];
+    Arrays.setAll(
+        keys,
+        row ->
+            SortKeys.createKey(
+                FloatKernels.estimateSquaredDistance(mean, sample, row * dimension), row));
+    SortKeys.partitionAt(keys, 0, SAMPLE_COUNT, SAMPLE_COUNT / 2);
+    for (int index = 0; index < SAMPLE_COUNT; index++) {
+      weights[SortKeys.getPayload(keys[index])] = index < SAMPLE_COUNT / 2 ? 2f / SAMPLE_COUNT : 0;
+    }
+    FloatKernels.combineRows(sample, SAMPLE_COUNT, dimension, weights, 0, mean, 0);
+    return mean;
   }
 
   private static int[] filterRows(int[] rows, float[] values, float limit, boolean isBelow) {

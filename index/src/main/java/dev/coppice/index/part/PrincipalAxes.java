@@ -22,25 +22,49 @@ final class PrincipalAxes {
    */
   private static final float MIN_REMAINDER = 1e-10f;
 
+  private interface Multiplier {
+    void multiplyInPlace(float[] vectors, int offset);
+  }
+
   private PrincipalAxes() {}
 
   /** Returns row-major axes of centered rows, by roughly descending variance; possibly none. */
   static float[] findAxes(float[] sample, int sampleCount, int dimension, int maxAxisCount) {
-    float[] columns = Matrices.transpose(sample, sampleCount, dimension);
-    int paddedCount = Matrices.padColumnCount(sampleCount);
-    float[] coordinates = new float[paddedCount];
     int axisCount =
         Math.min(Math.min(dimension, sampleCount), Math.min(maxAxisCount, MAX_AXIS_COUNT));
     float[] axes = Matrices.sampleRows(sample, sampleCount, dimension, axisCount, 0);
     axisCount = orthonormalize(axes, axisCount, dimension);
+    Multiplier scatter = createScatterMultiplier(sample, sampleCount, dimension, axisCount);
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       for (int offset = 0; offset < axisCount * dimension; offset += dimension) {
-        FloatKernels.combineRows(columns, dimension, paddedCount, axes, offset, coordinates, 0);
-        FloatKernels.combineRows(sample, sampleCount, dimension, coordinates, 0, axes, offset);
+        scatter.multiplyInPlace(axes, offset);
       }
       axisCount = orthonormalize(axes, axisCount, dimension);
     }
     return Arrays.copyOf(axes, axisCount * dimension);
+  }
+
+  /** Forms the scatter matrix if that takes fewer operations than applying the sample twice. */
+  private static Multiplier createScatterMultiplier(
+      float[] sample, int sampleCount, int dimension, int axisCount) {
+    float[] columns = Matrices.transpose(sample, sampleCount, dimension);
+    int paddedCount = Matrices.padColumnCount(sampleCount);
+    float[] scratch = new float[Math.max(paddedCount, dimension)];
+    if (dimension > ITERATION_COUNT * axisCount) {
+      return (vectors, offset) -> {
+        FloatKernels.combineRows(columns, dimension, paddedCount, vectors, offset, scratch, 0);
+        FloatKernels.combineRows(sample, sampleCount, dimension, scratch, 0, vectors, offset);
+      };
+    }
+    float[] scatter = new float[dimension * dimension];
+    for (int row = 0; row < dimension; row++) {
+      FloatKernels.combineRows(
+          sample, sampleCount, dimension, columns, row * paddedCount, scatter, row * dimension);
+    }
+    return (vectors, offset) -> {
+      System.arraycopy(vectors, offset, scratch, 0, dimension);
+      FloatKernels.combineRows(scatter, dimension, dimension, scratch, 0, vectors, offset);
+    };
   }
 
   /** Applies Gram-Schmidt twice to each row, drops dependent rows and returns the number left. */

@@ -7,31 +7,18 @@ import dev.coppice.index.kernel.ScoreKernels;
  * item within the radius has a score of at most the threshold. Mutable, so that it can be reused.
  */
 public final class ScoreBound {
-  /** Covers every float64 rounding error that is relative to the radius. */
-  private static final double RADIUS_FACTOR = 1 + 0x1p-30;
-
-  private double featureScale;
-  private double featureError;
+  private final RadiusMap radiusMap = new RadiusMap();
   private double scoreScale;
   private double scoreOffset;
   private double expectedSlack;
 
-  /** Returns at least the squared distance between computed features of rows within the radius. */
-  static double getSquaredFeatureRadius(
-      double squaredRadius, double featureScale, double featureError) {
-    double radius = (Math.sqrt(squaredRadius) * featureScale + featureError) * RADIUS_FACTOR;
-    return radius * radius;
-  }
-
   /** Declares that a score is at most {@code scoreScale * squaredFeatureDistance + scoreOffset}. */
   void set(
-      double featureScale,
-      double featureError,
+      RadiusMap newRadiusMap,
       double scoreScale,
       double scoreOffset,
       double expectedSlack) {
-    this.featureScale = featureScale;
-    this.featureError = featureError;
+    radiusMap.copyFrom(newRadiusMap);
     this.scoreScale = scoreScale;
     this.scoreOffset = scoreOffset;
     this.expectedSlack = expectedSlack;
@@ -40,8 +27,7 @@ public final class ScoreBound {
   /** Makes this bound equal to {@code other}. */
   public void copyFrom(ScoreBound other) {
     set(
-        other.featureScale,
-        other.featureError,
+        other.radiusMap,
         other.scoreScale,
         other.scoreOffset,
         other.expectedSlack);
@@ -59,7 +45,7 @@ public final class ScoreBound {
 
   private int computeThreshold(double squaredRadius, double slack) {
     double squaredFeatureRadius =
-        getSquaredFeatureRadius(squaredRadius, featureScale, featureError);
+        radiusMap.getSquaredFeatureRadius(squaredRadius);
     double threshold = Math.floor(scoreScale * squaredFeatureRadius + scoreOffset - slack);
     return Math.clamp((long) threshold, Short.MIN_VALUE, ScoreKernels.MAX_THRESHOLD);
   }

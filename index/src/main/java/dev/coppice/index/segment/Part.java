@@ -10,11 +10,12 @@ import java.lang.foreign.MemorySegment;
 /**
  * The rows of a segment, from {@code firstRow}, that one model describes.
  *
+ * @param isSortedTie whether the vectors are identical and the unsigned ids ascend
  * @param codes by stage; each has one chunk per block
  */
-public record Part(PartModel model, int firstRow, CheckedChunks boxes, CheckedChunks[] codes) {
+public record Part(PartModel model, int firstRow, boolean isSortedTie, CheckedChunks boxes, CheckedChunks[] codes) {
   /** Creates a part from the intact {@code data}, which starts with its boxes and its codes. */
-  static Part create(PartModel model, int firstRow, MemorySegment data) {
+  static Part create(PartModel model, int firstRow, boolean isSortedTie, MemorySegment data) {
     long offset = model.getBoxBytes();
     var boxes =
         new CheckedChunks(data.asSlice(0, offset), model.boxGrid().getAxisCount() * WORD_BYTES);
@@ -26,6 +27,6 @@ public record Part(PartModel model, int firstRow, CheckedChunks boxes, CheckedCh
       codes[stage] = new CheckedChunks(data.asSlice(offset, stageBytes), blockBytes);
       offset += stageBytes;
     }
-    return new Part(model, firstRow, boxes, codes);
+    return new Part(model, firstRow, isSortedTie, boxes, codes);
   }
 }

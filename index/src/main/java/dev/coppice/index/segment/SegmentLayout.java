@@ -24,7 +24,9 @@ import java.util.zip.CRC32C;
  * per part its model ({@link PartModelCodec}), its boxes, its codes; parts own consecutive rows
  * </pre>
  *
- * <p>Format version 2 is still read. Its keys have no checksum, and its codes have one stage.
+ * <p>A part whose vectors are all identical has its rows in ascending order of unsigned id. Format
+ * versions 2 and 3 are still read; they lack that order. In version 2, keys have no checksum and
+ * codes have one stage.
  */
 record SegmentLayout(int formatVersion, int dimension, int rowCount) {
   static final ValueLayout.OfShort SHORT =
@@ -37,7 +39,7 @@ record SegmentLayout(int formatVersion, int dimension, int rowCount) {
       ValueLayout.JAVA_FLOAT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   static final int MAGIC = 0x47455343;
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
   static final int MIN_FORMAT_VERSION = 2;
   static final int ALIGNMENT_BYTES = 64;
 
@@ -104,6 +106,10 @@ record SegmentLayout(int formatVersion, int dimension, int rowCount) {
 
   boolean hasRowChecksums() {
     return formatVersion > 2;
+  }
+
+  boolean sortsIdenticalRows() {
+    return formatVersion > 3;
   }
 
   int getKeyBytes() {
