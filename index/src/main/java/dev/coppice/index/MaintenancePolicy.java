@@ -6,9 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a store rewrites next. A store that is only written to flushes large buffers, builds
- * no codes and merges rarely. A store that is idle or being searched keeps its buffer small, has
- * codes for every segment and merges eagerly.
+ * Decides what a store rewrites next. A store that is only written to flushes large buffers and
+ * merges rarely. A store that is idle or being searched keeps its buffer small and merges eagerly.
  *
  * <p>A segment joins a merge only with a fixed fraction of its size in smaller ones, and is
  * compacted only once a fixed fraction of it is deleted, so a row is rewritten O(log n) times.
@@ -33,8 +32,8 @@ final class MaintenancePolicy {
     }
   }
 
-  /** Scanning a row without codes this many times costs about as much as encoding it. */
-  private static final int SCANS_PER_ENCODING = 128;
+  /** A store counts as searched if it had this many scans since the flush before the last one. */
+  private static final int MIN_SEARCHED_SCAN_COUNT = 128;
 
   /** Scanning {@code flushRowCount} rows this many times costs about as much as writing a file. */
   private static final int SCANS_PER_FLUSH = 16;
@@ -54,8 +53,6 @@ final class MaintenancePolicy {
   private long scanCount;
 
   private long scanCountAtLastFlush;
-  private boolean expectsSearches;
-  private long maxRewriteRowCount = Long.MAX_VALUE;
 
   /** Scans per row of the last flush. */
   private double scansPerWrite = Double.POSITIVE_INFINITY;
@@ -69,54 +66,59 @@ final class MaintenancePolicy {
     scanCount++;
   }
 
-  void expectSearches() {
-    expectsSearches = true;
+  boolean isLarge(long rewrittenRowCount) {
+    return rewrittenRowCount > (long) SMALL_REWRITE_FLUSH_COUNT * options.flushRowCount();
   }
 
-  void setDefersLargeRewrites(boolean defersLargeRewrites) {
-    maxRewriteRowCount = defersLargeRewrites ? getMaxSmallRewriteRowCount() : Long.MAX_VALUE;
-  }
-
-  long getMaxSmallRewriteRowCount() {
-    return (long) SMALL_REWRITE_FLUSH_COUNT * options.flushRowCount();
-  }
-
-  /** Returns the next rewrite, or null. Every member must have a live row. */
-  @Nullable Plan createPlan(List<StoreMember> members, boolean isIdle) {
+  /**
+   * Returns a flush if one is due, or null. Every member must have a live row.
+   *
+   * @param canRewriteLarge whether a large merge may follow, which then takes the small segments
+   */
+  @Nullable Plan planFlush(List<StoreMember> members, boolean isIdle, boolean canRewriteLarge) {
     long bufferedRowCount = 0;
     for (StoreMember member : members) {
       bufferedRowCount += member.isBuffer() ? member.source.getRowCount() : 0;
     }
-    boolean isSearched =
-        isSearchable && (expectsSearches || scanCount + scanCountAtLastFlush >= SCANS_PER_ENCODING);
-    Mode mode = isIdle ? Mode.IDLE : isSearched ? Mode.SEARCHED : Mode.WRITE_ONLY;
-    boolean needsCodes = isSearchable && mode != Mode.WRITE_ONLY;
-    double mergeRatio = getMergeRatio(mode);
-
-    if (isFlushDue(bufferedRowCount, mode)) {
-      scansPerWrite = (double) scanCount / bufferedRowCount;
-      scanCountAtLastFlush = scanCount;
-      scanCount = 0;
-      List<StoreMember> inputs = chooseBuffers(members);
-      if (needsCodes) {
-        // Absorbing the small segments at once saves writing a file that would be merged next.
-        inputs.addAll(chooseSegments(members, countLiveRows(inputs), mergeRatio));
-      }
-      return new Plan(inputs, needsCodes);
+    Mode mode = getMode(isIdle);
+    if (!isFlushDue(bufferedRowCount, mode)) {
+      return null;
     }
-    List<StoreMember> merged = chooseSegments(members, 0, mergeRatio);
+    scansPerWrite = (double) scanCount / bufferedRowCount;
+    scanCountAtLastFlush = scanCount;
+    scanCount = 0;
+    List<StoreMember> inputs = chooseBuffers(members);
+    // Absorbing the small segments at once saves writing a file that would be merged next.
+    long rowCount = countLiveRows(inputs);
+    List<StoreMember> segments = chooseSegments(members, rowCount, mode, canRewriteLarge);
+    if (!isLarge(rowCount + countLiveRows(segments))) {
+      inputs.addAll(segments);
+    }
+    return new Plan(inputs, isSearchable);
+  }
+
+  /** Returns the next merge or compaction, or null. Every member must have a live row. */
+  @Nullable Plan planRewrite(List<StoreMember> members, boolean isIdle, boolean canRewriteLarge) {
+    Mode mode = getMode(isIdle);
+    List<StoreMember> merged = chooseSegments(members, 0, mode, canRewriteLarge);
     if (merged.size() > 1) {
-      return new Plan(merged, needsCodes || merged.getLast().hasCodes());
+      return new Plan(merged, isSearchable);
     }
     for (StoreMember member : members) {
       boolean isWasteful =
           member.deletions.getCount() >= mode.maxDeletedFraction * member.source.getRowCount()
-              && member.getLiveRowCount() <= maxRewriteRowCount;
-      if (!member.isBuffer() && (isWasteful || (needsCodes && !member.hasCodes()))) {
-        return new Plan(List.of(member), needsCodes || member.hasCodes());
+              && (canRewriteLarge || !isLarge(member.getLiveRowCount()));
+      if (!member.isBuffer() && (isWasteful || (isSearchable && !member.hasCodes()))) {
+        return new Plan(List.of(member), isSearchable);
       }
     }
     return null;
+  }
+
+  private Mode getMode(boolean isIdle) {
+    boolean isSearched =
+        isSearchable && scanCount + scanCountAtLastFlush >= MIN_SEARCHED_SCAN_COUNT;
+    return isIdle ? Mode.IDLE : isSearched ? Mode.SEARCHED : Mode.WRITE_ONLY;
   }
 
   /**
@@ -128,7 +130,7 @@ final class MaintenancePolicy {
       return Mode.WRITE_ONLY.mergeRatio;
     }
     return mode == Mode.SEARCHED
-        ? Math.clamp(mode.mergeRatio * scansPerWrite, MIN_SEARCHED_MERGE_RATIO, mode.mergeRatio)
+        ? Math.clamp(scansPerWrite, MIN_SEARCHED_MERGE_RATIO, mode.mergeRatio)
         : mode.mergeRatio;
   }
 
@@ -167,7 +169,8 @@ final class MaintenancePolicy {
 
   /** Returns the longest run of smallest segments that is worth merging with some other rows. */
   private List<StoreMember> chooseSegments(
-      List<StoreMember> members, long otherRowCount, double mergeRatio) {
+      List<StoreMember> members, long otherRowCount, Mode mode, boolean canRewriteLarge) {
+    double mergeRatio = getMergeRatio(mode);
     List<StoreMember> candidates = new ArrayList<>();
     for (StoreMember member : members) {
       if (!member.isBuffer() && member.source.getRowCount() <= options.maxSegmentRowCount() / 2) {
@@ -179,7 +182,7 @@ final class MaintenancePolicy {
     int chosenCount = 0;
     for (int index = 0; index < candidates.size(); index++) {
       int size = candidates.get(index).getLiveRowCount();
-      if (rowCount + size > maxRewriteRowCount) {
+      if (!canRewriteLarge && isLarge(rowCount + size)) {
         break;
       }
       if (rowCount + size > options.maxSegmentRowCount()) {
@@ -194,7 +197,7 @@ final class MaintenancePolicy {
     return candidates.subList(0, chosenCount);
   }
 
-  private static long countLiveRows(List<StoreMember> members) {
+  static long countLiveRows(List<StoreMember> members) {
     return members.stream().mapToLong(StoreMember::getLiveRowCount).sum();
   }
 }

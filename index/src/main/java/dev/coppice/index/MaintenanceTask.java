@@ -73,7 +73,7 @@ public final class MaintenanceTask implements Runnable {
       int[][] rowMapping = writer.createRowMapping();
       Segment segment = catalog.createSegment(contents);
       if (isSearchable) {
-        segment.computeVectorChecksums();
+        catalog.prepareForScans(segment);
       }
       result = new Result(segment, rowMapping);
     }

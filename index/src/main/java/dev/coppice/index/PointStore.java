@@ -9,8 +9,9 @@ import dev.coppice.index.segment.Segment;
 import dev.coppice.index.segment.WriteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -29,6 +30,13 @@ public final class PointStore {
   /** The longest supported vector. */
   public static final int MAX_DIMENSION = 4096;
 
+  /** A store has at most one task of each kind, so that a long merge never delays a flush. */
+  private enum TaskKind {
+    FLUSH_OR_SMALL_REWRITE,
+    LARGE_REWRITE,
+    FLUSH_WITHOUT_CODES
+  }
+
   private final int dimension;
   private final boolean isSearchable;
   private final SegmentCatalog catalog;
@@ -43,8 +51,11 @@ public final class PointStore {
   private @Nullable WriteBuffer activeBuffer;
 
   private @Nullable Snapshot currentSnapshot;
-  private @Nullable MaintenanceTask currentTask;
-  private @Nullable MaintenanceTask flushTask;
+
+  /** The outstanding tasks. Their inputs are disjoint. */
+  private final Map<TaskKind, MaintenanceTask> tasks = new EnumMap<>(TaskKind.class);
+
+  private boolean defersLargeRewrites;
   private long rowCount;
 
   /** Creates an empty store with default options. */
@@ -85,7 +96,7 @@ public final class PointStore {
         opened.add(segment);
         entry.checkSegment(segment, dimension);
         if (isSearchable) {
-          segment.computeVectorChecksums();
+          catalog.prepareForScans(segment);
         }
         store.addMember(new StoreMember(segment, DeletionBitmap.fromWords(entry.deletedRows())));
       }
@@ -206,7 +217,7 @@ public final class PointStore {
 
   /** Returns whether a task is outstanding that {@link #setDefersLargeRewrites} calls large. */
   public boolean isLargeRewriteRunning() {
-    return currentTask != null && currentTask.getRowCount() > policy.getMaxSmallRewriteRowCount();
+    return tasks.values().stream().anyMatch(task -> policy.isLarge(task.getRowCount()));
   }
 
   /**
@@ -214,24 +225,36 @@ public final class PointStore {
    * flushes' worth of rows. Flushes, and the building of missing codes, are never postponed.
    */
   public void setDefersLargeRewrites(boolean defersLargeRewrites) {
-    policy.setDefersLargeRewrites(defersLargeRewrites);
+    this.defersLargeRewrites = defersLargeRewrites;
   }
 
   /**
-   * Returns the next flush, merge or compaction; null if there is none or one is outstanding. Call
-   * it after writes, after {@link #finishMaintenance} and periodically: how often the store is
-   * scanned also decides what is worth doing.
+   * Returns the next flush, merge or compaction; null if there is none or it must wait for an
+   * outstanding one. A large rewrite runs beside the others. Call it after writes, after {@link
+   * #finishMaintenance} and periodically: how often the store is scanned also decides what is worth
+   * doing.
    *
    * @param isIdle whether writes have paused, which asks for the best layout for queries
    */
   public @Nullable MaintenanceTask startMaintenance(boolean isIdle) {
-    if (currentTask != null) {
+    removeMembers(member -> member.getLiveRowCount() == 0 && !isTaskInput(member));
+    List<StoreMember> candidates = listIdleMembers();
+    boolean canRewriteLarge = !defersLargeRewrites && !tasks.containsKey(TaskKind.LARGE_REWRITE);
+    if (!tasks.containsKey(TaskKind.FLUSH_OR_SMALL_REWRITE)) {
+      MaintenancePolicy.Plan flush = policy.planFlush(candidates, isIdle, canRewriteLarge);
+      if (flush != null) {
+        return createTask(TaskKind.FLUSH_OR_SMALL_REWRITE, flush);
+      }
+    }
+    MaintenancePolicy.Plan plan = policy.planRewrite(candidates, isIdle, canRewriteLarge);
+    if (plan == null) {
       return null;
     }
-    removeMembers(member -> member.getLiveRowCount() == 0);
-    MaintenancePolicy.Plan plan = policy.createPlan(getMembersOutside(flushTask), isIdle);
-    currentTask = plan == null ? null : createTask(plan);
-    return currentTask;
+    TaskKind kind =
+        policy.isLarge(MaintenancePolicy.countLiveRows(plan.inputs()))
+            ? TaskKind.LARGE_REWRITE
+            : TaskKind.FLUSH_OR_SMALL_REWRITE;
+    return tasks.containsKey(kind) ? null : createTask(kind, plan);
   }
 
   /**
@@ -240,51 +263,44 @@ public final class PointStore {
    * a long merge does not let the buffers grow. Pass it to {@link #finishMaintenance}.
    */
   public @Nullable MaintenanceTask startFlush() {
-    if (flushTask != null) {
+    if (tasks.containsKey(TaskKind.FLUSH_WITHOUT_CODES)) {
       return null;
     }
-    removeMembers(member -> member.isBuffer() && member.getLiveRowCount() == 0);
+    removeMembers(member -> member.getLiveRowCount() == 0 && !isTaskInput(member));
     var buffers = new ArrayList<StoreMember>();
     long flushedRowCount = 0;
-    for (StoreMember member : getMembersOutside(currentTask)) {
+    for (StoreMember member : listIdleMembers()) {
       if (member.isBuffer()
           && flushedRowCount + member.getLiveRowCount() <= options.maxSegmentRowCount()) {
         buffers.add(member);
         flushedRowCount += member.getLiveRowCount();
       }
     }
-    flushTask = buffers.isEmpty() ? null : createTask(new MaintenancePolicy.Plan(buffers, false));
-    return flushTask;
+    return buffers.isEmpty()
+        ? null
+        : createTask(TaskKind.FLUSH_WITHOUT_CODES, new MaintenancePolicy.Plan(buffers, false));
   }
 
-  private List<StoreMember> getMembersOutside(@Nullable MaintenanceTask task) {
-    return task == null
-        ? members
-        : members.stream().filter(member -> !task.getInputs().contains(member)).toList();
+  private boolean isTaskInput(StoreMember member) {
+    return tasks.values().stream().anyMatch(task -> task.getInputs().contains(member));
   }
 
-  private MaintenanceTask createTask(MaintenancePolicy.Plan plan) {
+  private List<StoreMember> listIdleMembers() {
+    return members.stream().filter(member -> !isTaskInput(member)).toList();
+  }
+
+  private MaintenanceTask createTask(TaskKind kind, MaintenancePolicy.Plan plan) {
     if (plan.inputs().stream().anyMatch(this::isActive)) {
       activeBuffer = null;
     }
-    return new MaintenanceTask(dimension, isSearchable, catalog, plan);
-  }
-
-  /**
-   * Has maintenance build codes from now on, for a store that nothing scans yet but that will be
-   * searched as soon as it is complete.
-   */
-  public void expectSearches() {
-    policy.expectSearches();
+    var task = new MaintenanceTask(dimension, isSearchable, catalog, plan);
+    tasks.put(kind, task);
+    return task;
   }
 
   /** Installs the result of a task, or discards a task that failed. Valid after {@link #close}. */
   public void finishMaintenance(MaintenanceTask task) {
-    if (task.equals(currentTask)) {
-      currentTask = null;
-    } else if (task.equals(flushTask)) {
-      flushTask = null;
-    } else {
+    if (!tasks.values().remove(task)) {
       throw new IllegalArgumentException("task is not an outstanding task of this store");
     }
     installResult(task);
@@ -323,7 +339,7 @@ public final class PointStore {
     long keptRowCount = 0;
     for (StoreMember member : members) {
       if (member.hasCodes()
-          && member.getLiveRowCount() > policy.getMaxSmallRewriteRowCount()
+          && policy.isLarge(member.getLiveRowCount())
           && selection.hasResults(member.source)) {
         RowView kept = selection.excludeMatches(member.getView());
         if (kept.getLiveRowCount() > 0
@@ -347,7 +363,7 @@ public final class PointStore {
    */
   public void finishEarlyCompaction(MaintenanceTask task) {
     if (!members.containsAll(task.getInputs())
-        || (currentTask != null && !Collections.disjoint(currentTask.getInputs(), task.getInputs()))
+        || task.getInputs().stream().anyMatch(this::isTaskInput)
         || task.omitsLiveRows()) {
       task.cancel();
     }
@@ -399,12 +415,7 @@ public final class PointStore {
 
   /** Removes all rows and drops this store's references to its files. Snapshots stay valid. */
   public void close() {
-    if (currentTask != null) {
-      currentTask.cancel();
-    }
-    if (flushTask != null) {
-      flushTask.cancel();
-    }
+    tasks.values().forEach(MaintenanceTask::cancel);
     removeMembers(_ -> true);
     invalidateSnapshot();
   }

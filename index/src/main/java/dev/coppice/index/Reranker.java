@@ -1,10 +1,10 @@
 package dev.coppice.index;
 
-import dev.coppice.index.segment.Part;
 import static dev.coppice.index.Shortlist.BATCH_SIZE;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowSource;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -62,7 +62,9 @@ final class Reranker {
     }
   }
 
-  /** Offers the live rows of a part that {@link Part#isSortedTie}, until the collector excludes one. */
+  /**
+   * Offers the live rows of a part that {@link Part#isSortedTie}, until the collector excludes one.
+   */
   void offerTiedRows(QueryScan scan, RowView view, Part part) {
     float[] commonVector = part.model().featureMap().centroid();
     double squaredDistance = Distance.computeSquaredDistance(scan.getQuery(), commonVector);

@@ -79,6 +79,12 @@ public final class SegmentCatalog {
     return segment != null ? segment : register(parseFile(fileId, storage.map(fileId)));
   }
 
+  /** Prepares a verified segment of a searchable store. */
+  void prepareForScans(Segment segment) {
+    storage.expectScans(segment.getFileId());
+    segment.computeVectorChecksums();
+  }
+
   /** Undoes {@link #openSegment} without deleting the file, which other manifests may name. */
   void abandonSegment(Segment segment) {
     decrementCount(segment);

@@ -17,6 +17,9 @@ public interface SegmentStorage {
    */
   MemorySegment map(long fileId);
 
+  /** Announces that a mapped file will be scanned, and not only read row by row. */
+  default void expectScans(long fileId) {}
+
   /** Unmaps and deletes a file. */
   void delete(long fileId);
 }

@@ -1,9 +1,5 @@
 package dev.coppice.index;
 
-import java.util.stream.Stream;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import dev.coppice.geometry.Distance;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,8 +7,12 @@ import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** Reads vectors and divides them into cells, for the benchmarks of this package. */
 final class BenchmarkData {
@@ -20,7 +20,9 @@ final class BenchmarkData {
 
   private static final int SAMPLE_COUNT = 4000;
 
-  /** The region of a cell: the points that are nearer to each inner center than to its outer one. */
+  /**
+   * The region of a cell: the points that are nearer to each inner center than to its outer one.
+   */
   record Cell(List<float[]> rows, List<float[]> innerCenters, List<float[]> outerCenters) {
     /** Returns a lower bound on the squared distance from {@code query} to the region. */
     double computeBound(float[] query) {

@@ -12,10 +12,12 @@ import dev.coppice.index.part.ScoreBound;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.Segment;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the proof directly: every row passes every filter at a radius of its own distance. */
 class LowerBoundTest {
@@ -51,6 +53,38 @@ class LowerBoundTest {
         checkPart(segment, part, distantQuery);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(floats = {1e3f, 1e6f, -1e8f})
+  void codesExcludeMostBlocksForDistantQuery(float component) {
+    var store = new PointStore(64, true, new SegmentCatalog(new InMemorySegmentStorage()));
+    Supplier<float[]> sampler = VectorFamily.BLOBS.createSampler(64, 1, SEED);
+    StoreFixtures.insertRows(store, sampler, 0, 8000);
+    StoreFixtures.runMaintenance(store, true);
+    var segment = (Segment) store.acquireSnapshot().getViews().getFirst().source();
+    Part part = segment.getPart(0);
+    PartModel model = part.model();
+    float[] query = sampler.get();
+    query[0] = component;
+    float[] vector = new float[query.length];
+    double squaredRadius = Double.POSITIVE_INFINITY;
+    for (int row = 0; row < model.rowCount(); row++) {
+      segment.copyVector(row, vector, 0);
+      squaredRadius = Math.min(squaredRadius, Distance.computeSquaredDistance(query, vector));
+    }
+    var partQuery = new PartQuery(query.length);
+    var blockVerifier = new BlockVerifier();
+    var scorer = new RowScorer(query.length, partQuery, blockVerifier);
+    blockVerifier.startPart(model);
+    partQuery.project(model, query);
+    scorer.startPart(model);
+    int[] blocks = IntStream.range(0, model.getBlockCount()).toArray();
+    short[] scores = new short[blocks.length * BLOCK_SIZE];
+
+    assertThat(
+            scorer.scoreBlocks(model, part.codes(), squaredRadius, blocks, blocks.length, scores))
+        .isBetween(1, blocks.length / 3);
   }
 
   private static void checkPart(Segment segment, Part part, float[] query) {

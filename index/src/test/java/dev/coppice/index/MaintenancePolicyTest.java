@@ -86,17 +86,36 @@ class MaintenancePolicyTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void flushHasCodesOnlyIfSearchesAreExpected(boolean expectsSearches) {
-    var store = new PointStore(DIMENSION, true, catalog);
-    if (expectsSearches) {
-      store.expectSearches();
-    }
+  void flushHasCodesOnlyIfStoreIsSearchable(boolean isSearchable) {
+    var store = new PointStore(DIMENSION, isSearchable, catalog);
     insertRows(store, sampler, 0, StoreOptions.DEFAULT.flushRowCount());
     runMaintenance(store, false);
 
     assertThat(store.getBufferedRowCount()).isZero();
-    assertThat(store.acquireSnapshot().getViews().getFirst().source().getPartCount() > 0)
-        .isEqualTo(expectsSearches);
+    assertThat(store.getUnindexedRowCount() == 0).isEqualTo(isSearchable);
+  }
+
+  @Test
+  void flushesContinueBesideLargeMerge() {
+    var store = new PointStore(DIMENSION, true, catalog, new StoreOptions(64, 8192));
+    store.setDefersLargeRewrites(true);
+    for (int first = 0; first < 1024; first += 256) {
+      insertRows(store, sampler, first, 256);
+      runMaintenance(store, true);
+    }
+    store.setDefersLargeRewrites(false);
+    MaintenanceTask merge = store.startMaintenance(true);
+
+    for (int first = 1024; first < 2048; first += 64) {
+      insertRows(store, sampler, first, 64);
+      runMaintenance(store, true);
+      assertThat(store.getUnindexedRowCount()).isZero();
+    }
+    merge.run();
+    store.finishMaintenance(merge);
+
+    assertThat(merge.getRowCount()).isEqualTo(1024);
+    assertThat(store.getRowCount()).isEqualTo(2048);
   }
 
   @Test

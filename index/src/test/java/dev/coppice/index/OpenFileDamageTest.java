@@ -2,7 +2,6 @@ package dev.coppice.index;
 
 import static dev.coppice.index.StoreFixtures.assertMatchesLinearScan;
 import static dev.coppice.index.StoreFixtures.insertRows;
-import static dev.coppice.index.StoreFixtures.runMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.index.segment.Segment;
@@ -29,7 +28,9 @@ class OpenFileDamageTest {
     var options = new StoreOptions(ROW_COUNT, ROW_COUNT);
     var writer = new PointStore(dimension, true, new SegmentCatalog(storage), options);
     List<Row> rows = insertRows(writer, family.createSampler(dimension, 1, 1), 0, ROW_COUNT);
-    runMaintenance(writer, hasCodes);
+    MaintenanceTask flush = hasCodes ? writer.startMaintenance(true) : writer.startFlush();
+    flush.run();
+    writer.finishMaintenance(flush);
     byte[] intact = storage.map(1).toArray(ValueLayout.JAVA_BYTE);
     byte[] contents = intact.clone();
     StoreManifest manifest = writer.acquireSnapshot().createManifest();
@@ -42,7 +43,7 @@ class OpenFileDamageTest {
 
     int detectedCount = 0;
     for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
-      // Every second attempt spares the vectors, which are most of the file.
+      // Every second attempt skips the vectors, which are most of the file.
       int minOffset = attempt % 2 * ROW_COUNT * dimension * Float.BYTES;
       int offset = random.nextInt(minOffset, contents.length - SECTOR_BYTES);
       Arrays.fill(contents, offset, offset + SECTOR_BYTES, (byte) (attempt % 3 * 0x7F));

@@ -155,7 +155,9 @@ class PointStoreModelTest {
       return;
     }
     assertThat(task.getRowCount()).isBetween(1, options.maxSegmentRowCount());
-    assertThat(isFlush ? store.startFlush() : store.startMaintenance(true)).isNull();
+    if (isFlush) {
+      assertThat(store.startFlush()).isNull();
+    }
     pendingSteps.add(
         () -> {
           isDiskFull = store.getRowCount() > 0 && random.nextInt(8) == 0;

@@ -1,18 +1,18 @@
 package dev.coppice.index;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.List;
 import static dev.coppice.index.BenchmarkData.DIMENSION;
 import static java.util.stream.Collectors.joining;
 
 import dev.coppice.index.part.PartModel;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -20,7 +20,8 @@ import java.util.TreeMap;
  * Times segment builds and searches on one thread, in CPU time. The arguments are two float32 .npy
  * files: base and queries. The base is divided into cells by 2-means. As in a cluster, a query
  * searches its nearest cell and then, with that radius, the cells that no bisector excludes. System
- * properties: dimension, maxCellSize, k, batches (comma-separated sizes), seconds (of all timed runs).
+ * properties: dimension, maxCellSize, k, batches (comma-separated sizes), seconds (of all timed
+ * runs).
  */
 final class ScanBenchmark {
   private static final int K = Integer.getInteger("k", 20);
@@ -99,7 +100,9 @@ final class ScanBenchmark {
         }
       }
     }
-    System.out.printf("%d cells, %d parts, rows by code bytes %s%n", stores.length, partCount, rowCountByCodeBytes);
+    System.out.printf(
+        "%d cells, %d parts, rows by code bytes %s%n",
+        stores.length, partCount, rowCountByCodeBytes);
   }
 
   /** Interleaves the batch sizes, so that a change in the machine's load affects all of them. */

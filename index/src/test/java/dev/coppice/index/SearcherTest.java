@@ -61,7 +61,7 @@ class SearcherTest {
 
   @Tag("large")
   @ParameterizedTest
-  @CsvSource({"BLOBS, 1", "BLOBS, 30", "SHEETS, 8"})
+  @CsvSource({"BLOBS, 1", "BLOBS, 30", "BLOBS, 100", "SHEETS, 8"})
   void scansLittleMoreThanTheClusterOfTheQuery(VectorFamily family, int clusterCount) {
     var store = new PointStore(64, true, catalog);
     Supplier<float[]> sampler = family.createSampler(64, clusterCount, SEED);
@@ -110,6 +110,21 @@ class SearcherTest {
     search(store.acquireSnapshot(), query, collector);
 
     assertMatchesLinearScan(collector, rows, query, Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  void readsFewOfManyIdenticalVectors() {
+    var store = new PointStore(16, true, catalog);
+    Supplier<float[]> sampler = VectorFamily.BLOBS.createSampler(16, 1, SEED);
+    float[] duplicate = sampler.get();
+    List<Row> rows = insertRows(store, () -> duplicate, 0, 20_000);
+    rows.addAll(insertRows(store, sampler, rows.size(), 500));
+    runMaintenance(store, true);
+    rows.removeIf(row -> row.id() % 7 == 0 && store.remove(row.id(), row.version()));
+    var collector = new NeighborCollector(20);
+
+    assertThat(search(store.acquireSnapshot(), duplicate, collector)).isLessThan(1000);
+    assertMatchesLinearScan(collector, rows, duplicate, Double.POSITIVE_INFINITY);
   }
 
   @Test

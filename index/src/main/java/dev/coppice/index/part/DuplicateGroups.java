@@ -4,14 +4,12 @@ import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.IntToLongFunction;
 
 /**
  * The large groups of rows with identical vectors, and the other rows. Every row of a group ties
@@ -22,8 +20,7 @@ record DuplicateGroups(List<int[]> groups, int[] otherRows) {
   private static final int ROWS_PER_BUCKET = 8;
 
   /** Finds the groups among the first {@code rowCount} rows of {@code source}. */
-  static DuplicateGroups find(
-      VectorSource source, int rowCount, int dimension) {
+  static DuplicateGroups find(VectorSource source, int rowCount, int dimension) {
     int[] bucketSizes = new int[1 + rowCount / ROWS_PER_BUCKET];
     int[] buckets = hashRows(source, rowCount, dimension, bucketSizes);
     var otherRows = new IntArrayList(rowCount);

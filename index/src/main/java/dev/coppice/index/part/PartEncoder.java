@@ -1,14 +1,13 @@
 package dev.coppice.index.part;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.function.IntToLongFunction;
 import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.floats.FloatArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the model, codes and boxes of parts, one at a time, reusing its buffers. */

@@ -1,8 +1,8 @@
 package dev.coppice.index.part;
 
-import dev.coppice.geometry.Distance;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 
+import dev.coppice.geometry.Distance;
 import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.kernel.ScoreKernels;
@@ -91,8 +91,7 @@ public final class PartQuery {
 
   /** Returns whether the ranges of the features prove that no row is within the radius. */
   public boolean isPartExcluded(PartModel model, double squaredRadius) {
-    return sumSquaredGaps(model)
-        > radiusMap.getSquaredFeatureRadius(squaredRadius);
+    return sumSquaredGaps(model) > radiusMap.getSquaredFeatureRadius(squaredRadius);
   }
 
   /**
@@ -118,11 +117,7 @@ public final class PartQuery {
     boolean isIntact = ScoreKernels.scoreBoxes(boxes, boxEdges, boxBlockCount, scores);
     Arrays.fill(scores, model.getBlockCount(), boxBlockCount * BLOCK_SIZE, ScoreKernels.EXCLUDED);
     double scoreScale = 1 / (grid.step() * grid.step());
-    bound.set(
-        radiusMap,
-        scoreScale,
-        1 - scoreScale * sumSquaredGaps(model),
-        0);
+    bound.set(radiusMap, scoreScale, 1 - scoreScale * sumSquaredGaps(model), 0);
     return isIntact;
   }
 }

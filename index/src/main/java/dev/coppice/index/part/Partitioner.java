@@ -1,7 +1,7 @@
 package dev.coppice.index.part;
 
-import dev.coppice.index.kernel.ScoreKernels;
 import dev.coppice.index.kernel.FloatKernels;
+import dev.coppice.index.kernel.ScoreKernels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,8 +10,8 @@ import java.util.SplittableRandom;
 
 /**
  * Groups rows into parts recursively. A group is divided where balls or a 2-means hyperplane
- * separate its clusters, and while it is too large. Outliers are pooled and grouped again, because one distant row would
- * coarsen the codes of its whole part.
+ * separate its clusters, and while it is too large. Outliers are pooled and grouped again, because
+ * one distant row would coarsen the codes of its whole part.
  *
  * <p>The grouping affects only speed, so overflow and NaN need only leave it terminating.
  */
@@ -88,7 +88,8 @@ final class Partitioner {
       return false;
     }
     int sampleCount =
-        Math.min(Math.min(rows.length, BALL_SAMPLE_COUNT), Math.max(SAMPLE_COUNT, maxPartRowCount / 8));
+        Math.min(
+            Math.min(rows.length, BALL_SAMPLE_COUNT), Math.max(SAMPLE_COUNT, maxPartRowCount / 8));
     var balls =
         new SeparatedBalls(
             sampleVectors(rows, sampleCount),

@@ -84,8 +84,7 @@ public final class RowScorer {
     }
     expectedSlack += rounding;
     scoreOffset += rounding - scale * (norm * norm + stage.minSquaredNorm()) * (1 - 0x1p-30);
-    bounds[index].set(
-        query.getRadiusMap(), scale, scoreOffset, expectedSlack);
+    bounds[index].set(query.getRadiusMap(), scale, scoreOffset, expectedSlack);
   }
 
   /** Chooses the largest scale at which no score leaves the 16-bit range. */

@@ -13,11 +13,7 @@ public final class ScoreBound {
   private double expectedSlack;
 
   /** Declares that a score is at most {@code scoreScale * squaredFeatureDistance + scoreOffset}. */
-  void set(
-      RadiusMap newRadiusMap,
-      double scoreScale,
-      double scoreOffset,
-      double expectedSlack) {
+  void set(RadiusMap newRadiusMap, double scoreScale, double scoreOffset, double expectedSlack) {
     radiusMap.copyFrom(newRadiusMap);
     this.scoreScale = scoreScale;
     this.scoreOffset = scoreOffset;
@@ -26,11 +22,7 @@ public final class ScoreBound {
 
   /** Makes this bound equal to {@code other}. */
   public void copyFrom(ScoreBound other) {
-    set(
-        other.radiusMap,
-        other.scoreScale,
-        other.scoreOffset,
-        other.expectedSlack);
+    set(other.radiusMap, other.scoreScale, other.scoreOffset, other.expectedSlack);
   }
 
   /** Returns the threshold that selects every item within the radius. */
@@ -44,8 +36,7 @@ public final class ScoreBound {
   }
 
   private int computeThreshold(double squaredRadius, double slack) {
-    double squaredFeatureRadius =
-        radiusMap.getSquaredFeatureRadius(squaredRadius);
+    double squaredFeatureRadius = radiusMap.getSquaredFeatureRadius(squaredRadius);
     double threshold = Math.floor(scoreScale * squaredFeatureRadius + scoreOffset - slack);
     return Math.clamp((long) threshold, Short.MIN_VALUE, ScoreKernels.MAX_THRESHOLD);
   }

@@ -13,7 +13,12 @@ import java.lang.foreign.MemorySegment;
  * @param isSortedTie whether the vectors are identical and the unsigned ids ascend
  * @param codes by stage; each has one chunk per block
  */
-public record Part(PartModel model, int firstRow, boolean isSortedTie, CheckedChunks boxes, CheckedChunks[] codes) {
+public record Part(
+    PartModel model,
+    int firstRow,
+    boolean isSortedTie,
+    CheckedChunks boxes,
+    CheckedChunks[] codes) {
   /** Creates a part from the intact {@code data}, which starts with its boxes and its codes. */
   static Part create(PartModel model, int firstRow, boolean isSortedTie, MemorySegment data) {
     long offset = model.getBoxBytes();

@@ -88,7 +88,12 @@ public final class Segment implements RowSource {
                 .formatted(index, model.featureMap().centroid().length, dimension));
       }
       offset = SegmentLayout.alignOffset(offset + buffer.position());
-      parts.add(Part.create(model, firstRow, layout.sortsIdenticalRows() && model.hasIdenticalRows(), file.asSlice(offset)));
+      parts.add(
+          Part.create(
+              model,
+              firstRow,
+              layout.sortsIdenticalRows() && model.hasIdenticalRows(),
+              file.asSlice(offset)));
       offset += model.getBoxBytes() + model.getCodeBytes();
       firstRow += model.rowCount();
     }
@@ -106,7 +111,8 @@ public final class Segment implements RowSource {
     }
     checkField("magic", file.get(INT, SegmentLayout.MAGIC_OFFSET), SegmentLayout.MAGIC);
     int formatVersion = file.get(INT, SegmentLayout.VERSION_OFFSET);
-    if (formatVersion < SegmentLayout.MIN_FORMAT_VERSION || formatVersion > SegmentLayout.FORMAT_VERSION) {
+    if (formatVersion < SegmentLayout.MIN_FORMAT_VERSION
+        || formatVersion > SegmentLayout.FORMAT_VERSION) {
       checkField("formatVersion", formatVersion, SegmentLayout.FORMAT_VERSION);
     }
     checkField("size", file.byteSize(), file.get(LONG, SegmentLayout.FILE_SIZE_OFFSET));

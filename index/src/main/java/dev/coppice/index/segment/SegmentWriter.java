@@ -78,7 +78,11 @@ public final class SegmentWriter {
 
   private List<EncodedPart> encodeParts() {
     List<EncodedPart> parts =
-        PartEncoder.encodeRows(this::copyVector, input -> getSource(input).getId(sourceRows[input]), order.length, layout.dimension());
+        PartEncoder.encodeRows(
+            this::copyVector,
+            input -> getSource(input).getId(sourceRows[input]),
+            order.length,
+            layout.dimension());
     int firstRow = 0;
     for (EncodedPart part : parts) {
       System.arraycopy(part.rows(), 0, order, firstRow, part.rows().length);

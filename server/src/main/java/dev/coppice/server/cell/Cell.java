@@ -184,8 +184,8 @@ public final class Cell implements StateMachine {
   }
 
   /**
-   * Returns whether this replica is ready for the seal of its handoff. A recipient's replica builds
-   * codes from now on, and is ready once it has them for at least {@code minChunkCount} chunks.
+   * Returns whether this replica is ready for the seal of its handoff. A recipient's replica is
+   * ready once it has codes for at least {@code minChunkCount} chunks.
    */
   public boolean prepareForSeal(int minChunkCount) {
     IncomingHandoff incoming = getIncoming();
@@ -193,7 +193,6 @@ public final class Cell implements StateMachine {
       MovingPoints movingPoints = getMovingPoints();
       return movingPoints != null && movingPoints.isPrepared();
     }
-    getHandoffPoints().expectSearches();
     return incoming.chunkCount() >= minChunkCount
         && getHandoffPoints().getUnindexedRowCount()
             < (long) MAX_UNINDEXED_FLUSH_COUNT * context.tuning().store().flushRowCount();

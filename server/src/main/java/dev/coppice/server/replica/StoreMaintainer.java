@@ -44,6 +44,7 @@ final class StoreMaintainer {
 
   private final Set<Replica> checkpointsDue = new HashSet<>();
   private int runningCount;
+  private int largeRewriteCount;
   private long pausedUntilNanos;
   private boolean isPollScheduled;
 
@@ -132,12 +133,17 @@ final class StoreMaintainer {
       if (replica.isClosed()) {
         continue;
       }
-      boolean isDeferring = replica.getMachine().defersLargeRewrites();
+      // One thread stays free for flushes, since unflushed rows slow every scan of their cell.
+      boolean isDeferring =
+          replica.getMachine().defersLargeRewrites()
+              || largeRewriteCount >= Math.max(1, parallelism - 1);
       for (PointStore store : replica.getMachine().getStores()) {
         store.setDefersLargeRewrites(isDeferring);
+        boolean wasLargeRewriteRunning = store.isLargeRewriteRunning();
         MaintenanceTask task = store.startMaintenance(isIdle);
         if (task != null) {
-          runTask(replica, store, task, writeNanos);
+          boolean isLarge = !wasLargeRewriteRunning && store.isLargeRewriteRunning();
+          runTask(replica, store, task, isLarge, writeNanos);
         }
       }
       memory.update(replica);
@@ -148,8 +154,10 @@ final class StoreMaintainer {
     schedulePoll();
   }
 
-  private void runTask(Replica replica, PointStore store, MaintenanceTask task, long writeNanos) {
+  private void runTask(
+      Replica replica, PointStore store, MaintenanceTask task, boolean isLarge, long writeNanos) {
     runningCount++;
+    largeRewriteCount += isLarge ? 1 : 0;
     context
         .workers()
         .submit(
@@ -157,6 +165,7 @@ final class StoreMaintainer {
             () -> tryRun(task),
             failure -> {
               runningCount--;
+              largeRewriteCount -= isLarge ? 1 : 0;
               lastWriteNanos.putIfAbsent(replica, writeNanos);
               finishTask(replica, store, task, failure);
               startTasks();

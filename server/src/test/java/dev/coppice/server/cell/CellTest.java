@@ -185,7 +185,6 @@ final class CellTest {
     var attempt = new HandoffAttempt(DONOR, 7, 1);
     fixture.apply(recipient, new Stage(attempt));
     fixture.apply(recipient, new StageChunk(attempt, 0, createInsertions(0, 0, 99)));
-    runMaintenance(recipient.getHandoffPoints(), false);
     assertThat(recipient.prepareForSeal(1)).isFalse();
 
     runMaintenance(recipient.getHandoffPoints(), false);

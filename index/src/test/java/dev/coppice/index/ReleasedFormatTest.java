@@ -9,26 +9,34 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads a segment that release 0.1.0 wrote, with a rotated part and an unrotated one. */
-class FormatVersion2Test {
+/**
+ * Reads segments that releases 0.1.0 and 0.3.0 wrote, with a rotated part and an unrotated one.
+ * That of format version 3 also has a part of identical vectors, which is not ordered by id.
+ */
+class ReleasedFormatTest {
   private static final int DIMENSION = 20;
 
   private final Supplier<float[]> sheets = VectorFamily.SHEETS.createSampler(DIMENSION, 1, 1);
   private final Supplier<float[]> blobs = VectorFamily.BLOBS.createSampler(DIMENSION, 1, 2);
+  private final Supplier<float[]> duplicates =
+      VectorFamily.IDENTICAL.createSampler(DIMENSION, 1, 3);
   private final InMemorySegmentStorage storage = new InMemorySegmentStorage();
   private List<Row> rows;
   private PointStore store;
 
-  @BeforeEach
-  void openStore() throws IOException {
+  private void openStore(int formatVersion) throws IOException {
     var catalog = new SegmentCatalog(storage);
     var source = new PointStore(DIMENSION, true, catalog);
     rows = StoreFixtures.insertRows(source, sheets, 0, 600);
     rows.addAll(StoreFixtures.insertRows(source, blobs, 600, 200));
-    try (InputStream input = getClass().getResourceAsStream("version-2.segment")) {
+    if (formatVersion == 3) {
+      rows.addAll(StoreFixtures.insertRows(source, duplicates, 800, 150));
+    }
+    try (InputStream input =
+        getClass().getResourceAsStream("version-" + formatVersion + ".segment")) {
       long fileId = storage.write(MemorySegment.ofArray(input.readAllBytes()));
       int checksum = new Segment(fileId, storage.map(fileId)).getChecksum();
       var entry = new StoreManifest.SegmentEntry(fileId, checksum, new long[0]);
@@ -37,13 +45,17 @@ class FormatVersion2Test {
     }
   }
 
-  @Test
-  void answersLookupsAndSearches() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void answersLookupsAndSearches(int formatVersion) throws IOException {
+    openStore(formatVersion);
     assertServesRows();
   }
 
-  @Test
-  void compactsIntoCurrentFormat() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void compactsIntoCurrentFormat(int formatVersion) throws IOException {
+    openStore(formatVersion);
     rows.removeIf(row -> row.id() % 2 == 0 && store.remove(row.id(), row.version()));
     StoreFixtures.runMaintenance(store, true);
 
@@ -59,7 +71,7 @@ class FormatVersion2Test {
     var searcher = new Searcher();
     Snapshot snapshot = store.acquireSnapshot();
     for (int index = 0; index < 40; index++) {
-      float[][] queries = {(index % 2 == 0 ? sheets : blobs).get()};
+      float[][] queries = {List.of(sheets, blobs, duplicates).get(index % 3).get()};
       NeighborCollector[] collectors = {new NeighborCollector(1 + index)};
       searcher.search(snapshot, queries, collectors, 1);
       assertMatchesLinearScan(collectors[0], rows, queries[0], Double.POSITIVE_INFINITY);
