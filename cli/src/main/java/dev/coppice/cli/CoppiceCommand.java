@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       QueryCommand.class,
       StatusCommand.class,
       DrainCommand.class,
+      RecoverCommand.class,
       CredentialsCommand.class,
       WorkloadCommand.class,
       BenchCommand.class,

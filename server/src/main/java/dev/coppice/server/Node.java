@@ -1,7 +1,6 @@
 package dev.coppice.server;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -55,8 +54,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-
-  private static final long EVICTION_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
   private final NodeConfig config;
   private final Workers workers;
@@ -210,7 +207,7 @@ public final class Node {
 
     context = newContext;
 
-    var newServices = new NodeServices(newContext, store, self, config);
+    var newServices = new NodeServices(newContext, store, self, config, onEvicted);
     List<ReplicaCheckpoint> checkpoints = store.takeRecoveredReplicas();
     Runnable serve =
         () -> {
@@ -219,14 +216,6 @@ public final class Node {
         };
     announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
     announcer.start(() -> newServices.replicas.recover(checkpoints, serve));
-    rpc.getScheduler().scheduleRepeating(EVICTION_CHECK_INTERVAL_NANOS, () -> checkEviction(map));
-  }
-
-  private void checkEviction(ClusterMap map) {
-    NodeRecord known = map.getNode(self.nodeId());
-    if (known != null && known.isEvicted()) {
-      onEvicted.run();
-    }
   }
 
   private void handleRequest(Request request) {

@@ -54,6 +54,7 @@ import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.LoadMeter;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.query.ScanService;
+import dev.coppice.server.recovery.RecoveryService;
 import dev.coppice.server.replica.GroupFactory;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.RecoveryMonitor;
@@ -82,8 +83,14 @@ final class NodeServices implements GroupFactory {
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
   private final MapServer mapServer;
+  private final RecoveryService recovery;
 
-  NodeServices(NodeContext context, NodeStore store, NodeRecord self, NodeConfig config) {
+  NodeServices(
+      NodeContext context,
+      NodeStore store,
+      NodeRecord self,
+      NodeConfig config,
+      Runnable onEvicted) {
     this.context = context;
     plannerOptions = config.plannerOptions();
     replicas = new ReplicaSet(context, store, this);
@@ -97,6 +104,7 @@ final class NodeServices implements GroupFactory {
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
+    recovery = new RecoveryService(context, store, self, replicas, this::dispatch, onEvicted);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(loadMeter::getLoad);
     context.caller().setRelayWrapper(LeaderRequest.class, RelayRequest::new);
@@ -106,6 +114,7 @@ final class NodeServices implements GroupFactory {
         .setChangeListener(
             facts -> {
               store.saveMapChange(facts);
+              recovery.checkEviction();
               for (Fact fact : facts) {
                 if (fact instanceof Placement placement) {
                   replicas.onPlacementChanged(placement);
@@ -116,6 +125,7 @@ final class NodeServices implements GroupFactory {
 
   /** Starts the periodic work, and the replicas that the founding of the cluster gave this node. */
   void start() {
+    recovery.tick();
     for (Placement placement : context.map().getActivePlacements()) {
       if (placement.groupId() <= Ids.FIRST_LABEL) {
         replicas.bootstrap(placement);
@@ -150,6 +160,9 @@ final class NodeServices implements GroupFactory {
   }
 
   void dispatch(Request request) {
+    if (recovery.intercept(request)) {
+      return;
+    }
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
       case ScanRequest scan -> scanService.scan(scan, request);
@@ -208,6 +221,7 @@ final class NodeServices implements GroupFactory {
   }
 
   private void tick() {
+    recovery.tick();
     replicas.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();

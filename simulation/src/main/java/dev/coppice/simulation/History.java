@@ -18,6 +18,11 @@ final class History {
     events.add(event);
   }
 
+  /** Forgets all requests. The next one must write every id. */
+  void clear() {
+    events.clear();
+  }
+
   /** Requires that {@code write} never takes effect, whatever its client was told. */
   void markRefused(WriteRequest write) {
     events.set(

@@ -114,7 +114,7 @@ public final class CellWriter {
     }
     var watermarks = new ArrayList<Watermark>();
     maxRemovedVersions.forEach((shard, version) -> watermarks.add(shard.createWatermark(version)));
-    var request = new CellWrite(label, watermarks, changes);
+    var request = new CellWrite(label, watermarks, changes, context.map().getRecovery().version());
     destination.callCount++;
     monitor.recordWriteSent(label);
     context

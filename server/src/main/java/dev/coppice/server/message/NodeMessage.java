@@ -108,8 +108,13 @@ public sealed interface NodeMessage extends Message {
   /** Succeeds if the group has a leader with a majority. */
   record QuorumProbe(long groupId) implements LeaderRequest {}
 
-  /** Applies the changes whose leaves the cell owns. It is safe to repeat. */
-  record CellWrite(long groupId, List<Watermark> watermarks, PointChanges changes)
+  /**
+   * Applies the changes whose leaves the cell owns. It is safe to repeat.
+   *
+   * @param recoveryVersion that of the sender's {@link Fact.Recovery}
+   */
+  record CellWrite(
+      long groupId, List<Watermark> watermarks, PointChanges changes, long recoveryVersion)
       implements LeaderRequest {}
 
   /** The changes of all leaves except {@code unownedLeafIds} are durable and visible. */

@@ -8,7 +8,6 @@ import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftMessage;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What a recovery does to the local replicas of lost groups. */
 public final class GroupReplacer {
@@ -18,14 +17,6 @@ public final class GroupReplacer {
     this.replicas = replicas;
   }
 
-  /** Returns the local replica, whether or not it can serve. */
-  public @Nullable Replica findReplica(long groupId) {
-    return replicas.getAll().stream()
-        .filter(replica -> replica.getGroupId() == groupId)
-        .findAny()
-        .orElse(null);
-  }
-
   /** Returns the index of the last entry that the replica's state machine reflects. */
   public static long getAppliedIndex(Replica replica) {
     return replica.getRaft().getAppliedIndex();
@@ -33,7 +24,7 @@ public final class GroupReplacer {
 
   /** Stops the local replica for good, and keeps its data. The next flush logs that. */
   public void haltReplica(long groupId) {
-    Replica replica = findReplica(groupId);
+    Replica replica = replicas.find(groupId);
     if (replica != null) {
       replica.updateRaft(
           raft -> raft.step(raft.getMemberId(), new RaftMessage.HaltNotice(raft.getTerm())));
@@ -54,7 +45,7 @@ public final class GroupReplacer {
   public void replaceReplica(Placement placement, byte[] firstCommand) {
     long groupId = placement.groupId();
     long memberId = Ids.createMemberId(replicas.context.nodeId(), placement.version());
-    Replica existing = findReplica(groupId);
+    Replica existing = replicas.find(groupId);
     if (existing != null) {
       if (existing.getRaft().getMemberId() >= memberId) {
         return;

@@ -46,7 +46,7 @@ final class LogBackpressureTest {
 
   @Test
   void fullBufferStopsEntriesButNotProbes() {
-    var write = new CellWrite(1, List.of(), PointChanges.createMutable());
+    var write = new CellWrite(1, List.of(), PointChanges.createMutable(), 0);
     assertThat(backpressure.shouldRefuse(write, false)).isFalse();
     assertThat(backpressure.shouldRefuse(write, true)).isTrue();
     assertThat(backpressure.shouldRefuse(new QuorumProbe(1), true)).isFalse();

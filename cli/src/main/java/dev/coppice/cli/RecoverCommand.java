@@ -1,0 +1,146 @@
+package dev.coppice.cli;
+
+import static dev.coppice.cli.format.Counts.formatCount;
+import static java.util.Objects.requireNonNull;
+
+import dev.coppice.cli.format.Json;
+import dev.coppice.cli.format.Table;
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.RecoveryOptions;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "recover",
+    description = {
+      "Make groups without a majority available again, while the others serve.",
+      "Prints the plan, which --yes carries out. If it is interrupted, run it again."
+    },
+    footer = {"  coppice recover --seeds db1:7400", "  coppice recover --seeds db1:7400 --yes"})
+final class RecoverCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec spec;
+
+  @Option(
+      names = "--yes",
+      description = "Carry out the plan. The absent nodes must be stopped, not only cut off.")
+  private boolean isConfirmed;
+
+  @Option(
+      names = "--trust-disks",
+      description = "Release waiting groups. No present node's disk may be a restored copy.")
+  private boolean trustsDisks;
+
+  @Option(
+      names = "--accept-data-loss",
+      description = "Go on although a cell and an ID shard are both lost.")
+  private boolean acceptsDataLoss;
+
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(names = "--json", description = "Print the final report as JSON.")
+  private boolean isJson;
+
+  private boolean isPlanPrinted;
+  private int printedStepCount;
+
+  @Override
+  public Integer call() {
+    RecoveryReport report;
+    try (CoppiceClient client = connection.connect()) {
+      report =
+          client.recover(
+              new RecoveryOptions(!isConfirmed, trustsDisks, acceptsDataLoss),
+              isJson ? _ -> {} : this::printProgress);
+    }
+    PrintWriter out = requireNonNull(spec).commandLine().getOut();
+    if (isJson) {
+      out.println(Json.MAPPER.writeValueAsString(report));
+    }
+    if (report.state() == State.FAILED) {
+      throw new CoppiceException(ErrorCode.UNAVAILABLE, report.error());
+    }
+    if (!isJson) {
+      out.println(createSummary(report));
+    }
+    return ExitCode.OK;
+  }
+
+  private String createSummary(RecoveryReport report) {
+    if (report.groups().isEmpty()) {
+      return "Every group is available.";
+    }
+    return isConfirmed
+        ? "Recovered %s.".formatted(formatCount(report.groups().size(), "group"))
+        : "Nothing was changed. To carry out this plan, add --yes%s%s."
+            .formatted(
+                hasAction(report, Action.TRUST_DISKS) ? " --trust-disks" : "",
+                report.isDataAtRisk() ? " --accept-data-loss" : "");
+  }
+
+  private void printProgress(RecoveryReport report) {
+    PrintWriter out = requireNonNull(spec).commandLine().getOut();
+    if (!isPlanPrinted && !report.groups().isEmpty()) {
+      isPlanPrinted = true;
+      printPlan(report, out);
+    }
+    report.steps().stream().skip(printedStepCount).forEach(step -> out.println(step + "."));
+    printedStepCount = report.steps().size();
+  }
+
+  private static void printPlan(RecoveryReport report, PrintWriter out) {
+    var table = new Table("GROUP", "STATE", "PLAN");
+    for (UnavailableGroup group : report.groups()) {
+      table.addRow(Ids.formatGroup(group.groupId()), group.reason(), describeAction(group));
+    }
+    out.print(table);
+    if (hasAction(report, Action.REBUILD) && !report.absentNodes().isEmpty()) {
+      out.printf(
+          "A rebuild evicts the absent nodes: %s.%nThey must be stopped, not only cut off. One that"
+              + " returns sets its data aside and rejoins empty.%n",
+          String.join(", ", report.absentNodes()));
+    }
+    if (hasAction(report, Action.TRUST_DISKS)) {
+      out.println(
+          "Releasing a group can lose writes if a present voter's disk was restored from a copy.");
+    }
+    if (report.isDataAtRisk()) {
+      out.println(
+          """
+          DATA AT RISK: the points that belong both to a lost cell and to a lost ID shard come from
+          the remaining replicas of these groups. Writes and deletes that those had not applied are
+          undone; where neither group has a replica, the points are lost. No other point is at risk.\
+          """);
+    }
+    out.flush();
+  }
+
+  private static String describeAction(UnavailableGroup group) {
+    if (group.action() == Action.TRUST_DISKS) {
+      return "release it";
+    }
+    if (Ids.isCell(group.groupId())) {
+      return "rebuild it from the ID shards";
+    }
+    return Ids.isShard(group.groupId())
+        ? "rebuild it from the cells"
+        : "rebuild it from the nodes' maps";
+  }
+
+  private static boolean hasAction(RecoveryReport report, Action action) {
+    return report.groups().stream().anyMatch(group -> group.action() == action);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.coppice.server.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.server.message.DepartureHistory;
+import dev.coppice.server.message.HandoffAttempt;
+import dev.coppice.server.message.LeafTransfer;
+import dev.coppice.server.message.NodeMessage.HandoffActivate;
+import dev.coppice.server.message.NodeMessage.HandoffChunk;
+import dev.coppice.server.message.NodeMessage.HandoffReply;
+import dev.coppice.server.message.NodeMessage.HandoffStage;
+import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.NodeMessage.LeaderRequest;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.PointChanges.Insertion;
+import dev.coppice.server.message.RecoveryCall.OpenRows;
+import dev.coppice.server.message.RecoveryResult.RowPage;
+import dev.coppice.server.message.Watermark;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Fills new cells with the rows of the orphaned leaves, in an ordinary handoff whose donor is the
+ * coordinator.
+ *
+ * <p>No write that touches an orphan can complete before the activation. A snapshot of an ID shard
+ * therefore has every acknowledged row of those leaves, and each later change to them is an intent
+ * that the shard applies after the activation.
+ */
+final class CellRebuild {
+  private static final int MAX_SOURCE_COUNT = 64;
+
+  /** A new cell. Its chunks are sent one at a time. */
+  private static final class Recipient {
+    CompletableFuture<?> lastCall = Futures.createCompleted();
+    int chunkCount;
+  }
+
+  private final RecoveryCaller caller;
+  private final Survey survey;
+  private final OrphanAssignment assignment;
+  private final RoutingTree tree;
+  private final HandoffAttempt attempt;
+  private final Map<Long, Recipient> recipientsByLabel = new TreeMap<>();
+  private final List<Watermark> watermarks = new ArrayList<>();
+  private final List<Row> openMoves = new ArrayList<>();
+  private long rowCount;
+
+  CellRebuild(RecoveryCaller caller, Survey survey, OrphanAssignment assignment) {
+    this.caller = caller;
+    this.survey = survey;
+    this.assignment = assignment;
+    tree = RoutingTree.create(caller.context.getSettings().dimension(), assignment.pathNodes());
+    attempt = new HandoffAttempt(RecoveryFence.DONOR_LABEL, caller.recoveryVersion, 0);
+    assignment
+        .leafIdsByLabel()
+        .keySet()
+        .forEach(key -> recipientsByLabel.put(key, new Recipient()));
+  }
+
+  /** Yields the number of rows that were copied. The cells must exist. */
+  CompletableFuture<Long> run() {
+    Set<Long> labels = recipientsByLabel.keySet();
+    return caller
+        .forEach(labels, label -> send(new HandoffStage(label, attempt), HandoffStatus.ACCEPTED))
+        .thenCompose(_ -> copyRows())
+        // Such a point is not in the new cell, so it must be in the other one before queries run.
+        .thenCompose(_ -> caller.forEach(openMoves, row -> CellUpdater.insertRow(caller, row)))
+        .thenCompose(_ -> caller.forEach(labels, this::activate))
+        .thenApply(_ -> rowCount);
+  }
+
+  /** The rows of a lost ID shard come from the survivors of that shard and of the lost cells. */
+  private CompletableFuture<Void> copyRows() {
+    long[] lostIds = survey.getGroupIds(Action.REBUILD);
+    int[] allIndexes = IntStream.range(0, caller.context.getSettings().shardCount()).toArray();
+    int[] lostIndexes =
+        Arrays.stream(lostIds).filter(Ids::isShard).mapToInt(Ids::getShardIndex).sorted().toArray();
+    var sourceIds = new ArrayList<Long>();
+    Arrays.stream(allIndexes).forEach(index -> sourceIds.add(Ids.getShardGroupId(index)));
+    if (lostIndexes.length > 0) {
+      Arrays.stream(lostIds).filter(Ids::isCell).forEach(sourceIds::add);
+    }
+    return Futures.forEach(
+        caller.scheduler,
+        sourceIds,
+        MAX_SOURCE_COUNT,
+        groupId -> {
+          boolean isLost = LongArrayList.wrap(lostIds).contains((long) groupId);
+          String address = isLost ? survey.findSurvivor(groupId).orElse(null) : null;
+          if (isLost && address == null) {
+            return Futures.createCompleted();
+          }
+          var open =
+              new OpenRows(isLost ? lostIndexes : allIndexes, assignment.pathNodes(), isLost);
+          return caller.readRows(groupId, address, open, this::stagePage);
+        });
+  }
+
+  private CompletableFuture<?> stagePage(RowPage page) {
+    watermarks.addAll(page.watermarks());
+    openMoves.addAll(page.openMoves());
+    rowCount += page.rows().size();
+    var rowsByLabel = new TreeMap<Long, List<Insertion>>();
+    for (Insertion row : page.rows()) {
+      rowsByLabel
+          .computeIfAbsent(tree.findLeaf(row.vector()).owner(), _ -> new ArrayList<>())
+          .add(row);
+    }
+    return caller.forEach(
+        rowsByLabel.entrySet(), entry -> stageRows(entry.getKey(), entry.getValue()));
+  }
+
+  private CompletableFuture<?> stageRows(long label, List<Insertion> rows) {
+    Recipient recipient = requireNonNull(recipientsByLabel.get(label));
+    var chunk =
+        new HandoffChunk(label, attempt, recipient.chunkCount++, new PointChanges(rows, List.of()));
+    recipient.lastCall = recipient.lastCall.thenCompose(_ -> send(chunk, HandoffStatus.ACCEPTED));
+    return recipient.lastCall;
+  }
+
+  private CompletableFuture<?> activate(long label) {
+    List<TreeNode> pathNodes =
+        tree.getPathNodes(requireNonNull(assignment.leafIdsByLabel().get(label)));
+    return send(
+        new HandoffActivate(
+            label,
+            attempt,
+            requireNonNull(recipientsByLabel.get(label)).chunkCount,
+            new LeafTransfer(pathNodes, watermarks, List.of()),
+            new DepartureHistory(List.of(), new long[0], 0),
+            /* isReadOnly= */ false),
+        HandoffStatus.ACTIVATED);
+  }
+
+  private CompletableFuture<?> send(LeaderRequest request, HandoffStatus expectedStatus) {
+    return caller
+        .callLeader(request.groupId(), () -> request, caller.createDeadline())
+        .thenAccept(
+            outcome -> {
+              if (!outcome.reply().equals(new HandoffReply(expectedStatus))) {
+                throw RecoveryCaller.createFailure(
+                    Ids.formatGroup(request.groupId()), outcome.reply());
+              }
+            });
+  }
+}

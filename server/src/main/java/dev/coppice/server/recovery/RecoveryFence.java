@@ -1,0 +1,141 @@
+package dev.coppice.server.recovery;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Recovery;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.ExportRequest;
+import dev.coppice.protocol.message.ClientMessage.GetRequest;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.message.HandoffAttempt;
+import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.NodeMessage.HandoffActivate;
+import dev.coppice.server.message.NodeMessage.HandoffReply;
+import dev.coppice.server.message.NodeMessage.HandoffStage;
+import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.NodeMessage.NodeReport;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.NodeMessage.OverlapTransferRequest;
+import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.NodeMessage.SubtreeTransferRequest;
+import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses the requests that would undo a recovery. It decides from the node's map, which every node
+ * that is not evicted has made durable before the recovery reads or creates any state.
+ */
+final class RecoveryFence {
+  /** The donor in the handoffs that fill rebuilt cells. Their labels follow it. */
+  static final long DONOR_LABEL = 1_000_000_000;
+
+  /** Twice the longest request timeout, after which no attempt of an earlier write is retried. */
+  static final long READ_ONLY_NANOS = MILLISECONDS.toNanos(2L * Limits.MAX_TIMEOUT_MILLIS);
+
+  private final NodeContext context;
+  private final ClusterMap map;
+  private long observedVersion;
+  private long observedSinceNanos;
+
+  RecoveryFence(NodeContext context) {
+    this.context = context;
+    map = context.map();
+  }
+
+  /** Returns the reply that refuses {@code message}, or null if it may proceed. */
+  @Nullable Message findRefusal(Message message) {
+    Recovery recovery = map.getRecovery();
+    if (recovery.version() == 0) {
+      return null;
+    }
+    return switch (message) {
+      case RecoveryRequest request
+          when request.recoveryVersion() != 0 && isSuperseded(request.recoveryVersion()) ->
+          new ErrorReply(ErrorCode.INVALID_ARGUMENT, "another recovery has started");
+      case CellWrite write when write.recoveryVersion() < recovery.version() ->
+          new ErrorReply(ErrorCode.INVALID_ARGUMENT, "the write precedes a step of a recovery");
+      case HandoffStage stage -> checkDonor(stage.attempt());
+      case HandoffActivate activate -> checkDonor(activate.attempt());
+      case OperationOrder(Reconfigure _) -> null;
+      case OperationOrder _, SubtreeTransferRequest _, OverlapTransferRequest _
+          when recovery.isRunning() ->
+          new OkReply();
+      case NodeReport report when isEvicted(report.node().nodeId()) ->
+          new ErrorReply(ErrorCode.UNAVAILABLE, "a recovery has evicted the node");
+      case GetRequest get ->
+          checkReadable(Ids.findShardIndex(get.id(), map.getSettings().shardCount()));
+      case ExportRequest export -> checkReadable(export.shardIndex());
+      case WriteRequest write -> checkWritable(write);
+      default -> null;
+    };
+  }
+
+  boolean isEvicted(long nodeId) {
+    NodeRecord node = map.getNode(nodeId);
+    return node != null && node.isEvicted();
+  }
+
+  /** Ends the read-only period. Every node would write the same fact, so any may be the first. */
+  void tick() {
+    Recovery recovery = map.getRecovery();
+    if (recovery.version() != observedVersion) {
+      observedVersion = recovery.version();
+      observedSinceNanos = context.nanoTime();
+    } else if (!recovery.isRunning()
+        && recovery.readOnlyGroupIds().length > 0
+        && context.nanoTime() - observedSinceNanos > READ_ONLY_NANOS) {
+      map.learn(List.of(new Recovery(recovery.version() + 1, new long[0], new long[0])));
+    }
+  }
+
+  private boolean isSuperseded(long recoveryVersion) {
+    return RecoveryVersions.isSuperseded(recoveryVersion, map.getRecovery().version());
+  }
+
+  /** The leaves of a lost donor's sealed handoff may belong to a rebuilt cell by now. */
+  private @Nullable Message checkDonor(HandoffAttempt attempt) {
+    Placement donor = map.getPlacement(attempt.donorLabel());
+    boolean isFenced =
+        attempt.donorLabel() == DONOR_LABEL
+            ? isSuperseded(attempt.handoffId())
+            : donor != null && donor.isRetired();
+    return isFenced ? new HandoffReply(HandoffStatus.REFUSED) : null;
+  }
+
+  private @Nullable ErrorReply checkReadable(int shardIndex) {
+    return map.getRecovery().isRebuilding(Ids.getShardGroupId(shardIndex))
+        ? new ErrorReply(
+            ErrorCode.UNAVAILABLE,
+            "ID shard %d is unavailable until 'coppice recover' has rebuilt it"
+                .formatted(shardIndex))
+        : null;
+  }
+
+  private @Nullable Message checkWritable(WriteRequest write) {
+    ErrorReply error = checkReadable(write.shardIndex());
+    if (error != null) {
+      return new WriteReply(write.ids(), new long[0], error.message());
+    }
+    if (LongArrayList.wrap(map.getRecovery().readOnlyGroupIds())
+        .contains(Ids.getShardGroupId(write.shardIndex()))) {
+      String reason =
+          "ID shard %d was rebuilt, and refuses writes for %d s, until earlier retries have expired"
+              .formatted(write.shardIndex(), NANOSECONDS.toSeconds(READ_ONLY_NANOS));
+      return new WriteReply(write.ids(), new long[0], reason);
+    }
+    return null;
+  }
+}

@@ -1,0 +1,194 @@
+package dev.coppice.server.recovery;
+
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Recovery;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellCommand;
+import dev.coppice.server.handoff.CellLeader;
+import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.idshard.ShardRecovery;
+import dev.coppice.server.message.NodeMessage.RecoveryReply;
+import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.RecoveryCall.InspectCell;
+import dev.coppice.server.message.RecoveryCall.InspectNode;
+import dev.coppice.server.message.RecoveryCall.OpenRows;
+import dev.coppice.server.message.RecoveryCall.ReadRows;
+import dev.coppice.server.message.RecoveryCall.Refill;
+import dev.coppice.server.message.RecoveryCall.ReplaceGroup;
+import dev.coppice.server.message.RecoveryCall.TrustDisks;
+import dev.coppice.server.message.RecoveryCall.UpdateNode;
+import dev.coppice.server.message.RecoveryResult.Applied;
+import dev.coppice.server.message.RecoveryResult.CellInspection;
+import dev.coppice.server.message.RecoveryResult.NodeInspection;
+import dev.coppice.server.message.RecoveryResult.ReplicaState;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.replica.GroupReplacer;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Carries out the calls of a coordinator on one node. */
+final class RecoveryParticipant {
+  /** A refill is refused while this many flushes' worth of rows wait for a segment. */
+  private static final int MAX_BUFFERED_FLUSH_COUNT = 32;
+
+  private static final byte[] EMPTY_WRITE =
+      new CellCommand.Write(List.of(), new PointChanges(List.of(), List.of())).encode();
+
+  private final NodeContext context;
+  private final NodeStore store;
+  private final NodeRecord self;
+  private final ReplicaSet replicas;
+  private final GroupReplacer replacer;
+  private final RowServer rowServer;
+
+  RecoveryParticipant(NodeContext context, NodeStore store, NodeRecord self, ReplicaSet replicas) {
+    this.context = context;
+    this.store = store;
+    this.self = self;
+    this.replicas = replicas;
+    replacer = new GroupReplacer(replicas);
+    rowServer = new RowServer(context);
+  }
+
+  void handle(RecoveryRequest message, Request request) {
+    long groupId = message.groupId();
+    switch (message.call()) {
+      case InspectNode inspect -> request.reply(new RecoveryReply(inspectNode(inspect)));
+      case TrustDisks trust -> {
+        streamReplicas(trust.groupIds()).forEach(Replica::trustDisk);
+        replyWhenDurable(request);
+      }
+      case UpdateNode update -> {
+        updateNode(update);
+        replyWhenDurable(request);
+      }
+      case ReplaceGroup replace -> {
+        replacer.replaceReplica(replace.placement(), replace.firstCommand());
+        replyWhenDurable(request);
+      }
+      case InspectCell inspect ->
+          runAsLeader(groupId, request, replica -> inspectCell(replica, inspect, request));
+      case OpenRows open when open.isHalted() ->
+          streamReplicas(new long[] {groupId})
+              .findAny()
+              .ifPresentOrElse(
+                  replica -> rowServer.open(replica.getMachine(), open, request),
+                  () -> request.replyError(ErrorCode.NOT_FOUND, "the replica has been removed"));
+      case OpenRows open ->
+          runAsLeader(
+              groupId,
+              request,
+              replica ->
+                  replica.read(request, () -> rowServer.open(replica.getMachine(), open, request)));
+      case ReadRows read -> rowServer.readPage(read.cursorId(), request);
+      case Refill refill ->
+          runAsLeader(groupId, request, replica -> proposeRefill(replica, refill, request));
+    }
+  }
+
+  /** A lost cell's halted replicas are kept until its successor serves. */
+  void tick() {
+    rowServer.expireCursors();
+    Recovery recovery = context.map().getRecovery();
+    if (recovery.version() == 0 || recovery.isRunning()) {
+      return;
+    }
+    for (Replica replica : replicas.getAll()) {
+      Placement placement = context.map().getPlacement(replica.getGroupId());
+      if (replica.isHalted() && placement != null && placement.isRetired()) {
+        replacer.removeReplica(replica);
+      }
+    }
+  }
+
+  private Stream<Replica> streamReplicas(long[] groupIds) {
+    return Arrays.stream(groupIds).mapToObj(replicas::find).filter(Objects::nonNull);
+  }
+
+  private NodeInspection inspectNode(InspectNode inspect) {
+    List<ReplicaState> states =
+        streamReplicas(inspect.groupIds())
+            .map(
+                replica ->
+                    new ReplicaState(
+                        replica.getGroupId(),
+                        GroupReplacer.getAppliedIndex(replica),
+                        replica.isHalted()))
+            .toList();
+    return new NodeInspection(self, context.map().createDelta(inspect.mapVersion()), states);
+  }
+
+  private void updateNode(UpdateNode update) {
+    Arrays.stream(update.haltedGroupIds()).forEach(replacer::haltReplica);
+    context.map().learn(update.facts());
+    for (Fact fact : update.facts()) {
+      if (fact instanceof Placement placement) {
+        replicas.bootstrap(placement);
+      }
+    }
+  }
+
+  /** Replicas append to the WAL in their deferred flush, which this deferred task follows. */
+  private void replyWhenDurable(Request request) {
+    Message reply = new RecoveryReply(new Applied(context.nodeId()));
+    context.scheduler().defer(() -> store.whenAllDurable(() -> request.reply(reply)));
+  }
+
+  private void runAsLeader(long groupId, Request request, Consumer<Replica> action) {
+    Replica replica = replicas.getServing(groupId);
+    if (replica != null && replica.getLeaderRole() != null) {
+      action.accept(replica);
+    } else {
+      // Redirects the caller, and starts an election if one is due.
+      replicas.handleLeaderRequest(groupId, request);
+    }
+  }
+
+  /** The empty write decides every proposal that preceded the fence. */
+  private void inspectCell(Replica replica, InspectCell inspect, Request request) {
+    replica.propose(
+        EMPTY_WRITE,
+        reply -> {
+          if (reply instanceof ErrorReply
+              || !(replica.getLeaderRole() instanceof CellLeader leader)) {
+            request.reply(replicas.createRedirect(replica.getGroupId()));
+            return;
+          }
+          var cell = (Cell) replica.getMachine();
+          Cell.IncomingHandoff incoming = cell.getIncoming();
+          // The fence keeps an earlier run from activating the rows that it has staged.
+          boolean isAbandoned =
+              incoming != null && incoming.attempt().donorLabel() == RecoveryFence.DONOR_LABEL;
+          request.reply(
+              new RecoveryReply(
+                  new CellInspection(
+                      leader.isBusy() && !isAbandoned,
+                      cell.getRegions().leafIds(),
+                      context.map().createDelta(inspect.mapVersion()))));
+        });
+  }
+
+  private void proposeRefill(Replica replica, Refill refill, Request request) {
+    if (!context.map().getRecovery().isRebuilding(replica.getGroupId())) {
+      request.replyError(ErrorCode.INVALID_ARGUMENT, "the rebuild of the ID shard has ended");
+    } else if (((IdShard) replica.getMachine()).getRows().getBufferedRowCount()
+        > MAX_BUFFERED_FLUSH_COUNT * context.tuning().store().flushRowCount()) {
+      request.replyError(ErrorCode.OVERLOADED, "the ID shard has too many rows to flush");
+    } else {
+      replica.propose(ShardRecovery.encodeCommand(refill), request::reply);
+    }
+  }
+}

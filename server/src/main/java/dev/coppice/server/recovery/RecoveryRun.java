@@ -1,0 +1,111 @@
+package dev.coppice.server.recovery;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.server.message.RecoveryCall.TrustDisks;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of {@code coppice recover}: plans, checks the operator's consent, and reports. */
+final class RecoveryRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryRun.class);
+
+  private final RecoveryCaller caller;
+  private final RecoverRequest request;
+  private final List<String> steps = new ArrayList<>();
+  private RecoveryReport.State state = RecoveryReport.State.PLANNING;
+  private @Nullable Survey plan;
+  private String error = "";
+
+  RecoveryRun(NodeContext context, RecoverRequest request) {
+    caller = new RecoveryCaller(context);
+    this.request = request;
+  }
+
+  void start() {
+    var _ = Survey.take(caller).thenCompose(this::execute).whenComplete((_, cause) -> end(cause));
+  }
+
+  RecoveryReport getReport() {
+    if (plan == null) {
+      return new RecoveryReport(state, List.of(), List.of(), false, List.of(), error);
+    }
+    List<String> absentAddresses =
+        plan.getAbsentNodes().stream()
+            .filter(node -> node.state() != NodeState.REPLACED)
+            .map(NodeRecord::address)
+            .sorted()
+            .toList();
+    return new RecoveryReport(
+        state, absentAddresses, plan.getGroups(), plan.isDataAtRisk(), List.copyOf(steps), error);
+  }
+
+  private CompletableFuture<Void> execute(Survey survey) {
+    plan = survey;
+    state = RecoveryReport.State.RUNNING;
+    if (request.isDryRun()) {
+      return Futures.createCompleted();
+    }
+    long[] waitingIds = survey.getGroupIds(Action.TRUST_DISKS);
+    if (waitingIds.length > 0 && !request.trustsDisks()) {
+      throw RecoveryCaller.createFailure(
+          "%s waits for its absent voters; start them, or pass --trust-disks. Nothing was changed"
+              .formatted(Ids.formatGroup(waitingIds[0])));
+    }
+    if (survey.isDataAtRisk() && !request.acceptsDataLoss()) {
+      throw RecoveryCaller.createFailure(
+          "a cell and an ID shard are both lost; start the absent nodes, or pass"
+              + " --accept-data-loss. Nothing was changed");
+    }
+    return releaseGroups(survey, waitingIds)
+        .thenCompose(
+            _ ->
+                survey.getGroupIds(Action.REBUILD).length == 0
+                    ? Futures.createCompleted()
+                    : new Rebuild(caller, survey, this::recordStep).run());
+  }
+
+  private CompletableFuture<Void> releaseGroups(Survey survey, long[] groupIds) {
+    if (groupIds.length == 0) {
+      return Futures.createCompleted();
+    }
+    return caller
+        .applyOnNodes(survey.getPresentNodes(), new TrustDisks(groupIds))
+        .thenCompose(_ -> caller.forEach(LongArrayList.wrap(groupIds), caller::waitForQuorum))
+        .thenRun(() -> recordStep("Waiting groups released: " + groupIds.length));
+  }
+
+  private void recordStep(String step) {
+    LOGGER.info("Recovery: {}", step);
+    steps.add(step);
+  }
+
+  private void end(@Nullable Throwable failure) {
+    if (failure == null) {
+      state = RecoveryReport.State.SUCCEEDED;
+      return;
+    }
+    Throwable cause = CoppiceException.unwrapFailure(failure);
+    state = RecoveryReport.State.FAILED;
+    error = String.valueOf(cause.getMessage());
+    LOGGER.warn("The recovery has failed: {}", error);
+    if (!(cause instanceof CoppiceException)) {
+      // A future would hide the violated invariant.
+      caller.scheduler.defer(
+          () -> {
+            throw new IllegalStateException("the recovery has failed unexpectedly", cause);
+          });
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.coppice.server.recovery;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.LinkedHashMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's part in recoveries: it coordinates them on request, and obeys any coordinator. */
+public final class RecoveryService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);
+  private static final int MAX_RUN_COUNT = 16;
+
+  private final NodeContext context;
+  private final RecoveryFence fence;
+  private final EvictionCheck evictionCheck;
+  private final RecoveryParticipant participant;
+  private final Runnable onEvicted;
+
+  /** The runs that this node has coordinated, oldest first. */
+  private final LinkedHashMap<Long, RecoveryRun> runsById = new LinkedHashMap<>();
+
+  private boolean isEvicted;
+
+  /**
+   * @param dispatcher receives the requests that {@link #intercept} has held
+   * @param onEvicted must stop the node, set its data aside and start a new node
+   */
+  public RecoveryService(
+      NodeContext context,
+      NodeStore store,
+      NodeRecord self,
+      ReplicaSet replicas,
+      Consumer<Request> dispatcher,
+      Runnable onEvicted) {
+    this.context = context;
+    this.onEvicted = onEvicted;
+    fence = new RecoveryFence(context);
+    evictionCheck = new EvictionCheck(context, dispatcher);
+    participant = new RecoveryParticipant(context, store, self, replicas);
+  }
+
+  /** Returns true if {@code request} belongs to a recovery, or must not be dispatched now. */
+  public boolean intercept(Request request) {
+    if (isEvicted || evictionCheck.tryHold(request)) {
+      return true;
+    }
+    Message refusal = fence.findRefusal(request.getMessage());
+    if (refusal != null) {
+      request.reply(refusal);
+      return true;
+    }
+    switch (request.getMessage()) {
+      case RecoveryRequest recovery -> participant.handle(recovery, request);
+      case RecoverRequest recover -> {
+        startRun(recover);
+        sendReport(recover.runId(), request);
+      }
+      case RecoverPoll poll -> sendReport(poll.runId(), request);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Call it at the start, and after each change of the map. */
+  public void checkEviction() {
+    if (!isEvicted && fence.isEvicted(context.nodeId())) {
+      isEvicted = true;
+      LOGGER.error("'coppice recover' evicted this node in its absence. It rejoins as a new node.");
+      onEvicted.run();
+    }
+  }
+
+  /** Call it at the start, and about twice a second. */
+  public void tick() {
+    checkEviction();
+    evictionCheck.tick();
+    fence.tick();
+    participant.tick();
+  }
+
+  private void startRun(RecoverRequest request) {
+    if (!runsById.containsKey(request.runId())) {
+      if (runsById.size() == MAX_RUN_COUNT) {
+        runsById.pollFirstEntry();
+      }
+      var run = new RecoveryRun(context, request);
+      runsById.put(request.runId(), run);
+      run.start();
+    }
+  }
+
+  private void sendReport(long runId, Request request) {
+    RecoveryRun run = runsById.get(runId);
+    if (run == null) {
+      request.replyError(ErrorCode.NOT_FOUND, "the coordinating node has restarted");
+    } else {
+      request.reply(new RecoverReply(run.getReport()));
+    }
+  }
+}

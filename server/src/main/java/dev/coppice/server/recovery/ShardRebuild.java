@@ -1,0 +1,121 @@
+package dev.coppice.server.recovery;
+
+import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.PointChanges.Insertion;
+import dev.coppice.server.message.PointChanges.Removal;
+import dev.coppice.server.message.RecoveryCall.OpenRows;
+import dev.coppice.server.message.RecoveryCall.Refill;
+import dev.coppice.server.message.RecoveryResult.RefillConflicts;
+import dev.coppice.server.message.RecoveryResult.RowPage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Fills new ID shards with their rows from all cells. Those rows cannot change meanwhile: the cells
+ * refuse the writes of the lost shards' leaders, and no handoff is open.
+ *
+ * <p>An interrupted move has left two versions of its id. The higher one stays.
+ */
+final class ShardRebuild {
+  private static final int MAX_SOURCE_COUNT = 16;
+
+  private final RecoveryCaller caller;
+  private final int[] shardIndexes;
+
+  /** The highest version per shard that a row or a watermark of any cell has. */
+  private final long[] maxVersions;
+
+  /** The versions of each id that has several. */
+  private final Map<Long, NavigableMap<Long, Row>> conflictsById = new TreeMap<>();
+
+  private long rowCount;
+
+  ShardRebuild(RecoveryCaller caller, long[] groupIds) {
+    this.caller = caller;
+    shardIndexes = Arrays.stream(groupIds).mapToInt(Ids::getShardIndex).sorted().toArray();
+    maxVersions = new long[caller.context.getSettings().shardCount()];
+  }
+
+  /** Yields the number of rows that were copied. The new shards must exist. */
+  CompletableFuture<Long> run(Collection<Long> labels) {
+    var open = new OpenRows(shardIndexes, List.of(), false);
+    var noChanges = new PointChanges(List.of(), List.of());
+    return Futures.forEach(
+            caller.scheduler,
+            labels,
+            MAX_SOURCE_COUNT,
+            label -> caller.readRows(label, null, open, this::copyPage))
+        .thenCompose(_ -> caller.forEach(conflictsById.values(), this::resolveConflict))
+        .thenCompose(
+            _ -> caller.forEach(IntArrayList.wrap(shardIndexes), index -> refill(index, noChanges)))
+        .thenApply(_ -> rowCount);
+  }
+
+  private CompletableFuture<?> copyPage(RowPage page) {
+    page.watermarks().forEach(mark -> recordVersion(mark.shardIndex(), mark.version()));
+    rowCount += page.rows().size();
+    var rowsByShard = new TreeMap<Integer, List<Insertion>>();
+    for (Insertion row : page.rows()) {
+      int shardIndex = findShardIndex(row.id());
+      recordVersion(shardIndex, row.version());
+      rowsByShard.computeIfAbsent(shardIndex, _ -> new ArrayList<>()).add(row);
+    }
+    return caller.forEach(
+        rowsByShard.entrySet(),
+        entry ->
+            refill(entry.getKey(), new PointChanges(entry.getValue(), List.of()))
+                .thenAccept(storedRows -> recordConflicts(storedRows, entry.getValue())));
+  }
+
+  private void recordVersion(int shardIndex, long version) {
+    maxVersions[shardIndex] = Math.max(maxVersions[shardIndex], version);
+  }
+
+  private void recordConflicts(List<Row> storedRows, List<Insertion> sentRows) {
+    for (Row row : storedRows) {
+      conflictsById.computeIfAbsent(row.id(), _ -> new TreeMap<>()).put(row.version(), row);
+    }
+    for (Insertion row : sentRows) {
+      NavigableMap<Long, Row> versions = conflictsById.get(row.id());
+      if (versions != null) {
+        versions.put(row.version(), new Row(row.id(), row.version(), row.vector()));
+      }
+    }
+  }
+
+  private CompletableFuture<?> resolveConflict(NavigableMap<Long, Row> versions) {
+    Row newest = versions.lastEntry().getValue();
+    Collection<Row> olderRows = versions.headMap(newest.version(), false).values();
+    var changes =
+        new PointChanges(
+            List.of(new Insertion(newest.id(), newest.version(), 0, newest.vector())),
+            olderRows.stream().map(row -> new Removal(row.id(), row.version(), 0, null)).toList());
+    return refill(findShardIndex(newest.id()), changes)
+        .thenCompose(
+            _ -> caller.forEach(olderRows, row -> CellUpdater.removeRow(caller, row, newest)));
+  }
+
+  private CompletableFuture<List<Row>> refill(int shardIndex, PointChanges changes) {
+    long groupId = Ids.getShardGroupId(shardIndex);
+    return caller
+        .callLeader(groupId, new Refill(changes, maxVersions[shardIndex]))
+        .thenApply(
+            outcome ->
+                RecoveryCaller.getResult(
+                        outcome.reply(), RefillConflicts.class, Ids.formatGroup(groupId))
+                    .storedRows());
+  }
+
+  private int findShardIndex(long id) {
+    return Ids.findShardIndex(id, maxVersions.length);
+  }
+}

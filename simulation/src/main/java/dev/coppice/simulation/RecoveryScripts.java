@@ -1,0 +1,356 @@
+package dev.coppice.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
+import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.RecoveryCall.UpdateNode;
+import dev.coppice.server.storage.InMemoryDisk;
+import dev.coppice.simulation.Operator.Order;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scripts that destroy a majority of a group during handoffs, and then run {@code coppice recover}
+ * until it succeeds, while nodes crash. The old voters return at any time.
+ */
+final class RecoveryScripts {
+  private static final DurationRange ORDER_INTERVAL = new DurationRange(30, 400);
+  private static final DurationRange BURST_INTERVAL = new DurationRange(100, 1000);
+  private static final DurationRange STEP_DELAY = new DurationRange(0.05, 30);
+  private static final DurationRange FAULT_DURATION = new DurationRange(20, 1500);
+  private static final DurationRange FAULT_DELAY = new DurationRange(0.5, 3000);
+  private static final List<Fault> FAULTS =
+      List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.MESSAGE_LOSS, Fault.HELD_MESSAGES);
+  private static final long RUN_TIMEOUT_NANOS = MINUTES.toNanos(5);
+  private static final long READ_ONLY_NANOS = SECONDS.toNanos(126);
+  private static final int MAX_RUN_COUNT = 8;
+
+  private final Simulation simulation;
+  private final EventQueue events;
+  private final RandomGenerator random;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final Coverage coverage;
+  private final Set<SimulatedMachine> victims = new LinkedHashSet<>();
+  private final Map<SimulatedMachine, InMemoryDisk> erasedDisks = new LinkedHashMap<>();
+  private long returnNanos;
+  private int remainingFaultCount;
+  private boolean isDataAtRisk;
+  private boolean isShardRebuilt;
+
+  private RecoveryScripts(Simulation simulation) {
+    this.simulation = simulation;
+    events = simulation.events;
+    random = events.getRandom();
+    cluster = simulation.cluster;
+    workload = simulation.workload;
+    coverage = simulation.environment.coverage();
+    remainingFaultCount = random.nextInt(4);
+    for (int count = 0; count < 3; count++) {
+      simulation.operator.sendOrder(Order.SPLIT);
+      events.runFor(events.draw(ORDER_INTERVAL));
+    }
+    simulation.convergence.waitUntilConverged();
+  }
+
+  static void loseCell(Simulation simulation) {
+    var script = new RecoveryScripts(simulation);
+    script.runUntilStep(script::stopMajority);
+    script.recoverAndCheck(/* mayLoseWrites= */ true);
+  }
+
+  static void loseShardOrDirectory(Simulation simulation) {
+    var script = new RecoveryScripts(simulation);
+    script.runUntilStep(_ -> script.stopMajority(script.chooseMetadataGroup()));
+    script.recoverAndCheck(/* mayLoseWrites= */ true);
+  }
+
+  /** Halts a group as diverged logs would. No node is lost. */
+  static void haltGroup(Simulation simulation) {
+    var script = new RecoveryScripts(simulation);
+    script.runUntilStep(
+        label ->
+            script.haltReplica(script.random.nextBoolean() ? label : script.chooseMetadataGroup()));
+    script.recoverAndCheck(/* mayLoseWrites= */ false);
+  }
+
+  /**
+   * Stops most nodes of an idle cluster. The remaining replicas are current, so nothing is lost.
+   */
+  static void loseMostNodes(Simulation simulation) {
+    var script = new RecoveryScripts(simulation);
+    simulation.workload.deleteHalf();
+    simulation.workload.requireSuccess("before the first fault");
+    simulation.events.runFor(SECONDS.toNanos(5));
+    simulation.convergence.waitUntilConverged();
+    script.stopMajority(script.chooseMetadataGroup(), /* mayStopAll= */ false);
+    script.startTraffic();
+    script.recoverAndCheck(/* mayLoseWrites= */ false);
+  }
+
+  private void startTraffic() {
+    workload.start(BURST_INTERVAL);
+    simulation.operator.start(
+        List.of(
+            Order.SPLIT,
+            Order.MERGE,
+            Order.MERGE,
+            Order.MOVE,
+            Order.REBUILD_SUBTREE,
+            Order.DROP_UNUSED_BALLS),
+        ORDER_INTERVAL);
+  }
+
+  /** Passes a cell to {@code fail}, usually right after it has taken a step of a handoff. */
+  private void runUntilStep(LongConsumer fail) {
+    startTraffic();
+    Step step = events.choose(List.of(Step.values()));
+    var label = new AtomicLong();
+    cluster.watchSteps(
+        (_, occurrence) -> {
+          if (occurrence.step() == step && Ids.isCell(occurrence.groupId()) && label.get() == 0) {
+            label.set(occurrence.groupId());
+            workload.sendBurst(8);
+            events.schedule(
+                random.nextBoolean() ? 0 : events.draw(STEP_DELAY), () -> fail.accept(label.get()));
+          }
+        });
+    boolean isReached = events.runUntil(() -> label.get() != 0, SECONDS.toNanos(3));
+    cluster.unwatchSteps();
+    if (!isReached) {
+      fail.accept(events.choose(cluster.getCellPlacements()).groupId());
+    }
+    events.runFor(events.draw(BURST_INTERVAL));
+  }
+
+  private long chooseMetadataGroup() {
+    int shardCount = simulation.environment.parameters().settings().shardCount();
+    return random.nextInt(4) == 0 ? Ids.DIRECTORY : Ids.getShardGroupId(random.nextInt(shardCount));
+  }
+
+  private void stopMajority(long groupId) {
+    stopMajority(groupId, /* mayStopAll= */ true);
+  }
+
+  /** Prefers victims whose loss spares either all cells or all ID shards. */
+  private void stopMajority(long groupId, boolean mayStopAll) {
+    Placement placement = cluster.getPlacements().get(groupId);
+    if (placement == null) {
+      return;
+    }
+    var voters = new ArrayList<>(cluster.getVoters(placement));
+    boolean stopsAll = mayStopAll && Ids.isCell(groupId) && random.nextInt(4) == 0;
+    List<SimulatedMachine> targets =
+        voters.subList(
+            0, stopsAll ? voters.size() : Math.min(voters.size(), voters.size() / 2 + 1));
+    int attemptCount = 0;
+    do {
+      Collections.shuffle(voters, random);
+    } while (mayStopAll && losesBothKinds(targets) && ++attemptCount < 20);
+    simulation.environment.trace("lost " + Ids.formatGroup(groupId));
+    targets.forEach(this::stopMachine);
+  }
+
+  private boolean losesBothKinds(List<SimulatedMachine> targets) {
+    long[] lostIds =
+        cluster.getPlacements().values().stream()
+            .filter(
+                placement ->
+                    2 * cluster.getVoters(placement).stream().filter(targets::contains).count()
+                        >= placement.voterNodeIds().length)
+            .mapToLong(Placement::groupId)
+            .toArray();
+    return Arrays.stream(lostIds).anyMatch(Ids::isCell)
+        && Arrays.stream(lostIds).anyMatch(Ids::isShard);
+  }
+
+  private void stopMachine(SimulatedMachine machine) {
+    victims.add(machine);
+    long durationNanos = MILLISECONDS.toNanos(random.nextInt(7_000, 20_000));
+    int kind = random.nextInt(3);
+    // An emptied node would wait for the only seed, or become it.
+    if (kind == 0 && cluster.getSeeds().indexOf(machine.getAddress()) != 0) {
+      durationNanos = events.draw(FAULT_DURATION);
+      machine.crash(durationNanos, /* isPowerLoss= */ false);
+      erasedDisks.put(machine, machine.getDisk());
+      machine.replaceDisk(new InMemoryDisk());
+    } else {
+      if (kind == 1) {
+        machine.getProcess().pause(durationNanos);
+      } else {
+        machine.crash(durationNanos, /* isPowerLoss= */ random.nextBoolean());
+      }
+      machine.replaceDisk(machine.getDisk());
+    }
+    simulation.environment.trace(
+        "victim address=%s kind=%d durationNanos=%d"
+            .formatted(machine.getAddress(), kind, durationNanos));
+    returnNanos = Math.max(returnNanos, events.getNowNanos() + durationNanos);
+  }
+
+  private void haltReplica(long groupId) {
+    SimulatedMachine machine = cluster.findLeader(groupId);
+    if (machine != null) {
+      simulation.environment.trace("halted " + Ids.formatGroup(groupId));
+      var call = new UpdateNode(new long[] {groupId}, List.of());
+      simulation.operator.call(machine.getAddress(), new RecoveryRequest(0, 0, call), _ -> {});
+    }
+  }
+
+  /** {@code mayLoseWrites} has an effect only if the recovery has asked to accept data loss. */
+  private void recoverAndCheck(boolean mayLoseWrites) {
+    recoverAllGroups();
+    for (long endNanos = Math.max(returnNanos, events.getNowNanos()) + SECONDS.toNanos(2);
+        events.getNowNanos() < endNanos;
+        events.runFor(MILLISECONDS.toNanos(150))) {
+      victims.forEach(workload::readAllFrom);
+    }
+    simulation.operator.stop();
+    simulation.faults.waitUntilEnded();
+    // A victim that returned in time has spared one group, and its eviction may have cost another.
+    recoverAllGroups();
+    restoreErasedDisks();
+    workload.stop();
+    workload.takeFailure();
+    if (isShardRebuilt) {
+      workload.readAll();
+      events.runFor(READ_ONLY_NANOS);
+      workload.takeFailure();
+    }
+    simulation.faults.addRule((_, _, _) -> 0, 1);
+    if (isDataAtRisk && mayLoseWrites) {
+      workload.getHistory().clear();
+      workload.upsertAll();
+      workload.requireSuccess("after a recovery with data loss");
+    }
+  }
+
+  /** Each erased node in turn gets its old disk back, once the cluster can spare the node. */
+  private void restoreErasedDisks() {
+    if (erasedDisks.isEmpty() || random.nextBoolean()) {
+      return;
+    }
+    simulation.convergence.waitUntilConverged();
+    SimulatedMachine machine = events.choose(List.copyOf(erasedDisks.keySet()));
+    simulation.environment.trace("old disk address=" + machine.getAddress());
+    coverage.increment("recovery_old_disks_returned");
+    machine.crash(0, /* isPowerLoss= */ false);
+    machine.replaceDisk(requireNonNull(erasedDisks.get(machine)));
+    for (int count = 0; count < 10; count++) {
+      workload.readAllFrom(machine);
+      events.runFor(events.draw(ORDER_INTERVAL));
+    }
+  }
+
+  private void recoverAllGroups() {
+    RecoveryReport report = null;
+    for (int count = 0; count < MAX_RUN_COUNT; count++) {
+      report = runRecovery();
+      simulation.environment.trace("report=" + report);
+      if (report != null && report.state() == State.SUCCEEDED) {
+        return;
+      }
+      coverage.increment("recovery_runs_repeated");
+      events.runFor(SECONDS.toNanos(1));
+    }
+    throw new AssertionError("the recovery does not succeed: " + report);
+  }
+
+  /** Returns the final report, or null if the coordinator was lost. */
+  private @Nullable RecoveryReport runRecovery() {
+    List<SimulatedMachine> candidates =
+        cluster.getReadyMachines().stream().filter(each -> !victims.contains(each)).toList();
+    if (candidates.isEmpty()) {
+      return null;
+    }
+    SimulatedMachine coordinator = events.choose(candidates);
+    long runId = random.nextLong();
+    simulation.environment.trace("recover address=" + coordinator.getAddress());
+    Message request = new RecoverRequest(runId, false, true, isDataAtRisk);
+    long deadlineNanos = events.getNowNanos() + RUN_TIMEOUT_NANOS;
+    watchRecovery(coordinator);
+    while (events.getNowNanos() < deadlineNanos) {
+      if (!(call(coordinator, request) instanceof RecoverReply(RecoveryReport report))) {
+        return null;
+      }
+      recordPlan(report);
+      if (report.state() == State.SUCCEEDED || report.state() == State.FAILED) {
+        return report;
+      }
+      request = new RecoverPoll(runId);
+      events.runFor(MILLISECONDS.toNanos(100));
+    }
+    throw new AssertionError("a recovery does not end");
+  }
+
+  private void recordPlan(RecoveryReport report) {
+    isDataAtRisk |= report.isDataAtRisk();
+    for (UnavailableGroup group : report.groups()) {
+      boolean isRebuilt = group.action() == Action.REBUILD;
+      isShardRebuilt |= isRebuilt && Ids.isShard(group.groupId());
+      if (report.state() == State.SUCCEEDED) {
+        String kind =
+            Ids.isCell(group.groupId())
+                ? "cells"
+                : Ids.isShard(group.groupId()) ? "shards" : "directories";
+        coverage.increment(isRebuilt ? "recovered_" + kind : "recovery_groups_released");
+      }
+    }
+    if (report.state() == State.SUCCEEDED && report.isDataAtRisk()) {
+      coverage.increment("recoveries_with_data_at_risk");
+    }
+  }
+
+  /** Injects a fault shortly after the coordinator has begun a rebuild. */
+  private void watchRecovery(SimulatedMachine coordinator) {
+    if (remainingFaultCount == 0 || !coordinator.isReady()) {
+      return;
+    }
+    if (!coordinator.getNode().getContext().map().getRecovery().isRunning()) {
+      events.schedule(MILLISECONDS.toNanos(5), () -> watchRecovery(coordinator));
+      return;
+    }
+    remainingFaultCount--;
+    events.schedule(
+        events.draw(FAULT_DELAY),
+        () -> {
+          SimulatedMachine target = random.nextBoolean() ? coordinator : cluster.chooseMachine();
+          if (!victims.contains(target)
+              && simulation.faults.inject(
+                  events.choose(FAULTS), target, events.draw(FAULT_DURATION))) {
+            coverage.increment("faults_during_recovery");
+          }
+        });
+  }
+
+  private Message call(SimulatedMachine machine, Message request) {
+    var reply = new CompletableFuture<Message>();
+    simulation.operator.call(machine.getAddress(), request, reply::complete);
+    events.runUntil(reply::isDone, RUN_TIMEOUT_NANOS);
+    return reply.join();
+  }
+}
