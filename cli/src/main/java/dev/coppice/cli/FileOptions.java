@@ -3,7 +3,6 @@ package dev.coppice.cli;
 import dev.coppice.cli.format.FileFormat;
 import dev.coppice.cli.format.ReadOptions;
 import java.nio.file.Path;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -18,7 +17,9 @@ final class FileOptions {
   @Option(
       names = "--dataset",
       paramLabel = "NAME",
-      description = "The HDF5 dataset (default: train for import, test for query).")
+      description =
+          "The vectors in an HDF5 or .npz file (default: train for import, test for query, or the"
+              + " only array).")
   private @Nullable String dataset;
 
   @Option(
@@ -30,23 +31,25 @@ final class FileOptions {
   @Option(
       names = "--id-column",
       paramLabel = "NAME",
-      description = "The CSV column or JSON Lines key with the ids (default: detected; id).")
+      description =
+          "The column, key or array with the ids; in a CSV file without names, its number from 1.")
   private @Nullable String idColumn;
 
   @Option(
       names = "--vector-column",
       paramLabel = "NAME",
-      description =
-          "The CSV column or JSON Lines key that holds each vector as a list (default: all other"
-              + " columns; vector).")
+      description = "The column or key that holds each vector as a list.")
   private @Nullable String vectorColumn;
 
-  ReadOptions toReadOptions(int dimension, @Nullable Path idsFile, String defaultDataset) {
+  ReadOptions toReadOptions(
+      int dimension, @Nullable Path idsFile, boolean ignoresIds, String defaultDataset) {
     return new ReadOptions(
         dimension,
         format,
         idsFile,
-        Objects.requireNonNullElse(dataset, defaultDataset),
+        ignoresIds,
+        dataset,
+        defaultDataset,
         hasHeader,
         idColumn,
         vectorColumn);

@@ -104,8 +104,10 @@ final class QueryCommand implements Callable<Integer> {
   private void searchFile(CoppiceClient client, Path file) throws IOException {
     int dimension = client.getSettings().dimension();
     Deque<CompletableFuture<SearchResult>> results = new ArrayDeque<>();
-    try (var reader = new PointReader(file, fileOptions.toReadOptions(dimension, null, "test"))) {
+    try (var reader =
+        new PointReader(file, fileOptions.toReadOptions(dimension, null, true, "test"))) {
       reader.forEachBatch(
+          0,
           batch -> {
             for (int offset = 0; offset < batch.vectors().length; offset += dimension) {
               if (results.size() == MAX_QUERIES_IN_FLIGHT) {

@@ -52,10 +52,15 @@ public final class NpyArray {
     try (FileChannel channel = FileChannel.open(path)) {
       MemorySegment file =
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-      return new NpyArray(NpyHeader.parse(file), file);
+      return parse(file);
     } catch (NpyFileException e) {
       throw new NpyFileException(path + ": " + e.getMessage());
     }
+  }
+
+  /** Reads the content of a .npy file that is already in memory. */
+  public static NpyArray parse(MemorySegment file) throws IOException {
+    return new NpyArray(NpyHeader.parse(file), file);
   }
 
   public NpyType getType() {

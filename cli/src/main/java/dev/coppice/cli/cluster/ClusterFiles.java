@@ -1,6 +1,5 @@
 package dev.coppice.cli.cluster;
 
-import dev.coppice.cli.format.AtomicFile;
 import dev.coppice.cli.format.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,8 +31,8 @@ final class ClusterFiles {
 
   static void writeFiles(Path directory, LocalClusterOptions options, List<LocalNode> nodes)
       throws IOException {
-    writeFile(directory.resolve(OPTIONS_FILE), options);
-    writeFile(
+    Json.writeFile(directory.resolve(OPTIONS_FILE), options);
+    Json.writeFile(
         directory.resolve(NODES_FILE),
         new NodeList(nodes.stream().map(ClusterFiles::createEntry).toList()));
   }
@@ -51,14 +50,6 @@ final class ClusterFiles {
       return Optional.of(Json.MAPPER.readValue(path, type));
     } catch (JacksonException e) {
       throw new IOException("%s is malformed: %s".formatted(path, e.getOriginalMessage()), e);
-    }
-  }
-
-  private static void writeFile(Path path, Object value) throws IOException {
-    try (var file = new AtomicFile(path)) {
-      String text = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value);
-      Files.writeString(file.getTemporaryPath(), text + "\n");
-      file.commit();
     }
   }
 }

@@ -8,25 +8,109 @@ import java.util.stream.IntStream;
 /**
  * The meaning of the columns of a CSV file.
  *
- * @param vectorColumn the column that holds each vector as a list, or {@link #NO_COLUMN} if every
+ * @param header the column names, or an empty list
+ * @param vectorColumn the column that holds each vector as a list, or {@link Columns#NONE} if every
  *     column but the id holds components
+ * @param isIdColumnInferred whether only the row length suggests that the first column holds ids
  */
-record CsvLayout(boolean hasHeader, int idColumn, int vectorColumn) {
-  static final int NO_COLUMN = -1;
-
+record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean isIdColumnInferred) {
   private static final Predicate<String> IS_NUMERIC =
       Pattern.compile("(?is)[-+\u2212]?([.,]?\\d.*|nan|inf(inity)?)|\\[.*").asMatchPredicate();
-  private static final Predicate<String> IS_ID_NAME =
-      Pattern.compile("(?i)|index|(.*[_ -])?ids?").asMatchPredicate();
+  private static final Predicate<String> IS_INTEGER = Pattern.compile("-?\\d+").asMatchPredicate();
+  private static final Predicate<String> IS_COLUMN_NUMBER =
+      Pattern.compile("\\d{1,9}").asMatchPredicate();
 
-  /** Infers the layout from the first row. If that is ambiguous, the error names an option. */
-  static CsvLayout detectLayout(List<String> fields, char delimiter, ReadOptions options) {
-    if (isHeader(fields, options)) {
-      return parseHeader(fields, delimiter, options);
+  /**
+   * Returns whether {@code firstRow} has names. If that is ambiguous, the error names an option.
+   */
+  static boolean isHeader(List<String> firstRow, List<String> secondRow, ReadOptions options) {
+    if (options.hasHeader() != null) {
+      return options.hasHeader();
     }
-    int valueCount = fields.stream().mapToInt(field -> splitField(field).length).sum();
-    boolean hasIds = valueCount == options.dimension() + 1 && fields.getFirst().matches("-?\\d+");
-    return new CsvLayout(false, hasIds ? 0 : NO_COLUMN, NO_COLUMN);
+    if (!hasNumber(firstRow)) {
+      return true;
+    }
+    // Data frames name their columns 0, 1, 2, ... by default.
+    List<String> numbers = firstRow.stream().filter(Columns.IS_ID_NAME.negate()).toList();
+    if (options.hasColumnNames() && !firstRow.stream().allMatch(IS_NUMERIC)) {
+      return true;
+    }
+    if (!couldBeColumnNumbers(numbers, secondRow)) {
+      return false;
+    }
+    if (numbers.size() == firstRow.size()) {
+      throw new IllegalArgumentException(
+          "the row %s could be a header or a point; pass --header or --no-header"
+              .formatted(Columns.quoteNames(firstRow)));
+    }
+    return true;
+  }
+
+  /**
+   * Returns the column names in the comment above the first row, where numpy.savetxt writes them,
+   * or an empty list.
+   */
+  static List<String> findCommentedHeader(
+      String comment, List<String> firstRow, ReadOptions options) {
+    if (Boolean.FALSE.equals(options.hasHeader()) || !hasNumber(firstRow) || firstRow.size() < 2) {
+      return List.of();
+    }
+    List<String> names = List.of(comment.split("\\s*[\t;|,]\\s*", 0));
+    if (names.size() == firstRow.size()
+        && (options.hasColumnNames() || names.stream().noneMatch(name -> name.contains(" ")))) {
+      return names;
+    }
+    // Words between spaces may just as well be a sentence.
+    List<String> words = names.size() == firstRow.size() ? names : List.of(comment.split(" +", 0));
+    if (words.size() != firstRow.size() || options.hasColumnNames()) {
+      return words.size() == firstRow.size() ? words : List.of();
+    }
+    int firstComponent = firstRow.size() > options.dimension() ? 1 : 0;
+    if (options.hasHeader() != null
+        || words.stream().skip(firstComponent).anyMatch(Columns.IS_ID_NAME)) {
+      throw new IllegalArgumentException(
+          "the comment %s could be a header; remove it or its '#', or pass --id-column NAME or --no-header"
+              .formatted(TextValues.quote(comment)));
+    }
+    return List.of();
+  }
+
+  static CsvLayout parseHeader(List<String> names, List<String> firstRow, ReadOptions options) {
+    if (options.vectorColumn() == null) {
+      return new CsvLayout(
+          names, Columns.findIdAmongComponents(names, options), Columns.NONE, false);
+    }
+    int vectorColumn = Columns.findNamed(names, "--vector-column", options.vectorColumn());
+    int idColumn =
+        Columns.findIdAmongFields(
+            names,
+            "id",
+            column ->
+                column != vectorColumn
+                    && column < firstRow.size()
+                    && TextValues.isId(firstRow.get(column)),
+            options);
+    return new CsvLayout(names, idColumn, vectorColumn, false);
+  }
+
+  /** Returns the layout of a file without names, where the options give column numbers. */
+  static CsvLayout inferFromRow(List<String> firstRow, ReadOptions options) {
+    if (options.hasColumnNames()) {
+      List<String> numbers =
+          IntStream.rangeClosed(1, firstRow.size()).mapToObj(Integer::toString).toList();
+      CsvLayout layout = parseHeader(numbers, firstRow, options);
+      return new CsvLayout(List.of(), layout.idColumn, layout.vectorColumn, false);
+    }
+    int valueCount = firstRow.stream().mapToInt(field -> splitField(field).length).sum();
+    if (valueCount != options.dimension() + 1 || firstRow.getFirst().startsWith("[")) {
+      return new CsvLayout(List.of(), Columns.NONE, Columns.NONE, false);
+    }
+    if (!IS_INTEGER.test(firstRow.getFirst())) {
+      throw new IllegalArgumentException(
+          "the row has %d values, but the cluster has dimension=%d; if one is the id, pass --id-column NUMBER"
+              .formatted(valueCount, options.dimension()));
+    }
+    return new CsvLayout(List.of(), 0, Columns.NONE, !firstRow.getLast().startsWith("["));
   }
 
   static boolean hasNumber(List<String> fields) {
@@ -35,7 +119,7 @@ record CsvLayout(boolean hasHeader, int idColumn, int vectorColumn) {
 
   /** Returns the vector components in {@code field}, which is not the id. */
   String[] splitComponents(int column, String field) {
-    if (vectorColumn == NO_COLUMN) {
+    if (vectorColumn == Columns.NONE) {
       return splitField(field);
     }
     return column == vectorColumn ? TextValues.splitList(field) : new String[0];
@@ -45,74 +129,19 @@ record CsvLayout(boolean hasHeader, int idColumn, int vectorColumn) {
     return field.startsWith("[") ? TextValues.splitList(field) : new String[] {field};
   }
 
-  private static boolean isHeader(List<String> fields, ReadOptions options) {
-    if (options.hasColumnNames()) {
-      return true;
+  /** Numeric names are increasing integers: evenly spaced, or above a row with other numbers. */
+  private static boolean couldBeColumnNumbers(List<String> fields, List<String> nextRow) {
+    if (fields.isEmpty() || !fields.stream().allMatch(IS_COLUMN_NUMBER)) {
+      return false;
     }
-    if (options.hasHeader() != null) {
-      return options.hasHeader();
-    }
-    if (!hasNumber(fields)) {
-      return true;
-    }
-    // Data frames name their columns 0, 1, 2, ... by default.
-    if (fields.size() > 1 && IS_ID_NAME.test(fields.getFirst())) {
-      return isCountFromZero(fields.subList(1, fields.size()));
-    }
-    if (fields.size() > 1 && fields.size() == options.dimension() && isCountFromZero(fields)) {
-      throw new IllegalArgumentException(
-          "the row 0, 1, ... could be a header or a vector; pass --header or --no-header");
-    }
-    return false;
-  }
-
-  private static boolean isCountFromZero(List<String> fields) {
-    return IntStream.range(0, fields.size())
-        .allMatch(index -> fields.get(index).equals(Integer.toString(index)));
-  }
-
-  private static CsvLayout parseHeader(List<String> names, char delimiter, ReadOptions options) {
-    // Among arbitrary other columns, a name such as owner_id need not identify the row.
-    Predicate<String> isIdName =
-        options.vectorColumn() == null ? IS_ID_NAME : "id"::equalsIgnoreCase;
-    int[] idColumns =
-        options.idColumn() == null
-            ? findColumns(names, isIdName)
-            : new int[] {findNamedColumn(names, "--id-column", options.idColumn())};
-    int vectorColumn =
-        options.vectorColumn() == null
-            ? NO_COLUMN
-            : findNamedColumn(names, "--vector-column", options.vectorColumn());
-    // A vector occupies either one column per component, or one column with a list.
-    int otherCount = names.size() - idColumns.length;
-    boolean hasVector =
-        vectorColumn != NO_COLUMN || otherCount == options.dimension() || otherCount == 1;
-    if (idColumns.length > 1 || !hasVector) {
-      throw new IllegalArgumentException(
-          ("the header %s has %d columns, of which %d look like ids, but the cluster has"
-                  + " dimension=%d; remove other rows and columns, or pass --id-column or"
-                  + " --vector-column")
-              .formatted(
-                  TextValues.quote(String.join(String.valueOf(delimiter), names)),
-                  names.size(),
-                  idColumns.length,
-                  options.dimension()));
-    }
-    return new CsvLayout(true, idColumns.length == 0 ? NO_COLUMN : idColumns[0], vectorColumn);
-  }
-
-  private static int findNamedColumn(List<String> names, String option, String name) {
-    int[] columns = findColumns(names, name::equalsIgnoreCase);
-    if (columns.length != 1) {
-      throw new IllegalArgumentException(
-          "the header has %d columns named %s=%s".formatted(columns.length, option, name));
-    }
-    return columns[0];
-  }
-
-  private static int[] findColumns(List<String> names, Predicate<String> matchesName) {
-    return IntStream.range(0, names.size())
-        .filter(column -> matchesName.test(names.get(column)))
-        .toArray();
+    int[] numbers = fields.stream().mapToInt(Integer::parseInt).toArray();
+    int[] steps =
+        IntStream.range(1, numbers.length)
+            .map(index -> numbers[index] - numbers[index - 1])
+            .distinct()
+            .toArray();
+    boolean isEvenlySpaced = steps.length == 1 && (numbers.length > 2 || steps[0] == 1);
+    return IntStream.of(steps).allMatch(step -> step > 0)
+        && (isEvenlySpaced || !nextRow.stream().allMatch(IS_INTEGER));
   }
 }

@@ -5,17 +5,17 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.apache.commons.io.FilenameUtils;
-import org.apache.commons.io.input.BoundedInputStream;
 
 /**
  * The bytes after the elements of an exported .npy file, which NumPy ignores. They tell an import
@@ -31,6 +31,7 @@ import org.apache.commons.io.input.BoundedInputStream;
 record ExportTrailer(int vectorChecksum, int idChecksum) {
   private static final byte[] MAGIC = "COPPICE-EXPORT".getBytes(US_ASCII);
   private static final int VERSION = 1;
+  private static final int MAX_BUFFER_BYTES = 1 << 24;
   private static final int BYTES = 3 * Integer.BYTES + MAGIC.length;
 
   /** Returns the ids file of an export: {@code backup.ids.npy} for {@code backup.npy}. */
@@ -38,28 +39,33 @@ record ExportTrailer(int vectorChecksum, int idChecksum) {
     return vectorPath.resolveSibling(FilenameUtils.getBaseName(vectorPath.toString()) + ".ids.npy");
   }
 
-  static void append(Path vectorPath, Path idPath) throws IOException {
+  /** Like {@link #getIdPath}, where either file may have been compressed since. */
+  static Path findIdPath(Path vectorPath) {
+    Path idPath = getIdPath(InputFiles.removeGzipExtension(vectorPath));
+    Path compressedPath = Path.of(idPath + ".gz");
+    return !Files.exists(idPath) && Files.exists(compressedPath) ? compressedPath : idPath;
+  }
+
+  static ExportTrailer append(Path vectorPath, Path idPath) throws IOException {
+    var trailer = new ExportTrailer(computeChecksum(vectorPath), computeChecksum(idPath));
     ByteBuffer buffer =
         ByteBuffer.allocate(BYTES)
             .order(LITTLE_ENDIAN)
-            .putInt(computeChecksum(vectorPath, Files.size(vectorPath)))
-            .putInt(computeChecksum(idPath, Files.size(idPath)))
+            .putInt(trailer.vectorChecksum)
+            .putInt(trailer.idChecksum)
             .putInt(VERSION)
             .put(MAGIC);
     Files.write(vectorPath, buffer.array(), APPEND);
+    return trailer;
   }
 
   /** Returns the trailer of a .npy file, after it has verified the vectors, if there is one. */
-  static Optional<ExportTrailer> read(Path vectorPath) throws IOException {
-    long offset = Files.size(vectorPath) - BYTES;
+  static Optional<ExportTrailer> read(MemorySegment file) {
+    long offset = file.byteSize() - BYTES;
     if (offset < 0) {
       return Optional.empty();
     }
-    byte[] bytes;
-    try (InputStream input = Files.newInputStream(vectorPath)) {
-      input.skipNBytes(offset);
-      bytes = input.readNBytes(BYTES);
-    }
+    byte[] bytes = file.asSlice(offset).toArray(ValueLayout.JAVA_BYTE);
     if (!Arrays.equals(bytes, BYTES - MAGIC.length, BYTES, MAGIC, 0, MAGIC.length)) {
       return Optional.empty();
     }
@@ -70,31 +76,41 @@ record ExportTrailer(int vectorChecksum, int idChecksum) {
       throw new IllegalArgumentException(
           "the export has version=%d; this release reads version=%d".formatted(version, VERSION));
     }
-    if (computeChecksum(vectorPath, offset) != trailer.vectorChecksum) {
+    if (computeChecksum(file.asSlice(0, offset)) != trailer.vectorChecksum) {
       throw new IllegalArgumentException("the export is corrupt: its checksum does not match");
     }
     return Optional.of(trailer);
   }
 
-  /** Throws unless {@code idPath} is the ids file that was exported with these vectors. */
-  void checkIds(Path idPath) throws IOException {
+  /** Maps {@code idPath}, and throws unless it was exported with these vectors. */
+  MemorySegment mapIds(Path idPath) throws IOException {
     if (!Files.exists(idPath)) {
       throw new IllegalArgumentException(
           "the file is an export, but its ids file %s is missing; pass --ids".formatted(idPath));
     }
-    if (computeChecksum(idPath, Files.size(idPath)) != idChecksum) {
+    MemorySegment file = InputFiles.mapContent(idPath);
+    if (computeChecksum(file) != idChecksum) {
       throw new IllegalArgumentException(
           "ids file %s is corrupt or belongs to another export".formatted(idPath));
     }
+    return file;
   }
 
-  private static int computeChecksum(Path path, long byteCount) throws IOException {
-    try (var input =
-        new CheckedInputStream(
-            BoundedInputStream.builder().setPath(path).setMaxCount(byteCount).get(),
-            new CRC32C())) {
-      input.transferTo(OutputStream.nullOutputStream());
-      return (int) input.getChecksum().getValue();
+  private static int computeChecksum(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path);
+        Arena arena = Arena.ofConfined()) {
+      return computeChecksum(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
     }
+  }
+
+  private static int computeChecksum(MemorySegment bytes) {
+    var checksum = new CRC32C();
+    for (long offset = 0; offset < bytes.byteSize(); offset += MAX_BUFFER_BYTES) {
+      checksum.update(
+          bytes
+              .asSlice(offset, Math.min(MAX_BUFFER_BYTES, bytes.byteSize() - offset))
+              .asByteBuffer());
+    }
+    return (int) checksum.getValue();
   }
 }

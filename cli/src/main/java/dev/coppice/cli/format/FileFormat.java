@@ -8,27 +8,42 @@ import org.apache.commons.io.FilenameUtils;
 /** The formats of vector files. */
 public enum FileFormat {
   NPY,
+  NPZ,
   FVECS,
+  BVECS,
   FBIN,
   HDF5,
+  PARQUET,
   CSV,
   JSONL;
 
   /** The values of {@code --format}. */
-  public static final String NAMES = "npy, fvecs, fbin, hdf5, csv or jsonl";
+  public static final String NAMES = "npy, npz, fvecs, bvecs, fbin, hdf5, parquet, csv or jsonl";
 
   boolean isText() {
     return this == CSV || this == JSONL;
   }
 
-  /** Returns the format that the extension of {@code path} denotes. */
+  boolean hasColumns() {
+    return isText() || this == PARQUET;
+  }
+
+  boolean hasNamedArrays() {
+    return this == NPZ || this == HDF5;
+  }
+
+  /** Returns the format that the extension of {@code path} denotes, without a final ".gz". */
   public static Optional<FileFormat> findByExtension(Path path) {
+    String name = InputFiles.removeGzipExtension(path).toString();
     return Optional.ofNullable(
-        switch (FilenameUtils.getExtension(path.toString()).toLowerCase(Locale.ROOT)) {
+        switch (FilenameUtils.getExtension(name).toLowerCase(Locale.ROOT)) {
           case "npy" -> NPY;
+          case "npz" -> NPZ;
           case "fvecs" -> FVECS;
+          case "bvecs" -> BVECS;
           case "fbin" -> FBIN;
           case "hdf5", "h5" -> HDF5;
+          case "parquet" -> PARQUET;
           case "csv", "tsv", "txt" -> CSV;
           case "jsonl", "ndjson" -> JSONL;
           default -> null;

@@ -1,12 +1,14 @@
 package dev.coppice.cli.format;
 
 import dev.coppice.bench.npy.NpyArray;
+import dev.coppice.bench.npy.NpyFileException;
 import dev.coppice.bench.npy.NpyType;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.LongUnaryOperator;
+import java.util.zip.ZipException;
 
 /** Reads a file with one id per vector: an integer .npy array, or text with one id per line. */
 final class IdFiles {
@@ -16,15 +18,14 @@ final class IdFiles {
   static LongUnaryOperator openIds(Path path, long expectedCount) throws IOException {
     try {
       return FileFormat.findByExtension(path).orElse(FileFormat.CSV) == FileFormat.NPY
-          ? openNpy(path, expectedCount)
+          ? openArray(NpyArray.parse(InputFiles.mapContent(path)), expectedCount)
           : readText(path, expectedCount);
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | NpyFileException | ZipException | EOFException e) {
       throw new IllegalArgumentException("ids file %s: %s".formatted(path, e.getMessage()), e);
     }
   }
 
-  private static LongUnaryOperator openNpy(Path path, long expectedCount) throws IOException {
-    NpyArray array = NpyArray.open(path);
+  static LongUnaryOperator openArray(NpyArray array, long expectedCount) {
     if (array.getType().isFloatingPoint() || array.getColumnCount() != 1) {
       throw new IllegalArgumentException(
           "the array has dtype=%s and %d columns; ids must be one column of integers"
@@ -44,21 +45,25 @@ final class IdFiles {
   }
 
   private static LongUnaryOperator readText(Path path, long expectedCount) throws IOException {
-    var ids = new LongArrayList();
-    long lineNumber = 0;
-    try (BufferedReader input = TextValues.openReader(path)) {
+    try (BufferedReader input = TextValues.openReader(path);
+        var ids = new SpoolFile()) {
+      long idCount = 0;
+      long lineNumber = 0;
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         lineNumber++;
-        boolean isHeader = ids.isEmpty() && line.strip().equalsIgnoreCase("id");
+        boolean isHeader = idCount == 0 && line.strip().equalsIgnoreCase("id");
         if (!line.isBlank() && !isHeader) {
-          ids.add(TextValues.parseId(line.strip()));
+          try {
+            ids.appendLong(TextValues.parseId(line.strip()));
+          } catch (IllegalArgumentException e) {
+            throw TextValues.addLineNumber(lineNumber, e);
+          }
+          idCount++;
         }
       }
-    } catch (IllegalArgumentException e) {
-      throw TextValues.addLineNumber(lineNumber, e);
+      checkCount(idCount, expectedCount);
+      return ids.mapLongs();
     }
-    checkCount(ids.size(), expectedCount);
-    return row -> ids.getLong(Math.toIntExact(row));
   }
 
   private static void checkCount(long count, long expectedCount) {

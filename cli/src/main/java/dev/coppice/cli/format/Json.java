@@ -1,5 +1,11 @@
 package dev.coppice.cli.format;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -10,4 +16,32 @@ public final class Json {
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   private Json() {}
+
+  /** Replaces {@code path} atomically and durably. */
+  public static void writeFile(Path path, Object value) throws IOException {
+    try (var file = new AtomicFile(path)) {
+      Files.writeString(
+          file.getTemporaryPath(),
+          MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+      file.commit();
+    }
+  }
+
+  /** Reads a record that has the key "version", and all of whose components are required. */
+  static <T> T readVersionedFile(Path path, int expectedVersion, Class<T> type) throws IOException {
+    try {
+      JsonNode tree = MAPPER.readTree(Files.readAllBytes(path));
+      if (tree.path("version").asInt(0) != expectedVersion) {
+        throw new IllegalArgumentException(
+            "%s has version=%s; this release reads version=%d"
+                .formatted(path, tree.get("version"), expectedVersion));
+      }
+      return MAPPER
+          .readerFor(type)
+          .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .readValue(tree);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(path + " is malformed: " + e.getOriginalMessage(), e);
+    }
+  }
 }

@@ -6,6 +6,7 @@ import dev.coppice.server.http.JsonErrors;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.OptionalLong;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -42,7 +43,6 @@ final class JsonLinesParser {
 
   private static void parseRow(JsonParser parser, ReadOptions options, RowSpool spool)
       throws IOException {
-    String idKey = requireNonNullElse(options.idColumn(), "id");
     String vectorKey = requireNonNullElse(options.vectorColumn(), "vector");
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       if (options.hasColumnNames()) {
@@ -52,26 +52,32 @@ final class JsonLinesParser {
       spool.addRow(OptionalLong.empty(), parseVector(parser));
       return;
     }
-    OptionalLong id = OptionalLong.empty();
+    var keys = new ArrayList<String>();
+    var values = new ArrayList<String>();
     FloatArrayList vector = null;
     for (String key = parser.nextName(); key != null; key = parser.nextName()) {
       parser.nextToken();
-      if (key.equalsIgnoreCase(idKey)) {
-        id = OptionalLong.of(TextValues.parseId(parser.getString()));
-      } else if (key.equalsIgnoreCase(vectorKey)) {
+      if (!key.equalsIgnoreCase(vectorKey)) {
+        keys.add(key);
+        values.add(parser.getString());
+        parser.skipChildren();
+      } else if (vector == null) {
         vector = parseVector(parser);
       } else {
-        parser.skipChildren();
+        throw new IllegalArgumentException("the key \"%s\" is repeated".formatted(vectorKey));
       }
     }
     if (vector == null) {
       throw new IllegalArgumentException(
           "the key \"%s\" is missing; --vector-column names another".formatted(vectorKey));
     }
-    if (id.isEmpty() && options.idColumn() != null) {
-      throw new IllegalArgumentException("the key \"%s\" is missing".formatted(idKey));
-    }
-    spool.addRow(id, vector);
+    int idIndex =
+        Columns.findIdAmongFields(keys, "id", index -> TextValues.isId(values.get(index)), options);
+    spool.addRow(
+        idIndex == Columns.NONE
+            ? OptionalLong.empty()
+            : OptionalLong.of(TextValues.parseId(values.get(idIndex))),
+        vector);
   }
 
   private static FloatArrayList parseVector(JsonParser parser) {

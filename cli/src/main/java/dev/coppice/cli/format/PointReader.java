@@ -1,10 +1,13 @@
 package dev.coppice.cli.format;
 
+import dev.coppice.bench.npy.NpyArray;
+import dev.coppice.bench.npy.NpyFileException;
 import dev.coppice.client.PointBatch;
 import io.jhdf.HdfFile;
 import java.io.BufferedReader;
-import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,13 +15,14 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The points of a file in any {@link FileFormat}, which can be read repeatedly in bounded memory.
- * Text is converted to temporary binary files when it is opened.
+ * The points of a file in any {@link FileFormat}. A format without random access is converted to
+ * temporary binary files when it is opened.
  */
-public final class PointReader implements Closeable {
+public final class PointReader implements PointSource {
   private static final int COMPONENTS_PER_BATCH = 1 << 20;
 
   private final Path path;
@@ -27,6 +31,7 @@ public final class PointReader implements Closeable {
   private LongUnaryOperator ids = LongUnaryOperator.identity();
   private String idSource = "the row index";
   private @Nullable HdfFile hdfFile;
+  private @Nullable ExportTrailer trailer;
 
   /** Opens a file and checks its structure, its dimension and its ids. */
   public PointReader(Path path, ReadOptions options) throws IOException {
@@ -36,45 +41,34 @@ public final class PointReader implements Closeable {
       throw new NoSuchFileException(path.toString());
     }
     try {
-      matrix = openMatrix();
-      if (matrix.columnCount() != options.dimension()) {
-        throw new IllegalArgumentException(
-            "the vectors have %d components, but the cluster has dimension=%d"
-                .formatted(matrix.columnCount(), options.dimension()));
-      }
-      if (options.idsFile() != null) {
-        useIdFile(options.idsFile(), matrix.rowCount());
-      }
-    } catch (IllegalArgumentException e) {
+      FileContent content = openContent(findFormat());
+      matrix = content.vectors();
+      options.checkDimension(matrix.columnCount());
+      selectIds(content.ids());
+    } catch (IllegalArgumentException | NpyFileException e) {
       close();
-      throw addPath(e);
+      throw addPath(String.valueOf(e.getMessage()), e);
+    } catch (ZipException | EOFException e) {
+      throw addPath(
+          "the compressed data is corrupt or truncated: " + TextValues.describeRootCause(e), e);
     }
   }
 
+  @Override
   public long getRowCount() {
     return matrix.rowCount();
   }
 
-  /** Describes where the ids come from. */
+  @Override
   public String getIdSource() {
     return idSource;
   }
 
-  /** Passes all rows to {@code consumer} in order, and stops at a component that is not finite. */
-  public void forEachBatch(Consumer<PointBatch> consumer) {
-    int dimension = matrix.columnCount();
-    int rowsPerBatch = COMPONENTS_PER_BATCH / dimension;
-    for (long firstRow = 0; firstRow < matrix.rowCount(); firstRow += rowsPerBatch) {
-      int count = (int) Math.min(rowsPerBatch, matrix.rowCount() - firstRow);
-      var vectors = new float[count * dimension];
-      try {
-        matrix.reader().readRows(firstRow, count, vectors);
-        checkFinite(firstRow, vectors);
-      } catch (IllegalArgumentException e) {
-        throw addPath(e);
-      }
-      consumer.accept(
-          new PointBatch(LongStream.range(firstRow, firstRow + count).map(ids).toArray(), vectors));
+  @Override
+  public void forEachBatch(long firstRow, Consumer<PointBatch> consumer) {
+    int rowsPerBatch = COMPONENTS_PER_BATCH / matrix.columnCount();
+    for (long row = firstRow; row < matrix.rowCount(); row += rowsPerBatch) {
+      consumer.accept(readBatch(row, (int) Math.min(rowsPerBatch, matrix.rowCount() - row)));
     }
   }
 
@@ -85,7 +79,23 @@ public final class PointReader implements Closeable {
     }
   }
 
-  private Matrix openMatrix() throws IOException {
+  /** Returns the verified trailer, if the file is an export. */
+  @Nullable ExportTrailer getTrailer() {
+    return trailer;
+  }
+
+  PointBatch readBatch(long firstRow, int count) {
+    var vectors = new float[count * matrix.columnCount()];
+    try {
+      matrix.reader().readRows(firstRow, count, vectors);
+      checkFinite(firstRow, vectors);
+    } catch (IllegalArgumentException e) {
+      throw addPath(String.valueOf(e.getMessage()), e);
+    }
+    return new PointBatch(LongStream.range(firstRow, firstRow + count).map(ids).toArray(), vectors);
+  }
+
+  private FileFormat findFormat() {
     if (Files.isDirectory(path)) {
       throw new IllegalArgumentException("expected a file, found a directory");
     }
@@ -96,75 +106,83 @@ public final class PointReader implements Closeable {
                 () ->
                     new IllegalArgumentException(
                         "the extension is unknown; pass --format " + FileFormat.NAMES));
-    if (options.hasColumnNames() && !format.isText()) {
-      throw new IllegalArgumentException(
-          "--id-column and --vector-column apply to CSV and JSON Lines; give the ids with --ids");
+    if (options.vectorColumn() != null && !format.hasColumns()) {
+      throw new IllegalArgumentException("--vector-column applies to CSV, JSON Lines and Parquet");
+    }
+    if (options.idColumn() != null && !format.hasColumns() && !format.hasNamedArrays()) {
+      throw new IllegalArgumentException("the format has no column for --id-column; pass --ids");
     }
     if (!format.isText() && !Files.isRegularFile(path)) {
       throw new IllegalArgumentException("only CSV and JSON Lines can be read from a pipe");
     }
+    if (InputFiles.isGzip(path) && format.hasNamedArrays()) {
+      throw new IllegalArgumentException(
+          "HDF5 and .npz files must be decompressed with gunzip first");
+    }
+    return format;
+  }
+
+  private FileContent openContent(FileFormat format) throws IOException {
     return switch (format) {
-      case NPY -> openNpy();
-      case FVECS -> BinaryMatrices.openFvecs(path);
-      case FBIN -> BinaryMatrices.openFbin(path);
-      case HDF5 -> {
-        hdfFile = Hdf5Matrices.openFile(path);
-        yield Hdf5Matrices.openDataset(hdfFile, options.dataset());
+      case NPY -> {
+        MemorySegment file = InputFiles.mapContent(path);
+        trailer = ExportTrailer.read(file).orElse(null);
+        yield new FileContent(
+            BinaryMatrices.openNpy(NpyArray.parse(file), options.dimension()), null);
       }
-      case CSV, JSONL -> convertText(format);
+      case NPZ -> NpzFiles.openContent(path, options);
+      case FVECS -> new FileContent(BinaryMatrices.openFvecs(InputFiles.mapContent(path)), null);
+      case BVECS -> new FileContent(BinaryMatrices.openBvecs(InputFiles.mapContent(path)), null);
+      case FBIN -> new FileContent(BinaryMatrices.openFbin(InputFiles.mapContent(path)), null);
+      case HDF5 -> {
+        hdfFile = Hdf5Files.openFile(path);
+        yield Hdf5Files.openContent(hdfFile, options);
+      }
+      case CSV, JSONL, PARQUET -> parseRows(format);
     };
   }
 
-  private Matrix openNpy() throws IOException {
-    Matrix vectors = BinaryMatrices.openNpy(path, options.dimension());
-    Optional<ExportTrailer> trailer = ExportTrailer.read(path);
-    Path idPath = ExportTrailer.getIdPath(path);
-    Path explicitIdPath = options.idsFile();
-    if (trailer.isPresent()
-        && (explicitIdPath == null
-            || (Files.exists(idPath) && Files.isSameFile(idPath, explicitIdPath)))) {
-      trailer.get().checkIds(idPath);
-      useIdFile(idPath, vectors.rowCount());
-    }
-    return vectors;
-  }
-
-  /** The temporary files are unlinked once they are mapped. */
-  private Matrix convertText(FileFormat format) throws IOException {
-    Path vectorPath = Files.createTempFile("coppice-vectors-", ".npy");
-    Path idPath = Files.createTempFile("coppice-ids-", ".npy");
-    vectorPath.toFile().deleteOnExit();
-    idPath.toFile().deleteOnExit();
-    try (BufferedReader input = TextValues.openReader(path)) {
-      var spool = new RowSpool(vectorPath, idPath, options.dimension());
-      try (spool) {
+  private FileContent parseRows(FileFormat format) throws IOException {
+    try (var spool = new RowSpool(options)) {
+      if (format == FileFormat.PARQUET) {
+        // By convention NAME.parquet.gz is a plain Parquet file with compressed pages.
+        ParquetParser.parseRows(path, options, spool);
+        return spool.mapContent();
+      }
+      try (BufferedReader input = TextValues.openReader(path)) {
         if (format == FileFormat.CSV) {
           CsvParser.parseRows(input, options, spool);
         } else {
           JsonLinesParser.parseRows(input, options, spool);
         }
       }
-      Matrix vectors = BinaryMatrices.openNpy(vectorPath, options.dimension());
-      if (vectors.rowCount() == 0) {
-        throw new IllegalArgumentException("the file has no data rows");
-      }
-      if (spool.hasIds()) {
-        if (options.idsFile() != null) {
-          throw new IllegalArgumentException("the file has its own ids; omit --ids");
-        }
-        ids = IdFiles.openIds(idPath, vectors.rowCount());
-        idSource = "the file";
-      }
-      return vectors;
-    } finally {
-      Files.delete(vectorPath);
-      Files.delete(idPath);
+      return spool.mapContent();
     }
   }
 
-  private void useIdFile(Path idPath, long rowCount) throws IOException {
-    ids = IdFiles.openIds(idPath, rowCount);
-    idSource = idPath.toString();
+  private void selectIds(@Nullable LongUnaryOperator ownIds) throws IOException {
+    Path idPath = options.idsFile();
+    if (ownIds != null) {
+      if (idPath != null) {
+        throw new IllegalArgumentException("the file has its own ids; omit --ids");
+      }
+      ids = ownIds;
+      idSource = "the file";
+      return;
+    }
+    if (trailer != null && !options.ignoresIds()) {
+      Path exportedPath = ExportTrailer.findIdPath(path);
+      if (idPath == null
+          || (Files.exists(exportedPath) && Files.isSameFile(exportedPath, idPath))) {
+        ids = IdFiles.openArray(NpyArray.parse(trailer.mapIds(exportedPath)), matrix.rowCount());
+        idSource = exportedPath.toString();
+        return;
+      }
+    }
+    if (idPath != null) {
+      ids = IdFiles.openIds(idPath, matrix.rowCount());
+      idSource = idPath.toString();
+    }
   }
 
   private void checkFinite(long firstRow, float[] vectors) {
@@ -181,7 +199,7 @@ public final class PointReader implements Closeable {
     }
   }
 
-  private IllegalArgumentException addPath(IllegalArgumentException failure) {
-    return new IllegalArgumentException(path + ": " + failure.getMessage(), failure);
+  private IllegalArgumentException addPath(String message, Exception cause) {
+    return new IllegalArgumentException(path + ": " + message, cause);
   }
 }

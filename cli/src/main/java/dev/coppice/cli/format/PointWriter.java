@@ -10,17 +10,27 @@ import java.util.List;
 
 /** Writes an export. Closing it without {@link #commit} leaves existing files unchanged. */
 public interface PointWriter extends Closeable {
+  /** Returns whether {@code path} names a file, as opposed to a directory of parts. */
+  static boolean isFileName(Path path) {
+    return !Files.isDirectory(path)
+        && (Files.exists(path)
+            || FileFormat.findByExtension(path).isPresent()
+            || InputFiles.isGzip(path)
+            || path.toString().endsWith(".json"));
+  }
+
   /** Creates a writer for the format that the extension of {@code path} denotes. */
   static PointWriter create(Path path, int dimension) throws IOException {
     Path directory = path.toAbsolutePath().resolveSibling("");
     if (!Files.isDirectory(directory)) {
       throw new NoSuchFileException(directory.toString());
     }
-    return switch (FileFormat.findByExtension(path).orElse(null)) {
+    return switch (InputFiles.isGzip(path) ? null : FileFormat.findByExtension(path).orElse(null)) {
       case NPY -> new NpyPointWriter(path, dimension);
       case JSONL -> new JsonLinesPointWriter(path, dimension);
       case null, default ->
-          throw new IllegalArgumentException(path + ": an export must end in .npy or .jsonl");
+          throw new IllegalArgumentException(
+              path + ": an export is a directory, or a file that ends in .npy or .jsonl");
     };
   }
 

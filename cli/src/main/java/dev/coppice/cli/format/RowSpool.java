@@ -1,67 +1,51 @@
 package dev.coppice.cli.format;
 
-import dev.coppice.bench.npy.NpyAppender;
-import dev.coppice.bench.npy.NpyType;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.OptionalLong;
 
-/** Stores the rows of a text file as .npy files, so that the text is parsed only once. */
+/** Stores parsed rows in temporary binary files, so that a file is parsed only once. */
 final class RowSpool implements Closeable {
-  private static final int BUFFERED_COMPONENTS = 1 << 16;
-
-  private final int dimension;
-  private final NpyAppender vectorFile;
-  private final NpyAppender idFile;
-  private final FloatArrayList vectors = new FloatArrayList();
-  private final LongArrayList ids = new LongArrayList();
-  private boolean isEmpty = true;
+  private final ReadOptions options;
+  private final SpoolFile vectorFile = new SpoolFile();
+  private final SpoolFile idFile = new SpoolFile();
+  private long rowCount;
   private boolean hasIds;
 
-  RowSpool(Path vectorPath, Path idPath, int dimension) throws IOException {
-    this.dimension = dimension;
-    vectorFile = new NpyAppender(vectorPath, NpyType.FLOAT32, dimension);
-    idFile = new NpyAppender(idPath, NpyType.UINT64);
-  }
-
-  boolean hasIds() {
-    return hasIds;
+  RowSpool(ReadOptions options) throws IOException {
+    this.options = options;
   }
 
   void addRow(OptionalLong id, FloatArrayList vector) throws IOException {
-    if (vector.size() != dimension) {
-      throw new IllegalArgumentException(
-          "the vector has %d components, but the cluster has dimension=%d"
-              .formatted(vector.size(), dimension));
-    }
-    if (!isEmpty && id.isPresent() != hasIds) {
+    options.checkDimension(vector.size());
+    if (rowCount > 0 && id.isPresent() != hasIds) {
       throw new IllegalArgumentException(
           hasIds ? "the id is missing" : "the row has an id, but earlier rows have none");
     }
-    isEmpty = false;
+    rowCount++;
     hasIds = id.isPresent();
-    id.ifPresent(ids::add);
-    vectors.addAll(vector);
-    if (vectors.size() >= BUFFERED_COMPONENTS) {
-      flushBuffers();
+    if (hasIds) {
+      idFile.appendLong(id.getAsLong());
     }
+    for (int index = 0; index < vector.size(); index++) {
+      vectorFile.appendFloat(vector.getFloat(index));
+    }
+  }
+
+  FileContent mapContent() throws IOException {
+    if (rowCount == 0) {
+      throw new IllegalArgumentException("the file has no data rows");
+    }
+    return new FileContent(
+        BinaryMatrices.openFloats(vectorFile.mapContent(), options.dimension()),
+        hasIds ? idFile.mapLongs() : null);
   }
 
   @Override
   public void close() throws IOException {
-    try (vectorFile;
-        idFile) {
-      flushBuffers();
+    try (vectorFile) {
+      idFile.close();
     }
-  }
-
-  private void flushBuffers() throws IOException {
-    vectorFile.appendFloats(vectors.toFloatArray());
-    idFile.appendLongs(ids.toLongArray());
-    vectors.clear();
-    ids.clear();
   }
 }

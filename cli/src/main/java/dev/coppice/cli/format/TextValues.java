@@ -6,8 +6,9 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -15,8 +16,14 @@ import org.apache.commons.io.input.BOMInputStream;
 public final class TextValues {
   private static final int MAX_QUOTED_LENGTH = 40;
   private static final int FLOAT64_EXACT_DIGITS = 15;
+  private static final int GZIP_FIRST_BYTE = 0x1F;
+  private static final Pattern ID = Pattern.compile("\\d{1,20}(\\.0)?");
 
   private TextValues() {}
+
+  static boolean isId(String text) {
+    return ID.matcher(text).matches();
+  }
 
   /** Parses an unsigned integer. A suffix ".0" is accepted where float64 cannot have rounded it. */
   public static long parseId(String text) {
@@ -58,17 +65,34 @@ public final class TextValues {
   static BufferedReader openReader(Path path) throws IOException {
     BOMInputStream input =
         BOMInputStream.builder()
-            .setInputStream(Files.newInputStream(path))
+            .setInputStream(InputFiles.openStream(path))
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
-    return new BufferedReader(
-        new InputStreamReader(
-            input, Charset.forName(input.hasBOM() ? input.getBOMCharsetName() : UTF_8.name())));
+    var reader =
+        new BufferedReader(
+            new InputStreamReader(
+                input, Charset.forName(input.hasBOM() ? input.getBOMCharsetName() : UTF_8.name())));
+    reader.mark(1);
+    if (reader.read() == GZIP_FIRST_BYTE) {
+      reader.close();
+      throw new IllegalArgumentException(
+          "the data is gzip-compressed; decompress it, or end the file name in .gz");
+    }
+    reader.reset();
+    return reader;
   }
 
   static IllegalArgumentException addLineNumber(long lineNumber, IllegalArgumentException failure) {
     return new IllegalArgumentException(
         "line %d: %s".formatted(lineNumber, failure.getMessage()), failure);
+  }
+
+  static String describeRootCause(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (cause != null) {
+      return describeRootCause(cause);
+    }
+    return Objects.requireNonNullElse(failure.getMessage(), failure.getClass().getSimpleName());
   }
 
   static String quote(String text) {

@@ -1,10 +1,13 @@
 package dev.coppice.cli.format;
 
+import static dev.coppice.cli.format.PointAssertions.assertPoints;
+import static dev.coppice.cli.format.PointAssertions.assertRejected;
+import static dev.coppice.cli.format.PointAssertions.parseOptions;
+import static dev.coppice.cli.format.PointAssertions.read;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.coppice.bench.npy.NpyType;
@@ -12,8 +15,6 @@ import dev.coppice.bench.npy.NpyWriter;
 import dev.coppice.client.PointBatch;
 import io.jhdf.HdfFile;
 import io.jhdf.WritableHdfFile;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,8 +34,7 @@ class PointReaderTest {
   private static final float[] VECTORS = {1.5f, -2, 0.25f, 4, 5e-3f, 6};
   private static final long[] IDS = {7, -1};
   private static final long[] ROW_INDEXES = {0, 1};
-  private static final ReadOptions DEFAULTS =
-      new ReadOptions(3, null, null, "train", null, null, null);
+  private static final ReadOptions DEFAULTS = parseOptions("");
 
   @TempDir Path directory;
 
@@ -42,6 +43,8 @@ class PointReaderTest {
       strings = {
         "1.5,-2,0.25\n4,5e-3,6",
         "\uFEFF1.5,-2,0.25\r\n4,5E-03,6\r\n",
+        "# a,\"b\n1.5,-2,0.25\n# c\",d\n4,5e-3,6",
+        "1.5,-2,0.25\n# a,\"b\n4,5e-3,6\n# c\"",
         "x,y,z\r1.5,-2,0.25\r4,0.005,6\r",
         "\n# comment\n1.5, -2 ,.25,\n\n,,,\n\"4\",\"0.005\",\"+6.\",\n  \n",
         "sep=;\nx;y;z\n1,5;-2;0,25\n4;0,005;6\n",
@@ -58,6 +61,10 @@ class PointReaderTest {
   @ValueSource(
       strings = {
         "7,1.5,-2,0.25\n18446744073709551615,4,0.005,6\n",
+        "# x,y,z,id\n1.5,-2,0.25,7\n4,0.005,6,18446744073709551615\n",
+        "# Title\n# x, id, y, z\n1.5 7 -2 0.25\n4 18446744073709551615 0.005 6\n",
+        "# id x y z\n7 1.5 -2 0.25\n18446744073709551615 4 0.005 6\n",
+        "1,2,3,id\n1.5,-2,0.25,7\n4,0.005,6,18446744073709551615\n",
         "\uFEFFID,x,y,z\n7,1.5,-2,0.25\n18446744073709551615,4,0.005,6\n",
         "x,y,z,item_id\n1.5,-2,0.25,7.0\n4,0.005,6,18446744073709551615\n",
         ",0,1,2\n7,1.5,-2,0.25\n18446744073709551615,4,0.005,6\n",
@@ -78,15 +85,15 @@ class PointReaderTest {
   @Test
   void optionsResolveAmbiguousCsv() throws IOException {
     Path path = writeText("points.csv", "0,1,2\n4,5,6\n");
-    assertThat(read(path, new ReadOptions(3, null, null, "", true, null, null)).ids()).hasSize(1);
-    assertThat(read(path, new ReadOptions(3, null, null, "", false, null, null)).ids()).hasSize(2);
+    assertThat(read(path, parseOptions("--header")).ids()).hasSize(1);
+    assertThat(read(path, parseOptions("--no-header")).ids()).hasSize(2);
     writeText("points.csv", "x,sku,y,z\n1.5,7,-2,0.25\n4,18446744073709551615,0.005,6\n");
-    assertPoints(read(path, new ReadOptions(3, null, null, "", null, "sku", null)), IDS, VECTORS);
+    assertPoints(read(path, parseOptions("--id-column sku")), IDS, VECTORS);
   }
 
   @Test
   void namedColumnsSelectIdsAndVectorsAmongOtherFields() throws IOException {
-    var options = new ReadOptions(3, null, null, "", null, "sku", "embedding");
+    var options = parseOptions("--id-column sku --vector-column embedding");
     Path csv =
         writeText(
             "points.csv",
@@ -97,9 +104,7 @@ class PointReaderTest {
             """);
     assertPoints(read(csv, options), IDS, VECTORS);
     assertPoints(
-        read(csv, new ReadOptions(3, null, null, "", null, null, "embedding")),
-        ROW_INDEXES,
-        VECTORS);
+        read(csv, parseOptions("--vector-column embedding --row-ids")), ROW_INDEXES, VECTORS);
     Path jsonLines =
         writeText(
             "points.jsonl",
@@ -112,11 +117,67 @@ class PointReaderTest {
 
   @Test
   void namedIdColumnIsNeverReplacedByTheRowIndex() throws IOException {
-    var options = new ReadOptions(3, null, null, "", null, "sku", null);
-    assertRejected(writeText("a.csv", "x,y,z\n1,2,3"), options, "0 columns named --id-column=sku");
-    assertRejected(writeText("a.jsonl", "{\"vector\": [1,2,3]}"), options, "\"sku\" is missing");
+    var options = parseOptions("--id-column sku");
+    assertRejected(writeText("a.csv", "x,y,z\n1,2,3"), options, "--id-column=sku matches 0");
+    assertRejected(
+        writeText("a.jsonl", "{\"vector\": [1,2,3]}"), options, "--id-column=sku matches 0");
     assertRejected(writeText("b.jsonl", "[1,2,3]"), options, "need an object");
-    assertRejected(export("a.npy", IDS, VECTORS), options, "apply to CSV and JSON Lines");
+    assertRejected(export("a.npy", IDS, VECTORS), options, "pass --ids");
+  }
+
+  @Test
+  void possibleIdColumnNeedsAnOption() throws IOException {
+    Path path =
+        writeText(
+            "points.csv",
+            "tile_id,vector\n7,\"[1.5,-2,0.25]\"\n18446744073709551615,\"[4,5e-3,6]\"\n");
+    assertRejected(path, parseOptions("--vector-column vector"), "'tile_id' could hold the ids");
+    assertPoints(
+        read(path, parseOptions("--vector-column vector --id-column tile_id")), IDS, VECTORS);
+    assertPoints(
+        read(path, parseOptions("--vector-column vector --row-ids")), ROW_INDEXES, VECTORS);
+  }
+
+  @Test
+  void columnNumberSelectsIdsWithoutHeader() throws IOException {
+    Path path = writeText("points.csv", "5,1,4,7\n6,2,3,8\n");
+    assertPoints(
+        read(path, parseOptions("--id-column 4")),
+        new long[] {7, 8},
+        new float[] {5, 1, 4, 6, 2, 3});
+    assertPoints(
+        read(path, parseOptions("--id-column 1")),
+        new long[] {5, 6},
+        new float[] {1, 4, 7, 2, 3, 8});
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup.npy", "backup.jsonl"})
+  void readsGzipAndRejectsTruncation(String name) throws IOException {
+    Path path = compress(export(name, IDS, VECTORS));
+    if (name.endsWith(".npy")) {
+      compress(directory.resolve("backup.ids.npy"));
+    }
+    assertPoints(read(path, DEFAULTS), IDS, VECTORS);
+    byte[] bytes = Files.readAllBytes(path);
+    assertRejected(
+        Files.write(path, Arrays.copyOf(bytes, bytes.length - 5)), DEFAULTS, "truncated");
+  }
+
+  @Test
+  void readsBvecsAsUnsigned() throws IOException {
+    Path path =
+        Files.write(
+            directory.resolve("points.bvecs"),
+            new byte[] {3, 0, 0, 0, 1, -1, 2, 3, 0, 0, 0, -128, 0, 7});
+    assertPoints(read(path, DEFAULTS), ROW_INDEXES, new float[] {1, 255, 2, 128, 0, 7});
+  }
+
+  @Test
+  void exportDeletesTemporaryFilesOfKilledProcesses() throws IOException {
+    writeText("backup.npy.999999999.tmp", "");
+    export("backup.npy", IDS, VECTORS);
+    assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
   }
 
   @Test
@@ -136,27 +197,48 @@ class PointReaderTest {
 
   static Stream<Arguments> listMalformedTexts() {
     return Stream.of(
-        arguments("csv", "1,2,3\n\n4,5\n", "line 3: the vector has 2 components"),
-        arguments("csv", "1,2,3\n4,,6\n", "line 2: column 2: '' is not a number"),
-        arguments("csv", "1,2,3\n4,5,3d\n", "line 2: column 3: '3d' is not a number"),
+        arguments("csv", "3,2,1\n\n4,5\n", "line 3: the vector has 2 components"),
+        arguments("csv", "3,2,1\n4,,6\n", "line 2: column 2: '' is not a number"),
+        arguments("csv", "3,2,1\n4,5,3d\n", "line 2: column 3: '3d' is not a number"),
         arguments("csv", "NaN,NaN,NaN\n", "line 1: column 1: 'NaN' is not a finite"),
         arguments("csv", "1,2,1e39\n", "line 1: column 3: '1e39' is not a finite"),
         arguments("csv", "x,2,3\n4,5,6\n", "line 1: column 1: 'x' is not a number"),
-        arguments("csv", "0,1,2\n4,5,6\n", "line 1: the row 0, 1, ... could be a header"),
+        arguments("csv", "0,1,2\n4,5,6\n", "line 1: the row '0,1,2' could be a header"),
         arguments("csv", "1,5;2;3\n1.234;5;6\n", "line 2: column 1: '1.234' is ambiguous"),
         arguments("csv", "a,b,c,d\n1,2,3,4\n", "line 1: the header 'a,b,c,d' has 4 columns"),
         arguments("csv", "id,x,y,z\n1.8E+19,2,3,4\n", "line 2: column 1: id='1.8E+19'"),
         arguments("csv", "id,x,y,z\n-1,2,3,4\n", "line 2: column 1: id='-1'"),
-        arguments("csv", "1,2,3\n\"4,5,6\n", "malformed CSV: (startline 2)"),
+        arguments("csv", "3,2,1\n\"4,5,6\n", "malformed CSV: (startline 2)"),
         arguments("jsonl", "[1,2,3]\n[4,5,\n", "line 2: malformed JSON"),
         arguments("jsonl", "[1,2,null]\n", "line 1: 'null' is not a number"),
         arguments("jsonl", "{\"id\":1}\n", "line 1: the key \"vector\" is missing"),
         arguments("jsonl", "{\"id\":1,\"vector\":[1,2,3]}\n[1,2,3]", "line 2: the id is missing"),
-        arguments("csv", "1,2,3\n#N/A,5,6\n", "line 2: column 1: '#N/A' is not a number"),
-        arguments("csv", "Report,,\nx,y,z\n1,2,3\n", "line 2: the row 'x,y,z' has no number"),
+        arguments("csv", "3,2,1\n#N/A,5,6\n", "line 2: column 1: '#N/A' is not a number"),
+        arguments("csv", "Report,,\nx,y,z\n1,2,3\n", "line 2: the row 'x,y,z' looks like a header"),
         arguments("csv", "x,y,z\n", "no data rows"),
         arguments("csv", "id,x,y,z\n9007199254740992.0,2,3,4\n", "line 2: column 1: id="),
         arguments("jsonl", "[1,2,NaN]\n", "line 1: 'NaN' is not a finite"),
+        arguments("csv", "1,2,3\n4,5,6\n", "could be a header or a point"),
+        arguments("csv", "400,410,420\n4,5,6\n", "could be a header or a point"),
+        arguments("csv", "1999,2004,2021\n4.5,5,6\n", "could be a header or a point"),
+        arguments(
+            "csv",
+            "id,0,1,2\n7,4,5,6\nid,0,1,2\n",
+            "line 3: the row 'id,0,1,2' looks like a header"),
+        arguments("csv", "5,1,4,7\n6,2,3,8\n", "pass --id-column 1 or --id-column 4"),
+        arguments("csv", "5.5,1,4,7\n", "pass --id-column NUMBER"),
+        arguments("csv", "# the id comes first\n5 1 4 7.5\n", "could be a header"),
+        arguments("csv", "# x,sku,y,z\n5,1,4,7.5\n", "pass --id-column"),
+        arguments("csv", "vector,id\n5,1,4,7\n", "line 2: the row has 4 fields"),
+        arguments("csv", "\u001f\b", "gzip-compressed"),
+        arguments("jsonl", "{\"_id\":\"a\",\"vector\":[1,2,3]}", "'_id' could hold the ids"),
+        arguments("jsonl", "{\"sku\":7,\"vector\":[1,2,3]}", "'sku' could hold the ids"),
+        arguments("jsonl", "{\"id\":7,\"ID\":8,\"vector\":[1,2,3]}", "matches 2"),
+        arguments("jsonl", "{\"vector\":[1,2,3],\"vector\":[1,2,4]}", "is repeated"),
+        arguments("csv.gz", "1,2,3\n", "Not in GZIP format"),
+        arguments("npz", "1,2,3\n", "corrupt or truncated"),
+        arguments("parquet", "1,2,3\n", "cannot read Parquet"),
+        arguments("csv", "5;1;4\n1.200;2;3\n", "'1.200' could be a fraction or an integer"),
         arguments("hdf5", "1,2,3\n", "cannot read HDF5"),
         arguments("xlsx", "1,2,3\n", "pass --format"));
   }
@@ -197,10 +279,8 @@ class PointReaderTest {
       file.putDataset("test", new double[][] {{1, 2, 3}, {4, 1e300, 6}});
     }
     assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
-    assertRejected(
-        path, new ReadOptions(3, null, null, "test", null, null, null), "row 1, column 1");
-    assertRejected(
-        path, new ReadOptions(3, null, null, "base", null, null, null), "does not exist");
+    assertRejected(path, parseOptions("--dataset test"), "row 1, column 1");
+    assertRejected(path, parseOptions("--dataset base"), "does not exist");
   }
 
   @Test
@@ -214,7 +294,7 @@ class PointReaderTest {
     buffer.asDoubleBuffer().put(2, Double.NaN);
     assertRejected(
         Files.write(path, buffer.array()), DEFAULTS, "row 0, column 1 (counted from 0) is NaN");
-    assertRejected(path, new ReadOptions(4, null, null, "", null, null, null), "dimension=4");
+    assertRejected(path, ReadOptions.createDefault(4), "dimension=4");
   }
 
   @Test
@@ -225,7 +305,7 @@ class PointReaderTest {
     assertPoints(read(path, withIds(textIds)), IDS, VECTORS);
     assertRejected(path, withIds(writeIds(NpyType.INT64, IDS)), "row 1: id=-1 is negative");
     assertRejected(path, withIds(writeIds(NpyType.INT64, 1, 2, 3)), "3 ids for 2 vectors");
-    assertRejected(writeText("own.csv", "1,2,3,4\n"), withIds(textIds), "omit --ids");
+    assertRejected(writeText("own.csv", "1,2,3,4.5\n"), withIds(textIds), "omit --ids");
   }
 
   @ParameterizedTest
@@ -283,6 +363,15 @@ class PointReaderTest {
     }
   }
 
+  private static Path compress(Path path) throws IOException {
+    Path compressed = Path.of(path + ".gz");
+    try (var output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+      Files.copy(path, output);
+    }
+    Files.delete(path);
+    return compressed;
+  }
+
   private Path writeText(String name, String text) throws IOException {
     return Files.writeString(directory.resolve(name), text);
   }
@@ -296,31 +385,6 @@ class PointReaderTest {
   }
 
   private static ReadOptions withIds(Path idsFile) {
-    return new ReadOptions(3, null, idsFile, "train", null, null, null);
-  }
-
-  private static PointBatch read(Path path, ReadOptions options) throws IOException {
-    var ids = new LongArrayList();
-    var vectors = new FloatArrayList();
-    try (var reader = new PointReader(path, options)) {
-      reader.forEachBatch(
-          batch -> {
-            ids.addElements(ids.size(), batch.ids());
-            vectors.addElements(vectors.size(), batch.vectors());
-          });
-    }
-    return new PointBatch(ids.toLongArray(), vectors.toFloatArray());
-  }
-
-  private static void assertPoints(PointBatch actual, long[] expectedIds, float[] expectedVectors) {
-    assertThat(actual.ids()).isEqualTo(expectedIds);
-    assertThat(actual.vectors()).isEqualTo(expectedVectors);
-  }
-
-  private static void assertRejected(Path path, ReadOptions options, String expectedMessage) {
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> read(path, options))
-        .withMessageStartingWith(path.toString())
-        .withMessageContaining(expectedMessage);
+    return new ReadOptions(3, null, idsFile, false, null, "train", null, null, null);
   }
 }

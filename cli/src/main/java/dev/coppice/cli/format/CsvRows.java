@@ -1,0 +1,133 @@
+package dev.coppice.cli.format;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+
+/**
+ * Splits delimited text into rows of fields. Comments are removed before the CSV parser sees them,
+ * because it would take a quote in a comment for the start of a field.
+ */
+final class CsvRows {
+  /** In order of precedence: a file with tabs or semicolons may have commas within its fields. */
+  private static final String DELIMITERS = "\t;|, ";
+
+  /** Includes the space, so that a spreadsheet error such as {@code #N/A} is not skipped. */
+  private static final String COMMENT_PREFIX = "# ";
+
+  private final char delimiter;
+  private final CSVParser parser;
+  private final Iterator<CSVRecord> records;
+  private String leadingComment = "";
+
+  /** Reads up to the first row, which determines the delimiter. */
+  CsvRows(BufferedReader input, boolean hasCommentsBetweenRows) throws IOException {
+    int leadingLineCount = 0;
+    String line = input.readLine();
+    // Spreadsheets write "sep=;" above the first row.
+    while (line != null && (line.isBlank() || isComment(line) || line.startsWith("sep="))) {
+      if (isComment(line)) {
+        leadingComment = line.strip().substring(1).strip();
+      }
+      leadingLineCount++;
+      line = input.readLine();
+    }
+    String firstLine = line == null ? "" : line;
+    String unquoted = firstLine.replaceAll("\"[^\"]*\"", "_").strip();
+    delimiter =
+        (char)
+            DELIMITERS
+                .chars()
+                .filter(value -> unquoted.indexOf(value) >= 0)
+                .findFirst()
+                .orElse(',');
+    parser =
+        CSVFormat.DEFAULT
+            .builder()
+            .setDelimiter(delimiter)
+            .setIgnoreSurroundingSpaces(delimiter != ' ')
+            .get()
+            .parse(
+                new LineFilter(
+                    "\n".repeat(leadingLineCount) + firstLine + "\n",
+                    input,
+                    hasCommentsBetweenRows));
+    records = parser.iterator();
+  }
+
+  char getDelimiter() {
+    return delimiter;
+  }
+
+  /** Returns the line on which the latest row ends. */
+  long getLineNumber() {
+    return parser.getCurrentLineNumber();
+  }
+
+  /** Returns the text of the last comment above the first row, or an empty string. */
+  String getLeadingComment() {
+    return leadingComment;
+  }
+
+  /** Returns the next row without its trailing empty fields, or an empty list at the end. */
+  List<String> readRow() {
+    var fields = new ArrayList<String>();
+    while (fields.isEmpty() && records.hasNext()) {
+      for (String field : records.next()) {
+        if (delimiter != ' ' || !field.isEmpty()) {
+          fields.add(field.strip());
+        }
+      }
+      while (!fields.isEmpty() && fields.getLast().isEmpty()) {
+        fields.removeLast();
+      }
+    }
+    return fields;
+  }
+
+  private static boolean isComment(String line) {
+    String text = line.strip();
+    return text.startsWith(COMMENT_PREFIX) || text.equals("#");
+  }
+
+  /** Yields a prefix and then the remaining lines, with a blank line in place of each comment. */
+  private static final class LineFilter extends Reader {
+    private final BufferedReader input;
+    private final boolean removesComments;
+    private String text;
+    private int position;
+
+    LineFilter(String prefix, BufferedReader input, boolean removesComments) {
+      this.text = prefix;
+      this.input = input;
+      this.removesComments = removesComments;
+    }
+
+    @Override
+    public int read(char[] target, int offset, int length) throws IOException {
+      if (position == text.length()) {
+        String line = input.readLine();
+        if (line == null) {
+          return -1;
+        }
+        text = removesComments && isComment(line) ? "\n" : line + "\n";
+        position = 0;
+      }
+      int count = Math.min(length, text.length() - position);
+      text.getChars(position, position + count, target, offset);
+      position += count;
+      return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+      input.close();
+    }
+  }
+}

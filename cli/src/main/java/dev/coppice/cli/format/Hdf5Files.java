@@ -1,0 +1,191 @@
+package dev.coppice.cli.format;
+
+import io.jhdf.HdfFile;
+import io.jhdf.api.Attribute;
+import io.jhdf.api.Dataset;
+import io.jhdf.api.Node;
+import io.jhdf.dataset.DatasetBase;
+import io.jhdf.dataset.DatasetReader;
+import io.jhdf.dataset.chunked.ChunkedDatasetBase;
+import io.jhdf.object.datatype.FixedPoint;
+import io.jhdf.object.datatype.FloatingPoint;
+import java.io.IOException;
+import java.lang.reflect.Array;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads points from HDF5 files, such as those of ann-benchmarks. */
+final class Hdf5Files {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Hdf5Files.class);
+  private static final int IDS_PER_READ = 1 << 16;
+
+  private Hdf5Files() {}
+
+  static HdfFile openFile(Path path) {
+    return callLibrary(() -> new HdfFile(path));
+  }
+
+  static FileContent openContent(HdfFile file, ReadOptions options) throws IOException {
+    Dataset vectors = callLibrary(() -> findVectors(file, options));
+    Dataset ids = callLibrary(() -> findIds(vectors, options));
+    Attribute distance = callLibrary(() -> file.getAttribute("distance"));
+    if (distance != null && !"euclidean".equals(distance.getData())) {
+      LOGGER.warn(
+          "{} is meant for distance={}, but Coppice uses Euclidean distance",
+          file.getName(),
+          distance.getData());
+    }
+    long[] shape = vectors.getDimensionsAsLong();
+    BiFunction<Long, Integer, Object> reader = createReader(vectors);
+    return new FileContent(
+        new Matrix(
+            shape[0],
+            (int) shape[1],
+            (firstRow, count, target) -> copyFloats(reader.apply(firstRow, count), target)),
+        ids == null ? null : readIds(ids, shape[0]));
+  }
+
+  private static Dataset findVectors(HdfFile file, ReadOptions options) {
+    String name = options.dataset();
+    if (name == null || !name.contains("/")) {
+      name = Columns.findDataset(List.copyOf(file.getChildren().keySet()), options);
+    }
+    Dataset dataset = file.getDatasetByPath(name);
+    long[] shape = dataset.getDimensionsAsLong();
+    if (shape.length != 2 || !(isInteger(dataset) || isIeeeFloat(dataset))) {
+      throw new IllegalArgumentException(
+          "--dataset=%s has shape=%s and type=%s; it must be a matrix of integers or IEEE floats"
+              .formatted(name, Arrays.toString(shape), dataset.getJavaType().getSimpleName()));
+    }
+    options.checkDimension(shape[1]);
+    return dataset;
+  }
+
+  /** Looks for the ids among the datasets of the same group. */
+  private static @Nullable Dataset findIds(Dataset vectors, ReadOptions options) {
+    if (options.ignoresIds()) {
+      return null;
+    }
+    List<Node> others =
+        vectors.getParent().getChildren().values().stream()
+            .filter(node -> !node.getName().equals(vectors.getName()))
+            .toList();
+    long rowCount = vectors.getDimensionsAsLong()[0];
+    int index =
+        Columns.findIdAmongFields(
+            others.stream().map(Node::getName).toList(),
+            "ids",
+            other ->
+                others.get(other) instanceof Dataset dataset
+                    && hasOneIntegerPerRow(dataset, rowCount),
+            options);
+    if (index == Columns.NONE) {
+      return null;
+    }
+    Dataset ids = vectors.getParent().getDatasetByPath(others.get(index).getName());
+    if (!hasOneIntegerPerRow(ids, rowCount)) {
+      throw new IllegalArgumentException(
+          "%s does not hold one integer for each of the %d vectors; pass --row-ids to ignore it"
+              .formatted(ids.getPath(), rowCount));
+    }
+    return ids;
+  }
+
+  private static boolean hasOneIntegerPerRow(Dataset dataset, long rowCount) {
+    long[] shape = dataset.getDimensionsAsLong();
+    return isInteger(dataset)
+        && (Arrays.equals(shape, new long[] {rowCount})
+            || Arrays.equals(shape, new long[] {rowCount, 1}));
+  }
+
+  private static boolean isInteger(Dataset dataset) {
+    return dataset.getDataType() instanceof FixedPoint type
+        && type.getBitPrecision() == Byte.SIZE * type.getSize();
+  }
+
+  /** jhdf would decode any 16-bit float, bfloat16 included, as float16. */
+  private static boolean isIeeeFloat(Dataset dataset) {
+    return dataset.getDataType() instanceof FloatingPoint type
+        && type.getMantissaSize()
+            == switch (type.getSize()) {
+              case 2 -> 10;
+              case 4 -> 23;
+              case 8 -> 52;
+              default -> -1;
+            };
+  }
+
+  private static LongUnaryOperator readIds(Dataset dataset, long rowCount) throws IOException {
+    BiFunction<Long, Integer, Object> reader = createReader(dataset);
+    try (var spool = new SpoolFile()) {
+      for (long firstRow = 0; firstRow < rowCount; firstRow += IDS_PER_READ) {
+        Object ids = reader.apply(firstRow, (int) Math.min(IDS_PER_READ, rowCount - firstRow));
+        for (int index = 0; index < Array.getLength(ids); index++) {
+          spool.appendLong(TextValues.parseId(Array.get(ids, index).toString()));
+        }
+      }
+      return spool.mapLongs();
+    }
+  }
+
+  /** Returns the function from a first row and a row count to a flat array of their elements. */
+  private static BiFunction<Long, Integer, Object> createReader(Dataset dataset) {
+    long[] shape = dataset.getDimensionsAsLong();
+    int columnCount = shape.length == 2 ? (int) shape[1] : 1;
+    BiFunction<Long, Integer, ByteBuffer> readBytes;
+    if (dataset instanceof ChunkedDatasetBase chunked) {
+      readBytes = callLibrary(() -> new Hdf5Chunks(chunked))::readRows;
+    } else if (dataset.isEmpty() && shape[0] > 0) {
+      throw new IllegalArgumentException(dataset.getPath() + " was never written");
+    } else {
+      readBytes =
+          (firstRow, count) ->
+              ((DatasetBase) dataset)
+                  .getSliceDataBuffer(
+                      Arrays.copyOf(new long[] {firstRow}, shape.length),
+                      Arrays.copyOf(new int[] {count, columnCount}, shape.length));
+    }
+    return (firstRow, count) ->
+        callLibrary(
+            () ->
+                DatasetReader.readDataset(
+                    dataset.getDataType(),
+                    readBytes.apply(firstRow, count),
+                    count * columnCount,
+                    dataset.getHdfFile().getHdfBackingStorage()));
+  }
+
+  private static void copyFloats(Object elements, float[] target) {
+    if (elements instanceof float[] values) {
+      System.arraycopy(values, 0, target, 0, values.length);
+      return;
+    }
+    for (int index = 0; index < Array.getLength(elements); index++) {
+      target[index] = ((Number) Array.get(elements, index)).floatValue();
+    }
+  }
+
+  /** jhdf reports a structure that it cannot parse with any kind of unchecked exception. */
+  private static <T extends @Nullable Object> T callLibrary(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (RuntimeException e) {
+      if (e.getClass() == IllegalArgumentException.class && e.getCause() == null) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          ("cannot read HDF5: %s. If h5py reads the file, copy the data to a file with its default"
+                  + " libver and no filter but gzip or lzf, or to .npy")
+              .formatted(TextValues.describeRootCause(e)),
+          e);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.coppice.cli.format;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.FilenameUtils;
+
+/** Opens input files, and decompresses those whose name ends in ".gz". */
+final class InputFiles {
+  private static final int GZIP_BUFFER_BYTES = 1 << 16;
+
+  private InputFiles() {}
+
+  static boolean isGzip(Path path) {
+    return path.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
+  }
+
+  static Path removeGzipExtension(Path path) {
+    return isGzip(path) ? Path.of(FilenameUtils.removeExtension(path.toString())) : path;
+  }
+
+  static InputStream openStream(Path path) throws IOException {
+    InputStream input = Files.newInputStream(path);
+    try {
+      return isGzip(path) ? new GZIPInputStream(input, GZIP_BUFFER_BYTES) : input;
+    } catch (IOException e) {
+      input.close();
+      throw e;
+    }
+  }
+
+  /** Maps the content into memory. The garbage collector releases the mapping. */
+  static MemorySegment mapContent(Path path) throws IOException {
+    if (isGzip(path)) {
+      try (InputStream input = openStream(path)) {
+        return SpoolFile.copyAndMap(input);
+      }
+    }
+    try (FileChannel channel = FileChannel.open(path)) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+    }
+  }
+}

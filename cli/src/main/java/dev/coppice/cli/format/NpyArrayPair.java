@@ -1,0 +1,41 @@
+package dev.coppice.cli.format;
+
+import dev.coppice.bench.npy.NpyAppender;
+import dev.coppice.bench.npy.NpyType;
+import dev.coppice.client.PointBatch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Appends float32 vectors to one .npy file and their uint64 ids to another. */
+final class NpyArrayPair implements Closeable {
+  private final NpyAppender vectors;
+  private final NpyAppender ids;
+  private long rowCount;
+  private boolean isClosed;
+
+  NpyArrayPair(Path vectorPath, Path idPath, int dimension) throws IOException {
+    vectors = new NpyAppender(vectorPath, NpyType.FLOAT32, dimension);
+    ids = new NpyAppender(idPath, NpyType.UINT64);
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  void appendBatch(PointBatch batch) throws IOException {
+    vectors.appendFloats(batch.vectors());
+    ids.appendLongs(batch.ids());
+    rowCount += batch.ids().length;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!isClosed) {
+      isClosed = true;
+      try (ids) {
+        vectors.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.coppice.cli.format;
+
+import static dev.coppice.cli.format.PointAssertions.assertPoints;
+import static dev.coppice.cli.format.PointAssertions.assertRejected;
+import static dev.coppice.cli.format.PointAssertions.parseOptions;
+import static dev.coppice.cli.format.PointAssertions.read;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reads the files that tools/generate_format_samples.py writes with h5py, NumPy and PyArrow. */
+class PythonFilesTest {
+  private static final Path ARCHIVE = Path.of("src/test/resources/format-samples.zip");
+  private static final int ROW_COUNT = 10;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "unlimited-columns.h5, '', 0",
+    "unlimited-rows.h5, '', 0",
+    "unlimited-both.h5, '', 0",
+    "larger-maxshape.h5, '', 0",
+    "fletcher32.h5, '', 0",
+    "skipped-filter.h5, '', 0",
+    "big-endian-user-block.h5, '', 0",
+    "ids.h5, '', 100",
+    "labels.h5, --id-column labels, 100",
+    "labels.h5, --row-ids, 0",
+    "single.npz, '', 0",
+    "ids.npz, '', 100",
+    "labels.npz, --dataset x --id-column labels, 100",
+    "snappy.parquet, '', 100",
+    "zstd.parquet, '', 100",
+    "gzip.parquet, '', 100",
+    "lz4.parquet, '', 100",
+    "components.parquet, '', 100",
+    "labels.parquet, --id-column labels, 100",
+    "range-index.parquet, --row-ids, 0",
+    "unsigned.parquet, '', 4000000000"
+  })
+  void readsPoints(String name, String options, long firstId) throws IOException {
+    var vectors = new float[3 * ROW_COUNT];
+    for (int index = 0; index < vectors.length; index++) {
+      vectors[index] = 200 + index;
+    }
+    assertPoints(
+        read(extractFile(name), parseOptions(options)),
+        LongStream.range(firstId, firstId + ROW_COUNT).toArray(),
+        vectors);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unwritten.h5, was never written",
+        "unwritten-fill-value.h5, 'row 4, column 0 was never written'",
+    "unwritten-unlimited.h5, has unwritten chunks", "wrong-fletcher32.h5, checksum does not match",
+    "layout-5.h5, layout message version", "labels.h5, could hold the ids",
+    "labels.npz, --dataset=train does not exist", "corrupt.npz, checksum of arr_0.npy",
+    "labels.parquet, could hold the ids", "range-index.parquet, the pandas index",
+    "null.parquet, row 1: column vector", "negative-id.parquet, row 0: id="
+  })
+  void namesTheCause(String name, String expectedMessage) throws IOException {
+    assertRejected(extractFile(name), parseOptions(""), expectedMessage);
+  }
+
+  private Path extractFile(String name) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
+      return Files.copy(archive.getPath(name), directory.resolve(name));
+    }
+  }
+}

@@ -1,0 +1,102 @@
+"""Writes cli/src/test/resources/format-samples.zip, the input of PythonFilesTest.
+
+Run it from the project's root. It needs NumPy, pandas, PyArrow, and h5py with HDF5 2.0 or later.
+"""
+
+import os
+import tempfile
+import zipfile
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+VECTORS = np.arange(200, 230, dtype=np.float32).reshape(10, 3)
+IDS = np.arange(100, 110, dtype=np.uint64)
+VERSION_1_10 = ("v110", "v110")
+
+
+def write_hdf5(name: str, libver: Any = None, row_count: int = 10, **options: Any) -> None:
+    """Creates the dataset `train`, and writes only its first `row_count` rows."""
+    with h5py.File(name, "w", libver=libver) as file:
+        dataset = file.create_dataset("train", VECTORS.shape, VECTORS.dtype, **options)
+        if row_count:
+            dataset[:row_count] = VECTORS[:row_count]
+
+
+def flip_bit(name: str) -> None:
+    content = bytearray(Path(name).read_bytes())
+    content[content.index(VECTORS[0].tobytes())] ^= 1
+    Path(name).write_bytes(content)
+
+
+def write_hdf5_samples() -> None:
+    write_hdf5("unlimited-columns.h5", VERSION_1_10, chunks=(4, 2), maxshape=(10, None))
+    write_hdf5("unlimited-rows.h5", VERSION_1_10, chunks=(1, 2), maxshape=(None, 3), compression=4)
+    write_hdf5("unlimited-both.h5", VERSION_1_10, chunks=(4, 2), maxshape=(None, None))
+    write_hdf5("larger-maxshape.h5", VERSION_1_10, chunks=(4, 2), maxshape=(20, 8))
+    write_hdf5("fletcher32.h5", chunks=(4, 2), fletcher32=True, shuffle=True, compression=4)
+    write_hdf5("wrong-fletcher32.h5", chunks=(4, 3), fletcher32=True)
+    flip_bit("wrong-fletcher32.h5")
+    write_hdf5("unwritten.h5", row_count=0)
+    write_hdf5("unwritten-fill-value.h5", row_count=4, chunks=(4, 3), fillvalue=7)
+    write_hdf5("unwritten-unlimited.h5", VERSION_1_10, 4, chunks=(4, 3), maxshape=(None, 3))
+    write_hdf5("layout-5.h5", "latest", compression=4)
+    write_hdf5("skipped-filter.h5", row_count=5, chunks=(5, 3), shuffle=True)
+    with h5py.File("skipped-filter.h5", "a") as file:
+        file["train"].id.write_direct_chunk((5, 0), VECTORS[5:].tobytes(), filter_mask=1)
+    with h5py.File("big-endian-user-block.h5", "w", userblock_size=512) as file:
+        file.create_dataset("embeddings", data=VECTORS.astype(">f8"), chunks=(4, 2))
+    for name in ("ids", "labels"):
+        with h5py.File(f"{name}.h5", "w") as file:
+            file["train"] = VECTORS.astype(np.uint8)
+            file.create_dataset(name, data=IDS, chunks=(3,) if name == "ids" else None)
+
+
+def write_npz_samples() -> None:
+    np.savez("single.npz", VECTORS)
+    np.savez("corrupt.npz", VECTORS)
+    flip_bit("corrupt.npz")
+    np.savez_compressed("ids.npz", vectors=VECTORS, ids=IDS)
+    np.savez("labels.npz", x=VECTORS, labels=IDS)
+
+
+def write_parquet_samples() -> None:
+    rows = VECTORS.tolist()
+    for codec, element_type in (
+        ("snappy", pa.list_(pa.float32(), 3)),
+        ("zstd", pa.large_list(pa.float64())),
+        ("gzip", pa.list_(pa.int16())),
+        ("lz4", pa.list_(pa.uint8())),
+    ):
+        table = pa.table({"text": ["a"] * 10, "id": IDS, "v": pa.array(rows).cast(element_type)})
+        pq.write_table(table, f"{codec}.parquet", compression=codec, row_group_size=4)
+    pd.DataFrame(VECTORS, columns=list("xyz"), index=IDS).to_parquet("components.parquet")
+    pd.DataFrame({"vector": rows}, index=range(100, 110)).to_parquet("range-index.parquet")
+    for name, columns in {
+        "labels": {"labels": IDS, "vector": rows},
+        "unsigned": {"id": np.arange(10, dtype=np.uint32) + 4_000_000_000, "vector": rows},
+        "null": {"vector": [[1.0, 2.0, 3.0], [1.0, None, 3.0]]},
+        "negative-id": {"id": [-1], "vector": rows[:1]},
+    }.items():
+        pq.write_table(pa.table(columns), f"{name}.parquet")
+
+
+def main() -> None:
+    archive_path = Path("cli/src/test/resources/format-samples.zip").resolve()
+    with tempfile.TemporaryDirectory() as directory:
+        os.chdir(directory)
+        write_hdf5_samples()
+        write_npz_samples()
+        write_parquet_samples()
+        with zipfile.ZipFile(archive_path, "w", zipfile.ZIP_DEFLATED) as archive:
+            for name in sorted(os.listdir()):
+                archive.write(name)
+
+
+if __name__ == "__main__":
+    main()
