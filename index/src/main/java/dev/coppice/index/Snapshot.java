@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
 import java.util.ArrayList;
@@ -49,6 +50,19 @@ public final class Snapshot {
       cursor.copyVector(sample, offset);
     }
     return sample;
+  }
+
+  /** Reads the pages that lookups of {@code ids} will read. It ignores damage, which they find. */
+  public void prefetchRows(long[] ids) {
+    var checksum = new RowChecksum();
+    for (RowView view : views) {
+      if (view.source() instanceof Segment segment) {
+        for (long id : ids) {
+          // Verifying a row reads its vector.
+          segment.findRow(id, Long.MAX_VALUE, view.deletions(), checksum);
+        }
+      }
+    }
   }
 
   /** Returns a cursor positioned before the first row. */

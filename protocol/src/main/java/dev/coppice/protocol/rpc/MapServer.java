@@ -78,7 +78,7 @@ public final class MapServer {
       return newest;
     }
     var snapshot =
-        new Snapshot(scheduler.getRandom().nextLong(1, Long.MAX_VALUE), nowNanos, splitMap());
+        new Snapshot(scheduler.getRandom().nextLong(1, Long.MAX_VALUE), nowNanos, splitMap(map));
     if (snapshot.pages().size() > 1) {
       snapshots.add(snapshot);
       if (snapshots.size() > MAX_SNAPSHOT_COUNT) {
@@ -97,7 +97,7 @@ public final class MapServer {
   }
 
   /** The first page has all that requests need: the nodes, the ID shards and the root. */
-  private List<MapDelta> splitMap() {
+  public static List<MapDelta> splitMap(ClusterMap map) {
     var facts = new ArrayList<Fact>(map.getNodes());
     map.getPlacements().stream().filter(group -> !Ids.isCell(group.groupId())).forEach(facts::add);
     if (map.getRecovery().version() > 0) {

@@ -31,6 +31,9 @@ final class AdmissionRound {
 
   private record RequestKey(String clientId, long sequence) {}
 
+  /** The least that a round takes of a request, however small the chunks are. */
+  private static final int MIN_SLICE_ROW_COUNT = 64;
+
   final List<ShardBatch.Admission> admissions = new ArrayList<>();
   final List<AdmittedRows> admittedRows = new ArrayList<>();
 
@@ -40,7 +43,9 @@ final class AdmissionRound {
   private final NodeContext context;
   private final ShardLeader leader;
   private final IdShard shard;
-  private final int dimension;
+
+  /** Routing and applying half a chunk stalls the event loops for a few milliseconds. */
+  private final int maxRowCount;
 
   /** The ids of this batch and of the requests that wait, so that each id is served in order. */
   private final LongSet reservedIds = new LongOpenHashSet();
@@ -52,11 +57,15 @@ final class AdmissionRound {
     this.context = context;
     this.leader = leader;
     shard = leader.getShard();
-    dimension = context.getSettings().dimension();
+    maxRowCount =
+        Math.max(
+            MIN_SLICE_ROW_COUNT,
+            PointChanges.getMaxCount(
+                context.tuning().chunkBytes() / 2, context.getSettings().dimension()));
   }
 
   boolean isFull() {
-    return rowCount >= PointChanges.getMaxCount(2 * context.tuning().chunkBytes(), dimension);
+    return rowCount >= maxRowCount;
   }
 
   /** Returns the ids that the batch admits for any attempt of {@code message}. */
@@ -90,7 +99,10 @@ final class AdmissionRound {
     boolean mustWait = false;
     for (int row = 0; row < ids.length; row++) {
       if (!write.isAdmitted(row)) {
-        Health health = reservedIds.add(ids[row]) ? checkRow(write, row) : Health.UNDECIDED;
+        Health health =
+            reservedIds.add(ids[row]) && rows.size() < maxRowCount
+                ? checkRow(write, row)
+                : Health.UNDECIDED;
         if (health == Health.AVAILABLE) {
           rows.add(row);
         } else {
@@ -100,7 +112,7 @@ final class AdmissionRound {
       }
     }
     if (mustWait) {
-      if (!isPartialAdmissionDue || rows.isEmpty()) {
+      if (rows.size() < (isPartialAdmissionDue ? 1 : maxRowCount)) {
         return false;
       }
       write.availableLabels.clear();

@@ -138,6 +138,13 @@ public final class IdShard implements StateMachine {
   }
 
   @Override
+  public long[] findLookupIds(byte[] command) {
+    return ShardBatch.CODEC.decode(command).admissions().stream()
+        .flatMapToLong(admission -> Arrays.stream(admission.ids()))
+        .toArray();
+  }
+
+  @Override
   public long getIntentBytes() {
     return intentBytes;
   }

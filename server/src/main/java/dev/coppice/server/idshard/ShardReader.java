@@ -44,13 +44,16 @@ public final class ShardReader {
   }
 
   public void getPoint(GetRequest message, Request request) {
-    readShard(
-        Ids.findShardIndex(message.id(), context.getSettings().shardCount()),
-        request,
+    int shardIndex = Ids.findShardIndex(message.id(), context.getSettings().shardCount());
+    Consumer<PointStore> replyWithRow =
         rows -> {
           Row row = rows.find(message.id());
           request.reply(new GetReply(row == null ? null : row.vector()));
-        });
+        };
+    replicas.runAfterPrefetch(
+        Ids.getShardGroupId(shardIndex),
+        () -> new long[] {message.id()},
+        () -> readShard(shardIndex, request, replyWithRow));
   }
 
   public void exportPage(ExportRequest message, Request request) {

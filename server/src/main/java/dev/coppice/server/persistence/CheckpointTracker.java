@@ -24,7 +24,7 @@ final class CheckpointTracker {
   private final DiskSegmentStorage segments;
   private final Workers workers;
 
-  /** The newest checkpoint of each subject, oldest first. */
+  /** The newest checkpoint of each subject. */
   private final Long2ObjectLinkedOpenHashMap<Checkpoint> newest =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -49,12 +49,12 @@ final class CheckpointTracker {
     segments.setDeletionListener(unreferencedFileIds::add);
   }
 
-  /** Records a checkpoint. Calls must come in the order of {@code sequence}. */
+  /** Records a checkpoint that starts at {@code sequence}, and is whole in the WAL. */
   void add(long subjectId, long sequence, int byteCount, long[] fileIds) {
     for (long fileId : fileIds) {
       fileReferenceCounts.addTo(fileId, 1);
     }
-    remove(subjectId, sequence);
+    remove(subjectId, wal.getLastSequence());
     newest.put(subjectId, new Checkpoint(sequence, byteCount, fileIds));
     neededSequences.add(sequence);
     checkpointBytes += byteCount;
@@ -131,7 +131,7 @@ final class CheckpointTracker {
     }
     long boundary = wal.getRetentionBoundary(Math.max(minWalBytes, 4 * checkpointBytes));
     return newest.long2ObjectEntrySet().stream()
-        .takeWhile(entry -> entry.getValue().sequence() < boundary)
+        .filter(entry -> entry.getValue().sequence() < boundary)
         .mapToLong(Long2ObjectMap.Entry::getLongKey)
         .toArray();
   }

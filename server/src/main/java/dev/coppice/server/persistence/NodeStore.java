@@ -1,11 +1,16 @@
 package dev.coppice.server.persistence;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.codec.RecordCodec;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.persistence.WalRecord.MapChange;
+import dev.coppice.server.persistence.WalRecord.MapPart;
 import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
@@ -15,7 +20,9 @@ import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import dev.coppice.server.storage.WriteAheadLog;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +39,17 @@ public final class NodeStore {
 
   private static final RecordCodec<WalRecord> CODEC = RecordCodec.of(WalRecord.class);
 
+  /** Leaves the owner thread to other work between two pages of the map. */
+  private static final long PAGE_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+
+  private final Scheduler scheduler;
   private final WriteAheadLog wal;
   private final DiskSegmentStorage segments;
   private final CheckpointTracker checkpoints;
   private final RecoveredState state = new RecoveredState();
 
   private List<ReplicaCheckpoint> recoveredReplicas;
+  private @Nullable Iterator<MapDelta> unwrittenPages;
 
   /**
    * Replays the WAL. An empty disk gets a new node id.
@@ -45,6 +57,7 @@ public final class NodeStore {
    * @throws dev.coppice.server.storage.CorruptLogException if synced data is damaged
    */
   public NodeStore(Disk disk, Scheduler scheduler, Workers workers, NodeTuning tuning) {
+    this.scheduler = scheduler;
     wal =
         WriteAheadLog.open(
             disk,
@@ -120,7 +133,11 @@ public final class NodeStore {
   }
 
   public long checkpointReplica(ReplicaCheckpoint checkpoint) {
-    return appendCheckpoint(checkpoint.groupId(), checkpoint, checkpoint.image().getFileIds());
+    byte[] payload = CODEC.encode(checkpoint);
+    long sequence = wal.append(payload);
+    checkpoints.add(
+        checkpoint.groupId(), sequence, payload.length, checkpoint.image().getFileIds());
+    return sequence;
   }
 
   public void removeReplica(long groupId, long memberId) {
@@ -149,10 +166,10 @@ public final class NodeStore {
    */
   public void truncateLog(long minWalBytes, LongConsumer checkpointGroup) {
     for (long subjectId : checkpoints.truncateLog(minWalBytes)) {
-      if (subjectId == NODE_SUBJECT) {
-        checkpointNode();
-      } else {
+      if (subjectId != NODE_SUBJECT) {
         checkpointGroup.accept(subjectId);
+      } else if (unwrittenPages == null) {
+        checkpointNode();
       }
     }
   }
@@ -163,16 +180,29 @@ public final class NodeStore {
         state.removedMemberIds.long2LongEntrySet().stream()
             .map(entry -> new ReplicaRemoval(entry.getLongKey(), entry.getLongValue()))
             .toList();
-    var checkpoint =
-        new NodeCheckpoint(
-            state.nodeId, map == null ? null : map.createDelta(0), removals, List.of(), null, null);
-    appendCheckpoint(NODE_SUBJECT, checkpoint, new long[0]);
+    Iterator<MapDelta> pages =
+        map == null ? Collections.emptyIterator() : MapServer.splitMap(map).iterator();
+    byte[] payload =
+        CODEC.encode(
+            new NodeCheckpoint(
+                state.nodeId, map == null ? null : pages.next(), removals, List.of(), null, null));
+    unwrittenPages = pages;
+    writeNextPage(pages, wal.append(payload), payload.length);
   }
 
-  private long appendCheckpoint(long subjectId, WalRecord checkpoint, long[] fileIds) {
-    byte[] payload = CODEC.encode(checkpoint);
-    long sequence = wal.append(payload);
-    checkpoints.add(subjectId, sequence, payload.length, fileIds);
-    return sequence;
+  /** Continues the checkpoint at {@code sequence}, unless a later one has begun. */
+  private void writeNextPage(Iterator<MapDelta> pages, long sequence, int byteCount) {
+    if (!pages.equals(unwrittenPages)) {
+      return;
+    }
+    if (pages.hasNext()) {
+      byte[] payload = CODEC.encode(new MapPart(pages.next()));
+      wal.appendLazily(payload);
+      scheduler.schedule(
+          PAGE_INTERVAL_NANOS, () -> writeNextPage(pages, sequence, byteCount + payload.length));
+    } else {
+      unwrittenPages = null;
+      checkpoints.add(NODE_SUBJECT, sequence, byteCount, new long[0]);
+    }
   }
 }

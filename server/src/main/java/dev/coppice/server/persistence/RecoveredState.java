@@ -3,6 +3,7 @@ package dev.coppice.server.persistence;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.server.persistence.WalRecord.MapChange;
+import dev.coppice.server.persistence.WalRecord.MapPart;
 import dev.coppice.server.persistence.WalRecord.NodeCheckpoint;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
@@ -38,10 +39,20 @@ public final class RecoveredState {
       case NodeCheckpoint checkpoint -> {
         nodeId = checkpoint.nodeId();
 
-        map = checkpoint.map() == null ? null : ClusterMap.create(checkpoint.map());
+        // A crash can prevent the later pages, whose facts the earlier records then supply.
+        if (checkpoint.map() != null && map != null) {
+          map.merge(checkpoint.map());
+        } else if (checkpoint.map() != null) {
+          map = ClusterMap.create(checkpoint.map());
+        }
         checkpoint
             .removals()
             .forEach(removal -> removedMemberIds.put(removal.groupId(), removal.memberId()));
+      }
+      case MapPart part -> {
+        if (map != null) {
+          map.merge(part.delta());
+        }
       }
       case MapChange change -> {
         if (map != null) {

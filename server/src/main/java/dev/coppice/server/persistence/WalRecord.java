@@ -14,7 +14,7 @@ public sealed interface WalRecord {
   /**
    * The state of the node apart from its replicas.
    *
-   * @param map null until the node has joined a cluster
+   * @param map the first page of the map; null until the node has joined a cluster
    * @param witnessedPositions unused since 0.4.0, as are the two components after it
    */
   record NodeCheckpoint(
@@ -34,6 +34,9 @@ public sealed interface WalRecord {
 
   /** Only decoded, from the logs of 0.3.0. */
   record PendingCheck(long bootSequence, boolean isCopy) {}
+
+  /** A further page of the map whose first page is in the preceding {@link NodeCheckpoint}. */
+  record MapPart(MapDelta delta) implements WalRecord {}
 
   /** Facts that changed the map. They are also the forwarding stubs of cells that left the node. */
   record MapChange(List<Fact> facts) implements WalRecord {}

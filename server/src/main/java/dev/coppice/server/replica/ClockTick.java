@@ -33,10 +33,6 @@ final class ClockTick {
     tasks.add(task);
   }
 
-  int getTaskCount() {
-    return tasks.size();
-  }
-
   private void runTasks() {
     List<Runnable> dueTasks = tasks;
     tasks = new ArrayList<>();

@@ -56,6 +56,28 @@ final class MemoryUsage {
             && 2 * bufferedBytes * usageByReplica.size() >= totalBufferedBytes);
   }
 
+  /**
+   * Bounds the applied entries that all Raft logs keep for lagging members. The longest logs are
+   * trimmed to one length, so their lagging members will need snapshots.
+   */
+  void trimLogs() {
+    getReplicas().stream().filter(Replica::isClosed).forEach(this::update);
+    long[] logBytes =
+        usageByReplica.keySet().stream()
+            .mapToLong(replica -> replica.getRaft().getLogBytes())
+            .sorted()
+            .toArray();
+    long remainingBytes = limitBytes;
+    for (int index = 0; index < logBytes.length; index++) {
+      long shareBytes = remainingBytes / (logBytes.length - index);
+      if (logBytes[index] > shareBytes) {
+        getReplicas().forEach(replica -> replica.updateRaft(raft -> raft.trimLog(shareBytes)));
+        return;
+      }
+      remainingBytes -= logBytes[index];
+    }
+  }
+
   boolean isAboveFlushThreshold() {
     return 2 * totalBufferedBytes > limitBytes;
   }

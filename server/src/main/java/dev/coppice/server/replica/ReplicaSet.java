@@ -9,12 +9,14 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.MachineImage;
+import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
 import dev.coppice.server.persistence.NodeStore;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +48,8 @@ public final class ReplicaSet {
   private final StoreMaintainer maintainer;
   private final Scrubber scrubber;
   private final LogTruncator truncator;
-  private final WritePacer pacer;
-  private final WriteQueue writeQueue;
+  private final WriteAdmission writeAdmission;
+  private final RowPrefetcher prefetcher;
   private final MemoryUsage memory;
   private final LogBackpressure backpressure;
   private final PeerContacts contacts;
@@ -63,23 +66,16 @@ public final class ReplicaSet {
         new RaftOutbox(
             context.scheduler(),
             (nodeId, packets) -> context.sendToNode(nodeId, new RaftBatch(packets)));
-    pacer =
-        new WritePacer(
-            context.scheduler(),
-            context.getSettings().shardCount(),
-            () -> context.counters().get(Counter.SCAN_NANOS));
-    store.getWal().setCommitExecutor(pacer::scheduleCommit);
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES);
     contacts = new PeerContacts(context);
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
     maintainer = new StoreMaintainer(context, scrubber, memory);
-    writeQueue =
-        new WriteQueue(
-            context.scheduler(),
-            Math.max(1 << 20, context.tuning().writeMemoryBytes() / 64),
-            _ -> !memory.isFull(),
-            this::dispatchWrite);
+    writeAdmission = new WriteAdmission(context, memory, this::dispatchWrite);
+    store.getWal().setCommitExecutor(writeAdmission::scheduleCommit);
+    prefetcher =
+        new RowPrefetcher(
+            context.scheduler(), context.workers(), store.getSegments()::getPageFaultCount);
     truncator = new LogTruncator(context, store, this::checkpointGroup);
   }
 
@@ -148,16 +144,32 @@ public final class ReplicaSet {
 
   public void handleLeaderRequest(long groupId, Request request) {
     if (request.getMessage() instanceof WriteRequest write) {
-      writeQueue.add(write, request);
-      pacer.scheduleWrite(write, writeQueue::startWrites);
+      writeAdmission.addClientWrite(write, request);
     } else {
       dispatchLeaderRequest(groupId, request);
     }
   }
 
+  public WriteAdmission getWriteAdmission() {
+    return writeAdmission;
+  }
+
+  /**
+   * Runs {@code action}, which looks up {@code ids} in an ID shard, once that needs no disk read.
+   */
+  public void runAfterPrefetch(long groupId, Supplier<long[]> ids, Runnable action) {
+    Replica replica = Ids.isShard(groupId) ? replicas.get(groupId) : null;
+    if (replica == null) {
+      action.run();
+    } else {
+      prefetcher.runAfterPrefetch(replica.getMachine().getStores().getFirst(), ids, action);
+    }
+  }
+
   private void dispatchWrite(Request request) {
-    dispatchLeaderRequest(
-        Ids.getShardGroupId(((WriteRequest) request.getMessage()).shardIndex()), request);
+    var write = (WriteRequest) request.getMessage();
+    long groupId = Ids.getShardGroupId(write.shardIndex());
+    runAfterPrefetch(groupId, write::ids, () -> dispatchLeaderRequest(groupId, request));
   }
 
   private void checkpointGroup(long groupId) {
@@ -179,6 +191,11 @@ public final class ReplicaSet {
     } else if (replica.getLeaderRole() != null
         && backpressure.shouldRefuse(request.getMessage(), memory.isBufferFull(replica))) {
       request.reply(backpressure.createError(groupId));
+    } else if (replica.getLeaderRole() != null
+        && request.getMessage() instanceof CellWrite write
+        && !writeAdmission.tryAdmitCellWrite(write)) {
+      request.replyError(
+          ErrorCode.OVERLOADED, "the writes to cell %d are throttled".formatted(groupId));
     } else {
       replica.handleLeaderRequest(request);
     }
@@ -227,8 +244,22 @@ public final class ReplicaSet {
       replica = createAddressedReplica(packet.groupId(), packet.toMemberId());
     }
     if (replica != null && replica.getRaft().getMemberId() == packet.toMemberId()) {
-      replica.updateRaft(raft -> raft.step(packet.fromMemberId(), packet.message()));
+      stepReplica(replica, packet);
     }
+  }
+
+  private void stepReplica(Replica replica, RaftPacket packet) {
+    runAfterPrefetch(
+        packet.groupId(),
+        () ->
+            packet.message() instanceof RaftMessage.AppendRequest append
+                ? append.entries().stream()
+                    .filter(entry -> entry.command().length > 0)
+                    .map(entry -> replica.getMachine().findLookupIds(entry.command()))
+                    .flatMapToLong(Arrays::stream)
+                    .toArray()
+                : new long[0],
+        () -> replica.updateRaft(raft -> raft.step(packet.fromMemberId(), packet.message())));
   }
 
   /** Removes the local replica if {@code placement} shows that its group has dropped it. */
@@ -263,6 +294,7 @@ public final class ReplicaSet {
       transferAllLeaderships();
     }
     truncator.truncateLog();
+    memory.trimLogs();
   }
 
   /**

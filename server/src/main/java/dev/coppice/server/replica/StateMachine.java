@@ -23,6 +23,11 @@ public interface StateMachine {
     return false;
   }
 
+  /** Returns the ids that {@code command} looks up in the first store, if that may be uncached. */
+  default long[] findLookupIds(byte[] command) {
+    return new long[0];
+  }
+
   /** Returns the heap that the vectors of incomplete writes take, apart from the stores. */
   default long getIntentBytes() {
     return 0;

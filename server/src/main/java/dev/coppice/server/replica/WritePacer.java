@@ -41,9 +41,6 @@ final class WritePacer {
   /** A request with more rows amortizes its own messages. */
   private static final int MAX_PACED_ROW_COUNT = 64;
 
-  /** Bounds the memory of the waiting requests. A batch of this size gains nothing from more. */
-  private static final int MAX_WAITING_COUNT = 1024;
-
   /** A request waits only if its timeout is at least this many periods. */
   private static final int MIN_TIMEOUT_PERIODS = 10;
 
@@ -52,7 +49,6 @@ final class WritePacer {
   private final Scheduler scheduler;
   private final int shardCount;
   private final LongSupplier scanClock;
-  private final ClockTick writeTick;
   private final ClockTick syncTick;
   private final BitSet writtenShards = new BitSet();
   private long measurementStartNanos;
@@ -67,24 +63,23 @@ final class WritePacer {
     this.scheduler = scheduler;
     this.shardCount = shardCount;
     this.scanClock = scanClock;
-    writeTick = new ClockTick(scheduler, () -> periodMillis);
     syncTick = new ClockTick(scheduler, this::getSyncPeriodMillis);
     measurementStartNanos = scheduler.nanoTime();
   }
 
-  /** Runs {@code handler}, which handles {@code request}, now or at the next write tick. */
-  void scheduleWrite(WriteRequest request, Runnable handler) {
+  /** Returns the period of the write tick, or 0 while writes start at once. */
+  long getPeriodMillis() {
+    return periodMillis;
+  }
+
+  /** Records the arrival of {@code request}, and returns whether it starts at the next tick. */
+  boolean shouldWaitForTick(WriteRequest request) {
     updatePeriod();
     requestCount++;
     writtenShards.set(request.shardIndex());
-    if (periodMillis == 0
-        || request.ids().length > MAX_PACED_ROW_COUNT
-        || request.timeoutMillis() < MIN_TIMEOUT_PERIODS * periodMillis
-        || writeTick.getTaskCount() == MAX_WAITING_COUNT) {
-      handler.run();
-    } else {
-      writeTick.add(handler);
-    }
+    return periodMillis > 0
+        && request.ids().length <= MAX_PACED_ROW_COUNT
+        && request.timeoutMillis() >= MIN_TIMEOUT_PERIODS * periodMillis;
   }
 
   /** Starts a commit of the WAL at the end of the turn, or at the next sync tick. */

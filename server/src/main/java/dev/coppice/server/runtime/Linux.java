@@ -27,6 +27,12 @@ public final class Linux {
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int O_RDONLY = 0;
   private static final int CLOCK_BOOTTIME = 7;
+  private static final int RUSAGE_SELF = 0;
+
+  /** {@code struct rusage} is 18 longs, of which {@code ru_majflt} is the tenth. */
+  private static final int RUSAGE_LONG_COUNT = 18;
+
+  private static final int RUSAGE_MAJOR_FAULT_INDEX = 9;
 
   /** Seconds and nanoseconds. It is reused because a node reads the clock many times per query. */
   private static final ThreadLocal<MemorySegment> TIMESPEC =
@@ -39,6 +45,7 @@ public final class Linux {
     static final MethodHandle OPEN = link("open", ADDRESS, JAVA_INT);
     static final MethodHandle POSIX_FADVISE =
         link("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    static final MethodHandle GETRUSAGE = link("getrusage", JAVA_INT, ADDRESS);
     static final MethodHandle CLOSE = link("close", JAVA_INT);
     static final MethodHandle CLOCK_GETTIME =
         link(
@@ -79,6 +86,18 @@ public final class Linux {
       throw new IllegalStateException("clock_gettime returned status=" + status);
     }
     return timespec.getAtIndex(JAVA_LONG, 0) * 1_000_000_000L + timespec.getAtIndex(JAVA_LONG, 1);
+  }
+
+  /** Returns how many page faults of this process have read the disk; 0 on other systems. */
+  public static long readMajorFaultCount() {
+    if (!IS_LINUX) {
+      return 0;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment usage = arena.allocate(JAVA_LONG, RUSAGE_LONG_COUNT);
+      invoke(Libc.GETRUSAGE, RUSAGE_SELF, usage);
+      return usage.getAtIndex(JAVA_LONG, RUSAGE_MAJOR_FAULT_INDEX);
+    }
   }
 
   /** Asks for huge pages in a file mapping, which saves TLB misses in scans. */

@@ -31,18 +31,12 @@ public interface Disk {
   interface Mapping extends AutoCloseable {
     MemorySegment getContents();
 
+    /** Asks for huge pages, which speed up scans but make a page fault read megabytes. */
+    default void adviseHugePages() {}
+
     @Override
     void close();
   }
-
-  /**
-   * The timestamps of a file. A write sets both to the current time.
-   *
-   * @param modifiedNanos the mtime, which a copy can preserve
-   * @param changedNanos the ctime, which no program can set; a copy, a rename or a change of the
-   *     owner or mode advances it
-   */
-  record FileTimes(long modifiedNanos, long changedNanos) {}
 
   /** Returns the names of the files in ascending order. */
   List<String> list();
@@ -60,9 +54,7 @@ public interface Disk {
 
   long getSize(String name);
 
-  FileTimes getTimes(String name);
-
-  /** Makes the timestamps of a file durable, and what any process has appended to it. */
+  /** Makes durable what any process has appended to a file. */
   void sync(String name);
 
   /**
@@ -79,6 +71,9 @@ public interface Disk {
   void syncDirectory();
 
   long getFreeBytes();
+
+  /** Returns how often a read of a mapping has had to wait for the device. */
+  long getPageFaultCount();
 
   /**
    * Atomically and durably moves all files aside, for an operator to inspect, and leaves the

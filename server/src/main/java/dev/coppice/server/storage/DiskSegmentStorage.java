@@ -71,6 +71,10 @@ public final class DiskSegmentStorage implements SegmentStorage {
     return fileSizes.containsKey(fileId);
   }
 
+  public long getPageFaultCount() {
+    return disk.getPageFaultCount();
+  }
+
   /** Returns the size of the files that {@link #listFileIds} lists. */
   public synchronized long getTotalBytes() {
     return totalBytes;
@@ -95,6 +99,14 @@ public final class DiskSegmentStorage implements SegmentStorage {
       throw new CorruptSegmentException(fileId, "the file is missing");
     }
     return mappings.computeIfAbsent(fileId, _ -> disk.map(getFileName(fileId))).getContents();
+  }
+
+  @Override
+  public synchronized void expectScans(long fileId) {
+    Disk.Mapping mapping = mappings.get(fileId);
+    if (mapping != null) {
+      mapping.adviseHugePages();
+    }
   }
 
   @Override

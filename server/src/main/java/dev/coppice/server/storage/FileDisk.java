@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.server.runtime.Linux;
 import java.io.IOException;
@@ -17,7 +16,6 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -131,7 +129,6 @@ public final class FileDisk implements Disk, AutoCloseable {
             Arena arena = Arena.ofShared();
             MemorySegment contents =
                 channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            Linux.adviseHugePages(contents);
             return new FileMapping(arena, contents);
           }
         });
@@ -141,18 +138,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   public long getSize(String name) {
     Path path = storeDirectory.resolve(name);
     return call("read the size of", path, () -> Files.size(path));
-  }
-
-  @Override
-  public FileTimes getTimes(String name) {
-    Path path = storeDirectory.resolve(name);
-    return call(
-        "read the timestamps of",
-        path,
-        () ->
-            new FileTimes(
-                Files.getLastModifiedTime(path).to(NANOSECONDS),
-                ((FileTime) Files.getAttribute(path, "unix:ctime")).to(NANOSECONDS)));
   }
 
   @Override
@@ -184,6 +169,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   public long getFreeBytes() {
     // Unlike Files.getFileStore, this is one statvfs call and does not parse the mount table.
     return storeDirectory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public long getPageFaultCount() {
+    return Linux.readMajorFaultCount();
   }
 
   @Override
@@ -244,6 +234,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public MemorySegment getContents() {
       return contents;
+    }
+
+    @Override
+    public void adviseHugePages() {
+      Linux.adviseHugePages(contents);
     }
 
     @Override

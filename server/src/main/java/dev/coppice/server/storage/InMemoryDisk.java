@@ -1,7 +1,5 @@
 package dev.coppice.server.storage;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -26,16 +24,12 @@ public final class InMemoryDisk implements Disk {
     byte[] bytes = new byte[0];
     int size;
     int syncedSize;
-    long modifiedNanos;
-    long changedNanos;
 
     File copy() {
       var copy = new File();
       copy.bytes = Arrays.copyOf(bytes, size);
       copy.size = size;
       copy.syncedSize = syncedSize;
-      copy.modifiedNanos = modifiedNanos;
-      copy.changedNanos = changedNanos;
       return copy;
     }
 
@@ -72,7 +66,7 @@ public final class InMemoryDisk implements Disk {
   private final SortedMap<String, File> files = new TreeMap<>();
   private final SortedMap<String, File> syncedFiles = new TreeMap<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
-  private long clockNanos;
+  private long pageFaultCount;
   private long capacityBytes = Long.MAX_VALUE;
   private Runnable operationListener = () -> {};
 
@@ -121,13 +115,12 @@ public final class InMemoryDisk implements Disk {
       copy.unsyncedChanges.add(new DirectoryChange(change.oldName(), change.newName(), file));
     }
     copy.capacityBytes = capacityBytes;
-    copy.clockNanos = clockNanos;
     return copy;
   }
 
-  /** Advances the ctime of a file and keeps its mtime, as replacing it by {@code cp -a} does. */
-  public synchronized void markCopied(String name) {
-    getFile(name).changedNanos = advanceClock();
+  /** Makes the disk report a page fault, as if its files did not fit the page cache. */
+  public synchronized void recordPageFault() {
+    pageFaultCount++;
   }
 
   /** Inverts the byte at {@code offset}, as a media error would. */
@@ -143,7 +136,6 @@ public final class InMemoryDisk implements Disk {
   @Override
   public synchronized Writer create(String name) {
     var file = new File();
-    markWritten(file);
     changeDirectory(new DirectoryChange(null, name, file));
     return new MemoryWriter(file);
   }
@@ -169,9 +161,8 @@ public final class InMemoryDisk implements Disk {
   }
 
   @Override
-  public synchronized FileTimes getTimes(String name) {
-    File file = getFile(name);
-    return new FileTimes(file.modifiedNanos, file.changedNanos);
+  public synchronized long getPageFaultCount() {
+    return pageFaultCount;
   }
 
   @Override
@@ -185,7 +176,6 @@ public final class InMemoryDisk implements Disk {
   @Override
   public synchronized void rename(String name, String newName) {
     changeDirectory(new DirectoryChange(name, newName, getFile(name)));
-    getFile(newName).changedNanos = advanceClock();
   }
 
   @Override
@@ -219,16 +209,6 @@ public final class InMemoryDisk implements Disk {
     unsyncedChanges.clear();
   }
 
-  private long advanceClock() {
-    clockNanos += SECONDS.toNanos(1);
-    return clockNanos;
-  }
-
-  private void markWritten(File file) {
-    file.modifiedNanos = advanceClock();
-    file.changedNanos = file.modifiedNanos;
-  }
-
   private void changeDirectory(DirectoryChange change) {
     operationListener.run();
     change.apply(files);
@@ -257,7 +237,6 @@ public final class InMemoryDisk implements Disk {
       MemorySegment.copy(part, 0, MemorySegment.ofArray(file.bytes), position, byteCount);
       position += byteCount;
     }
-    markWritten(file);
     file.size = newSize;
     file.syncedSize = Math.min(file.syncedSize, offset);
     if (newSize < endOffset) {

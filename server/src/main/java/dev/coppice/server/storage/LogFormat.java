@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
  * that every byte before it was durable. The random salt keeps the contents of a payload from
  * passing for a marker when recovery searches past damage.
  *
- * <p>Versions 1 and 2 have the same layout. The payloads of version 2 have more components.
+ * <p>All versions have the same layout. The payloads of later ones have more kinds and components.
  */
 record LogFormat(long firstSequence, long salt) {
   static final int FILE_HEADER_BYTES = FileHeader.BYTES + 20;
   static final int ENTRY_HEADER_BYTES = 28;
   static final int SYNC_MARKER_LENGTH = -1;
 
-  private static final FileHeader HEADER = new FileHeader(0x4c575043, 2);
+  private static final FileHeader HEADER = new FileHeader(0x4c575043, 3);
   private static final Pattern FILE_NAME = Pattern.compile("wal-([0-9]{18})\\.log");
   private static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);

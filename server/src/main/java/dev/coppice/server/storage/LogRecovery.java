@@ -1,7 +1,5 @@
 package dev.coppice.server.storage;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.coppice.server.storage.LogFormat.EntryHeader;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -18,20 +16,12 @@ import java.util.function.Consumer;
  * truncated, since the new process writes to a new file.
  */
 final class LogRecovery {
-  /** Allows for a file system that reads the clock once for each timestamp of a write. */
-  private static final long MAX_TIMESTAMP_SKEW_NANOS = MILLISECONDS.toNanos(20);
-
   /**
    * The state of the log.
    *
    * @param fileSizes the size of each file, by its first sequence
-   * @param isTailReplaced see {@link WriteAheadLog#isTailReplaced}
    */
-  record Result(
-      LogRange range,
-      NavigableMap<Long, Long> fileSizes,
-      long lastSequence,
-      boolean isTailReplaced) {}
+  record Result(LogRange range, NavigableMap<Long, Long> fileSizes, long lastSequence) {}
 
   private LogRecovery() {}
 
@@ -47,7 +37,7 @@ final class LogRecovery {
     if (ranges.isEmpty() && fileSizes.isEmpty()) {
       disk.create(LogRange.EMPTY.getFileName()).close();
       disk.syncDirectory();
-      return new Result(LogRange.EMPTY, fileSizes, 0, false);
+      return new Result(LogRange.EMPTY, fileSizes, 0);
     }
     if (ranges.size() != 1) {
       // Another format version may keep its range elsewhere, and must not be reported as damage.
@@ -79,16 +69,7 @@ final class LogRecovery {
         .keySet()
         .forEach(firstSequence -> disk.delete(LogFormat.getFileName(firstSequence)));
     obsoleteFiles.clear();
-    long lastSequence = nextSequence - 1;
-    Long tailFile = fileSizes.floorKey(lastSequence);
-    return new Result(
-        range, fileSizes, lastSequence, tailFile != null && isChangedSinceWrite(disk, tailFile));
-  }
-
-  /** The last operation of a node on a file that holds a record is always a write. */
-  private static boolean isChangedSinceWrite(Disk disk, long firstSequence) {
-    Disk.FileTimes times = disk.getTimes(LogFormat.getFileName(firstSequence));
-    return times.changedNanos() - times.modifiedNanos() > MAX_TIMESTAMP_SKEW_NANOS;
+    return new Result(range, fileSizes, nextSequence - 1);
   }
 
   /**

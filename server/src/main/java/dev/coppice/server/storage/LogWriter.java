@@ -18,13 +18,9 @@ final class LogWriter {
 
   private record OpenFile(LogFormat format, Disk.Writer writer) {}
 
-  /** A synced file that ends at {@code offset}, and whose successor holds no record yet. */
-  private record CompleteFile(OpenFile file, long offset) {}
-
   private final Disk disk;
   private LogRange range;
   private @Nullable OpenFile file;
-  private @Nullable CompleteFile previousFile;
   private long offset;
 
   LogWriter(Disk disk, LogRange range) {
@@ -68,7 +64,6 @@ final class LogWriter {
     offset = endOffset;
     writer.sync();
     offset += appendSyncMarker(currentFile, offset, sequence);
-    closePreviousFile(firstSequence);
     return Optional.empty();
   }
 
@@ -84,18 +79,6 @@ final class LogWriter {
     } catch (UncheckedIOException failure) {
       LOGGER.debug("Omitted a sync marker; the batch before it is durable", failure);
       return 0;
-    }
-  }
-
-  /**
-   * Makes the previous file differ from every copy in which it holds the last record. A restore
-   * that skips unchanged files must then replace it, which {@link LogRecovery} detects.
-   */
-  private void closePreviousFile(long nextSequence) {
-    if (previousFile != null) {
-      appendSyncMarker(previousFile.file(), previousFile.offset(), nextSequence);
-      previousFile.file().writer().close();
-      previousFile = null;
     }
   }
 
@@ -132,10 +115,10 @@ final class LogWriter {
 
   private void completeFile() {
     if (file != null) {
-      // The closing marker declares the marker before it durable.
+      // The last marker must be durable, so that it can reveal damage to the batch before it.
       file.writer().sync();
+      file.writer().close();
       disk.evictFromCache(LogFormat.getFileName(file.format().firstSequence()));
-      previousFile = new CompleteFile(file, offset);
       file = null;
     }
   }

@@ -58,7 +58,6 @@ public final class WriteAheadLog {
   private final Workers workers;
   private final LogWriter writer;
   private final long maxFileBytes;
-  private final boolean isTailReplaced;
 
   /** The size of each file on the disk, by its first sequence. */
   private final NavigableMap<Long, Long> fileSizes;
@@ -101,7 +100,6 @@ public final class WriteAheadLog {
     this.maxFileBytes = maxFileBytes;
     writer = new LogWriter(disk, recovered.range());
     fileSizes = recovered.fileSizes();
-    isTailReplaced = recovered.isTailReplaced();
     totalBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
     lastSequence = recovered.lastSequence();
     durableSequence = lastSequence;
@@ -164,14 +162,6 @@ public final class WriteAheadLog {
     if (sequence <= durableSequence) {
       scheduler.defer(this::runWaiters);
     }
-  }
-
-  /**
-   * Returns whether the file with the last replayed record had been changed after its last write,
-   * as when a copy that preserves the mtime has replaced it.
-   */
-  public boolean isTailReplaced() {
-    return isTailReplaced;
   }
 
   public long getLastSequence() {

@@ -59,7 +59,7 @@ final class WritePacerTest {
       var request =
           new WriteRequest(
               index % 16, "client", index, index, new long[rowCount], new float[0], timeoutMillis);
-      pacer.scheduleWrite(request, recordDelay(delays));
+      delays.add(pacer.shouldWaitForTick(request) ? pacer.getPeriodMillis() : 0);
       scheduler.advanceMillis(intervalMillis);
     }
     scheduler.advanceMillis(48);

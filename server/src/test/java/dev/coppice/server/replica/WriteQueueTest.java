@@ -22,7 +22,7 @@ final class WriteQueueTest {
   private final List<String> refusedClientIds = new ArrayList<>();
   private boolean isOpen = true;
   private final WriteQueue queue =
-      new WriteQueue(scheduler, CLIENT_WINDOW_BYTES, _ -> isOpen, started::add);
+      new WriteQueue(scheduler, CLIENT_WINDOW_BYTES, () -> 10, _ -> isOpen, started::add);
 
   @Test
   void floodIsLimitedToItsWindowAndDoesNotDelayAnotherClient() {
@@ -33,6 +33,18 @@ final class WriteQueueTest {
     started.getFirst().reply(new OkReply());
     scheduler.advanceMillis(10);
     assertThat(getStartedClientIds()).containsExactly("flood", "flood", "other", "flood");
+  }
+
+  @Test
+  void waitingWritesStartTogetherAtTheTick() {
+    for (int index = 0; index < 3; index++) {
+      scheduler.advanceMillis(3);
+      var message = new WriteRequest(0, "client", index, 0, new long[1], new float[0], 1000);
+      queue.add(message, new RecordingRequest(message));
+    }
+    assertThat(started).isEmpty();
+    scheduler.advanceMillis(1);
+    assertThat(started).hasSize(3);
   }
 
   @Test

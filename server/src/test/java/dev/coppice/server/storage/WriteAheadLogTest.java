@@ -126,41 +126,15 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void detectsEveryRestoreThatSkipsFilesOfEqualSize() {
-    var disk = new InMemoryDisk();
-    WriteAheadLog log = recover(disk);
-    var random = new Random(1);
-    append(log, random);
-    scheduler.runTasks(100);
-    var copies = new ArrayList<InMemoryDisk>();
-    disk.setOperationListener(() -> copies.add(disk.copy()));
-    for (int index = 0; index < 20; index++) {
-      append(log, random);
-      scheduler.runTasks(100);
-    }
-    disk.setOperationListener(() -> {});
-
-    for (InMemoryDisk copy : copies) {
-      copy.list().stream()
-          .filter(name -> !disk.list().contains(name) || disk.getSize(name) != copy.getSize(name))
-          .forEach(copy::markCopied);
-      var restored = WriteAheadLog.open(copy, scheduler, scheduler, 1000, _ -> {});
-      assertThat(restored.isTailReplaced() || restored.getLastSequence() == acknowledgedSequence)
-          .as("a copy up to sequence=%d", restored.getLastSequence())
-          .isTrue();
-    }
-  }
-
-  @Test
   void refusesALaterFormatVersionWithoutReportingDamage() {
     var disk = new InMemoryDisk();
     try (Disk.Writer writer = disk.create(LogFormat.getFileName(1))) {
       writer.append(
-          List.of(MemorySegment.ofArray(new FileHeader(0x4c575043, 3).allocate(20).array())));
+          List.of(MemorySegment.ofArray(new FileHeader(0x4c575043, 4).allocate(20).array())));
     }
     assertThatThrownBy(() -> recover(disk))
         .isInstanceOf(UnsupportedFormatException.class)
-        .hasMessageContaining("format version 3");
+        .hasMessageContaining("format version 4");
   }
 
   @Test

@@ -1,0 +1,116 @@
+package dev.coppice.server.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+
+/**
+ * Decides when the writes of a node start. They slow down while they delay queries or outrun the
+ * indexing, and stop while the heap is at its limit. See journal/write-backpressure.md.
+ */
+public final class WriteAdmission {
+  /** About a quarter of a core, over all replicas of the rows. */
+  private static final double MIN_ROWS_PER_CORE_SECOND = 2500;
+
+  /** A cell's leader gets the writes of all nodes, and pays for only one replica of them. */
+  private static final int CELL_RATE_FACTOR = 4;
+
+  /** A row of this dimension counts as one. Half of its cost grows with the dimension. */
+  private static final double REFERENCE_DIMENSION = 64;
+
+  /** Half of the delay at which queries lose credits, so that a write flood yields first. */
+  private static final int MAX_QUERY_DELAY_MICROS = 5000;
+
+  private static final int MAX_UNINDEXED_FLUSH_COUNT = 4;
+  private static final long SAMPLING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MIN_CLIENT_WINDOW_BYTES = 1 << 20;
+  private static final int CLIENT_WINDOW_DIVISOR = 64;
+
+  private final NodeContext context;
+  private final MemoryUsage memory;
+  private final WritePacer pacer;
+  private final WriteQueue queue;
+  private final WriteThrottle clientThrottle;
+  private final WriteThrottle cellThrottle;
+  private final double rowCost;
+  private IntSupplier queryDelayMicros = () -> 0;
+  private long nextSampleNanos;
+  private long sampledScanNanos;
+  private boolean isQueried;
+  private boolean isIndexingBehind;
+
+  WriteAdmission(NodeContext context, MemoryUsage memory, Consumer<Request> handler) {
+    this.context = context;
+    this.memory = memory;
+    pacer =
+        new WritePacer(
+            context.scheduler(),
+            context.getSettings().shardCount(),
+            () -> context.counters().get(Counter.SCAN_NANOS));
+    double minRate = MIN_ROWS_PER_CORE_SECOND * context.workers().getCoreCount();
+    clientThrottle = new WriteThrottle(context.scheduler(), minRate, this::isCongested);
+    cellThrottle =
+        new WriteThrottle(context.scheduler(), CELL_RATE_FACTOR * minRate, this::isCongested);
+    rowCost = (1 + context.getSettings().dimension() / REFERENCE_DIMENSION) / 2;
+    queue =
+        new WriteQueue(
+            context.scheduler(),
+            Math.max(
+                MIN_CLIENT_WINDOW_BYTES,
+                context.tuning().writeMemoryBytes() / CLIENT_WINDOW_DIVISOR),
+            pacer::getPeriodMillis,
+            rowCount -> !memory.isFull() && tryAcquire(clientThrottle, rowCount),
+            handler);
+  }
+
+  /** Sets the source of the time for which a query waits on this node. */
+  public void setQueryDelaySupplier(IntSupplier queryDelayMicros) {
+    this.queryDelayMicros = queryDelayMicros;
+  }
+
+  /** Passes {@code request} to the handler when it may start, or refuses it. */
+  void addClientWrite(WriteRequest message, Request request) {
+    queue.add(message, request);
+    if (!pacer.shouldWaitForTick(message)) {
+      queue.startWrites();
+    }
+  }
+
+  /** Returns whether a cell's leader may propose {@code write}, which its sender repeats if not. */
+  boolean tryAdmitCellWrite(CellWrite write) {
+    return tryAcquire(cellThrottle, write.changes().insertions().size());
+  }
+
+  /** See {@link WritePacer#scheduleCommit}. */
+  void scheduleCommit(Runnable commit) {
+    pacer.scheduleCommit(commit);
+  }
+
+  private boolean tryAcquire(WriteThrottle throttle, int rowCount) {
+    if (context.nanoTime() >= nextSampleNanos) {
+      nextSampleNanos = context.nanoTime() + SAMPLING_INTERVAL_NANOS;
+      long scanNanos = context.counters().get(Counter.SCAN_NANOS);
+      isQueried = scanNanos > sampledScanNanos;
+      sampledScanNanos = scanNanos;
+      isIndexingBehind = memory.getReplicas().stream().anyMatch(this::isIndexingBehind);
+    }
+    return !(isQueried || isIndexingBehind) || throttle.tryAcquire(rowCount * rowCost);
+  }
+
+  private boolean isIndexingBehind(Replica replica) {
+    return Ids.isCell(replica.getGroupId())
+        && replica.getMachine().getStores().getFirst().getUnindexedRowCount() * rowCost
+            > MAX_UNINDEXED_FLUSH_COUNT * context.tuning().store().flushRowCount();
+  }
+
+  private boolean isCongested() {
+    return isIndexingBehind || queryDelayMicros.getAsInt() > MAX_QUERY_DELAY_MICROS;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.coppice.server.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A token bucket for written rows, whose rate follows a congestion signal: it falls while the
+ * signal is on, and grows while it is off and the writes use half of it. See
+ * journal/write-backpressure.md.
+ */
+final class WriteThrottle {
+  /** Long enough for a change of the rate to show in the signal. */
+  private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Covers the writes of one tick, and bounds the work of one turn. */
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(25);
+
+  private static final double ADJUSTMENT_FACTOR = 1.25;
+
+  private final Scheduler scheduler;
+  private final double minRowsPerNano;
+  private final BooleanSupplier isCongested;
+  private double rowsPerNano;
+
+  /** When the admitted rows will have been paid for. */
+  private long refillEndNanos;
+
+  private long lastAdjustmentNanos;
+  private double acquiredRowCount;
+
+  /** Creates a throttle that admits at least {@code minRowsPerSecond}, whatever the signal. */
+  WriteThrottle(Scheduler scheduler, double minRowsPerSecond, BooleanSupplier isCongested) {
+    this.scheduler = scheduler;
+    this.isCongested = isCongested;
+    minRowsPerNano = minRowsPerSecond / 1e9;
+    rowsPerNano = minRowsPerNano;
+  }
+
+  /** Returns whether {@code rowCount} rows may start now. A large count delays the later ones. */
+  boolean tryAcquire(double rowCount) {
+    long nowNanos = scheduler.nanoTime();
+    if (nowNanos - lastAdjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
+      adjustRate(nowNanos);
+    }
+    if (refillEndNanos > nowNanos + BURST_NANOS) {
+      return false;
+    }
+    refillEndNanos = Math.max(refillEndNanos, nowNanos) + (long) (rowCount / rowsPerNano);
+    acquiredRowCount += rowCount;
+    return true;
+  }
+
+  /** An unused rate falls too, so that the next flood starts slowly. */
+  private void adjustRate(long nowNanos) {
+    long intervalCount = (nowNanos - lastAdjustmentNanos) / ADJUSTMENT_INTERVAL_NANOS;
+    boolean isRateUsed =
+        refillEndNanos > nowNanos + BURST_NANOS
+            || 2 * acquiredRowCount > rowsPerNano * (nowNanos - lastAdjustmentNanos);
+    double newRate =
+        isRateUsed && !isCongested.getAsBoolean()
+            ? rowsPerNano * ADJUSTMENT_FACTOR
+            : Math.max(
+                minRowsPerNano, rowsPerNano / Math.pow(ADJUSTMENT_FACTOR, (double) intervalCount));
+    if (refillEndNanos > nowNanos) {
+      refillEndNanos = nowNanos + (long) ((refillEndNanos - nowNanos) * rowsPerNano / newRate);
+    }
+    rowsPerNano = newRate;
+    lastAdjustmentNanos = nowNanos;
+    acquiredRowCount = 0;
+  }
+}
