@@ -8,7 +8,7 @@ import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
-import dev.coppice.protocol.rpc.ReplicaPreference;
+import dev.coppice.protocol.rpc.ReadTarget;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
@@ -85,6 +85,7 @@ public final class ClientCore {
 
   public CompletableFuture<SearchResult> search(Query query) {
     Limits.checkSearch(query.vector(), query.k(), getSettings().dimension());
+    Limits.checkMaxDistance(query.maxDistance());
     Duration queryTimeout = Objects.requireNonNullElse(query.timeout(), timeout);
     Limits.checkTimeout(queryTimeout.toMillis());
     return searchSender.search(query, scheduler.nanoTime() + queryTimeout.toNanos());
@@ -106,8 +107,8 @@ public final class ClientCore {
     long groupId = Ids.getShardGroupId(Ids.findShardIndex(id, getSettings().shardCount()));
     caller.callReplica(
         groupId,
-        ReplicaPreference.LEAST_LOADED,
-        () -> new GetRequest(id),
+        ReadTarget.REPLICA,
+        (_, _) -> new GetRequest(id),
         createDeadline(),
         outcome ->
             Replies.complete(

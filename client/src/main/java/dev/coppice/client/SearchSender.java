@@ -1,18 +1,15 @@
 package dev.coppice.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
-import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
-import dev.coppice.protocol.rpc.ReplicaPreference;
+import dev.coppice.protocol.rpc.ReadTarget;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.Arrays;
 import java.util.List;
@@ -21,17 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each query to a replica of its home cell, which coordinates it. */
 final class SearchSender {
-  private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
-  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(500);
-
-  /**
-   * Each answered query allows this many retries after {@code OVERLOADED}. That absorbs a burst;
-   * under a lasting overload most refused queries fail at once.
-   */
-  private static final double RETRY_TOKENS_PER_ANSWER = 0.1;
-
-  private static final double MAX_RETRY_TOKENS = 32;
-
   /** How often a client follows changes of the map that have not affected its queries. */
   private static final long BACKGROUND_SYNC_INTERVAL_NANOS = SECONDS.toNanos(10);
 
@@ -39,7 +25,6 @@ final class SearchSender {
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final GroupCaller caller;
-  private double retryTokens = MAX_RETRY_TOKENS;
   private long nextBackgroundSyncNanos;
 
   SearchSender(
@@ -60,7 +45,6 @@ final class SearchSender {
     final CompletableFuture<SearchResult> future = new CompletableFuture<>();
     private final Query query;
     private final long deadlineNanos;
-    private long backoffNanos = FIRST_BACKOFF_NANOS;
     private long homeLabel;
     private boolean isWide;
 
@@ -72,52 +56,40 @@ final class SearchSender {
     void send() {
       homeLabel = map.getTree().findLikelyLeaf(query.vector()).owner();
       caller.callReplica(
-          homeLabel, choosePreference(), this::createRequest, deadlineNanos, this::handleOutcome);
+          homeLabel, chooseTarget(), this::createRequest, deadlineNanos, this::handleOutcome);
     }
 
-    private ReplicaPreference choosePreference() {
+    private ReadTarget chooseTarget() {
       if (isWide) {
-        return ReplicaPreference.RANDOM_NODE;
+        return ReadTarget.RANDOM_NODE;
       }
       return query.allowPartial()
-          ? ReplicaPreference.ANY_NODE_FOR_PARTIAL_RESULT
-          : ReplicaPreference.ANY_NODE;
+          ? ReadTarget.REPLICA_OR_PARTIAL_RESULT
+          : ReadTarget.REPLICA_OR_PROXY;
     }
 
-    private SearchRequest createRequest() {
+    private SearchRequest createRequest(int demandCount, boolean isLastCredit) {
       return new SearchRequest(
           query.vector(),
           query.k(),
           query.allowPartial(),
           Replies.getRemainingMillis(scheduler, deadlineNanos),
           isWide,
-          caller.takeWithheldCount(homeLabel));
+          demandCount,
+          isLastCredit,
+          query.maxDistance());
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {
       if (outcome.reply() instanceof SearchReply reply) {
-        retryTokens = Math.min(MAX_RETRY_TOKENS, retryTokens + RETRY_TOKENS_PER_ANSWER);
         updateMap(homeLabel, reply, outcome.address());
         future.complete(createResult(reply));
       } else if (outcome.reply() instanceof WideQueryReply && !isWide) {
         isWide = true;
         send();
       } else {
-        retryOrFail(Replies.toError(outcome.reply()));
+        future.completeExceptionally(Replies.toError(outcome.reply()).toException());
       }
-    }
-
-    private void retryOrFail(ErrorReply error) {
-      if (error.code() != ErrorCode.OVERLOADED
-          || retryTokens < 1
-          || scheduler.nanoTime() + 2 * backoffNanos >= deadlineNanos) {
-        future.completeExceptionally(error.toException());
-        return;
-      }
-      retryTokens--;
-      scheduler.schedule(
-          scheduler.getRandom().nextLong(backoffNanos / 2, backoffNanos), this::send);
-      backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
     }
   }
 

@@ -51,8 +51,9 @@ import dev.coppice.server.message.NodeMessage.SnapshotRelease;
 import dev.coppice.server.message.NodeMessage.SnapshotRequest;
 import dev.coppice.server.message.NodeMessage.StateLossNotice;
 import dev.coppice.server.persistence.NodeStore;
-import dev.coppice.server.query.LoadMeter;
+import dev.coppice.server.query.Admission;
 import dev.coppice.server.query.QueryCoordinator;
+import dev.coppice.server.query.ScanScheduler;
 import dev.coppice.server.query.ScanService;
 import dev.coppice.server.recovery.RecoveryService;
 import dev.coppice.server.replica.GroupFactory;
@@ -63,7 +64,6 @@ import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.replica.SnapshotServer;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
-import dev.coppice.server.runtime.Workers;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -96,17 +96,17 @@ final class NodeServices implements GroupFactory {
     replicas = new ReplicaSet(context, store, this);
     recoveryMonitor = new RecoveryMonitor(replicas, self);
     cellWriter = new CellWriter(context, replicas.getContacts());
-    var loadMeter =
-        new LoadMeter(context.scheduler(), context.workers().getParallelism(Workers.Lane.SCAN));
-    scanService = new ScanService(context, replicas, loadMeter);
-    coordinator = new QueryCoordinator(context, scanService, loadMeter);
+    var scanScheduler = new ScanScheduler(context, replicas);
+    var admission = new Admission(context.scheduler(), scanScheduler);
+    scanService = new ScanService(context, replicas, scanScheduler, admission);
+    coordinator = new QueryCoordinator(context, scanService, admission);
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
     recovery = new RecoveryService(context, store, self, replicas, this::dispatch, onEvicted);
     replicas.setStructureListener(reporter::scheduleReport);
-    context.rpc().setLoadSupplier(loadMeter::getLoad);
+    context.rpc().setLoadSupplier(admission::getLoad);
     context.caller().setRelayWrapper(LeaderRequest.class, RelayRequest::new);
     context.rpc().setDisconnectListener(replicas::onPeerDisconnected);
     context

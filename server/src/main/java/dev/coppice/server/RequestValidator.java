@@ -48,6 +48,12 @@ final class RequestValidator {
       case SearchRequest search -> {
         Limits.checkSearch(search.vector(), search.k(), settings.dimension());
         Limits.checkTimeout(search.timeoutMillis());
+        Limits.checkMaxDistance(search.maxDistance());
+        if (search.demandCount() < 0 || search.demandCount() > Limits.MAX_DEMAND_COUNT) {
+          throw Limits.createInvalidArgument(
+              "demandCount=%d is outside the range 0 to %d"
+                  .formatted(search.demandCount(), Limits.MAX_DEMAND_COUNT));
+        }
       }
       case WriteRequest write -> checkWrite(write, settings);
       case RelayedWrite relayed -> checkWrite(relayed.write(), settings);

@@ -75,8 +75,10 @@ public sealed interface ClientMessage extends Message {
    * Asks the node to coordinate one query.
    *
    * @param isWide the query has had a {@link WideQueryReply}
-   * @param withheldCount the queries for the same cell that the client has refused by itself, which
-   *     the planner counts as offered load
+   * @param demandCount the client's queries for the same cell since its previous request, including
+   *     those that wait for a credit, which the planner counts as offered load
+   * @param isLastCredit the client has no other credit at this node
+   * @param maxDistance the greatest distance of a neighbor, or infinity
    */
   record SearchRequest(
       float[] vector,
@@ -84,12 +86,17 @@ public sealed interface ClientMessage extends Message {
       boolean allowPartial,
       int timeoutMillis,
       boolean isWide,
-      int withheldCount)
+      int demandCount,
+      boolean isLastCredit,
+      double maxDistance)
       implements ClientMessage {
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
-      this(vector, k, allowPartial, timeoutMillis, false, 0);
+      this(vector, k, allowPartial, timeoutMillis, false, 1, false, Double.POSITIVE_INFINITY);
     }
   }
+
+  /** Refuses a query because a queue is too long. {@code pauseMicros} is as in a marked reply. */
+  record BusyReply(int pauseMicros) implements ClientMessage {}
 
   /** The query needs many cells. The client should have a random node coordinate it. */
   record WideQueryReply() implements ClientMessage {}
@@ -101,6 +108,7 @@ public sealed interface ClientMessage extends Message {
    * @param mapVersion the version of the coordinator's map
    * @param homeLabel the cell that owns the query's leaf in that map
    * @param homePlacementVersion the version of that cell's placement in that map, or 0
+   * @param pauseMicros 0, or a mark of congestion: the time until the client's last credit is valid
    */
   record SearchReply(
       long[] ids,
@@ -112,7 +120,8 @@ public sealed interface ClientMessage extends Message {
       long vectorsScanned,
       long mapVersion,
       long homeLabel,
-      long homePlacementVersion)
+      long homePlacementVersion,
+      int pauseMicros)
       implements ClientMessage {}
 
   /**

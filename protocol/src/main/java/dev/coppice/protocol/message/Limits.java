@@ -7,6 +7,10 @@ public final class Limits {
   public static final int MAX_POINTS_PER_REQUEST = 100_000;
   public static final int MAX_COMPONENTS_PER_REQUEST = 12 << 20;
   public static final int MAX_TIMEOUT_MILLIS = 60_000;
+
+  /** The most queries that one request may report as demand. */
+  public static final int MAX_DEMAND_COUNT = 10_000;
+
   public static final int MAX_CLIENT_ID_LENGTH = 128;
 
   private Limits() {}
@@ -64,6 +68,12 @@ public final class Limits {
           ErrorCode.TOO_LARGE,
           "the request has %d points; the limit is %d"
               .formatted(pointCount, MAX_POINTS_PER_REQUEST));
+    }
+  }
+
+  public static void checkMaxDistance(double maxDistance) {
+    if (!(maxDistance >= 0)) {
+      throw createInvalidArgument("max_distance=%s must be at least 0".formatted(maxDistance));
     }
   }
 

@@ -67,6 +67,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   private long wakeupTick = TimerWheel.NO_DEADLINE;
   private long lastPollNanos;
+
+  /** When the first task of this turn started, or 0. */
+  private long turnStartNanos;
+
+  private long lastTurnNanos;
   private volatile boolean isClosing;
   private boolean isStopped;
 
@@ -172,6 +177,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     nextTurnTasks.add(task);
   }
 
+  /** Returns the duration of the previous turn, for which this turn's input may have waited. */
+  long getLastTurnNanos() {
+    return lastTurnNanos;
+  }
+
   public boolean isOwnerThread() {
     return thread.equals(Thread.currentThread());
   }
@@ -213,6 +223,9 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   /** Runs {@code task} now, unless the loop has stopped, and reports whatever escapes it. */
   void runGuarded(Runnable task) {
     if (!isStopped) {
+      if (turnStartNanos == 0) {
+        turnStartNanos = nanoTime();
+      }
       try {
         task.run();
       } catch (Throwable failure) {
@@ -272,6 +285,8 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     if (task != null) {
       runGuarded(task);
     }
+    lastTurnNanos = turnStartNanos == 0 ? 0 : nanoTime() - turnStartNanos;
+    turnStartNanos = 0;
   }
 
   /** Polls the sockets, or sleeps on them, and returns a time up to which timers may fire. */

@@ -82,7 +82,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public long getInputDelayNanos() {
-    return inputPacer.getDelayNanos();
+    return Math.max(loop.getLastTurnNanos(), inputPacer.getDelayNanos());
   }
 
   @Override

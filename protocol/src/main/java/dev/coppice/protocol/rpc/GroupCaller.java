@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls Raft groups by id. It finds their nodes in the map, and repairs the map on a redirect. */
 public final class GroupCaller {
+  /** A read fails after this many replicas have answered that they cannot serve it. */
+  public static final int MAX_UNAVAILABLE_COUNT = 3;
+
   private static final long RELAY_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
   private static final long CLEANUP_INTERVAL_NANOS = SECONDS.toNanos(20);
 
@@ -37,6 +40,11 @@ public final class GroupCaller {
    */
   public record Outcome(Message reply, @Nullable String address, boolean hasUnansweredAttempt) {}
 
+  /** Creates the request of one attempt; see {@code SearchRequest} for the parameters. */
+  public interface ReadFactory {
+    Message createRequest(int demandCount, boolean isLastCredit);
+  }
+
   final Rpc rpc;
   final Scheduler scheduler;
   final ClusterMap map;
@@ -45,7 +53,7 @@ public final class GroupCaller {
   final HedgePolicy hedgePolicy = new HedgePolicy();
   final ReplicaSelector selector;
   private BiFunction<Long, Message, @Nullable Message> relayWrapper = (_, _) -> null;
-  private final Long2ObjectMap<GroupTraffic> trafficByGroupId = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<ReadQueue> queuesByGroupId = new Long2ObjectOpenHashMap<>();
   private long nextCleanupNanos;
 
   public GroupCaller(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
@@ -72,11 +80,11 @@ public final class GroupCaller {
    */
   public void callReplica(
       long groupId,
-      ReplicaPreference preference,
-      Supplier<Message> createRequest,
+      ReadTarget target,
+      ReadFactory requestFactory,
       long deadlineNanos,
       Consumer<Outcome> onDone) {
-    new ReplicaCall(this, groupId, preference, createRequest, deadlineNanos, onDone).start();
+    new ReplicaCall(this, groupId, target, requestFactory, deadlineNanos, onDone).start();
   }
 
   /**
@@ -139,18 +147,25 @@ public final class GroupCaller {
         Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered");
   }
 
-  /** Returns the number of reads that were withheld from the group since the previous call. */
-  public int takeWithheldCount(long groupId) {
-    return getTraffic(groupId).takeWithheldCount();
-  }
-
-  GroupTraffic getTraffic(long groupId) {
-    long nowNanos = scheduler.nanoTime();
+  ReadQueue getReadQueue(long groupId, long nowNanos) {
     if (nowNanos >= nextCleanupNanos) {
       nextCleanupNanos = nowNanos + CLEANUP_INTERVAL_NANOS;
-      trafficByGroupId.values().removeIf(traffic -> traffic.isIdle(nowNanos));
+      queuesByGroupId.values().removeIf(queue -> queue.isIdle(nowNanos));
     }
-    return trafficByGroupId.computeIfAbsent(groupId, (long _) -> new GroupTraffic());
+    ReadQueue queue = queuesByGroupId.get(groupId);
+    if (queue == null) {
+      queue = new ReadQueue(this, groupId);
+      queuesByGroupId.put(groupId, queue);
+    }
+    return queue;
+  }
+
+  public ReplicaSelector getSelector() {
+    return selector;
+  }
+
+  public HedgePolicy getHedgePolicy() {
+    return hedgePolicy;
   }
 
   public long getHedgeCount() {
@@ -158,7 +173,7 @@ public final class GroupCaller {
   }
 
   /** Merges the placement in a redirect, and fetches the rest if the map may lack it. */
-  void learnRedirect(RedirectReply redirect, String address) {
+  public void learnRedirect(RedirectReply redirect, String address) {
     Placement placement = redirect.placement();
     if (placement != null && map.isNewer(placement)) {
       map.learn(List.of(placement));
@@ -184,13 +199,13 @@ public final class GroupCaller {
    * Returns whether a call can never succeed, so that its caller must route again. That includes
    * the owner of a leaf whose record has not arrived yet.
    */
-  boolean isRetired(long groupId) {
+  public boolean isRetired(long groupId) {
     Placement placement = map.getPlacement(groupId);
     return groupId == TreeNode.NO_OWNER || (placement != null && placement.isRetired());
   }
 
   /** Returns the error of a call that reached its deadline. */
-  ErrorReply createTimeoutError(long groupId, boolean isUnreachable) {
+  public ErrorReply createTimeoutError(long groupId, boolean isUnreachable) {
     ErrorReply rejection = rpc.getLastRejection();
     if (rejection != null) {
       return rejection;

@@ -6,40 +6,40 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 
 /**
- * What one process has observed of another.
- *
- * <p>A node reports its load in every envelope, as the microseconds that a new scan would expect to
- * wait there.
+ * What one process has observed of another. A node reports its load in every reply, as the
+ * microseconds that a new query would wait there.
  */
 public final class PeerState {
   static final long NOT_WAITING = Long.MAX_VALUE;
 
   /** A peer that has not answered for this long, pings included, is avoided. */
-  static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(400);
+  private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Below this wait, a node is far from congestion and further replicas would not help. */
+  private static final double LIGHT_LOAD_MICROS = 2500;
 
   /** A reported load loses half its weight in this time, so that an avoided peer is tried again. */
   private static final double LOAD_HALF_LIFE_NANOS = SECONDS.toNanos(2);
 
-  /** A load that is this old no longer describes the peer's queue. */
-  private static final long RECENT_LOAD_NANOS = MILLISECONDS.toNanos(15);
-
-  /** Half of the load that a node reports while it sheds queries. */
-  static final double SHORT_QUEUE_MICROS = 4000;
-
-  private static final double LOAD_DISCOUNT = 0.97;
-
-  /** Ordinary replies arrive within this time, so a shorter silence says nothing. */
-  private static final long NORMAL_SILENCE_NANOS = MILLISECONDS.toNanos(2);
+  /**
+   * It also loses this share whenever another peer is preferred, which is faster in busy callers.
+   */
+  private static final double LOAD_DISCOUNT = 0.03;
 
   /** What each request that the reported load does not reflect is assumed to add to it. */
   private static final double UNREPORTED_REQUEST_MICROS = 30;
 
-  private static final long IDLE_TIMEOUT_NANOS = Transport.IDLE_TIMEOUT.toNanos();
-
   final String address;
   final Long2ObjectMap<Rpc.Call> calls = new Long2ObjectLinkedOpenHashMap<>();
+  final CreditWindow window = new CreditWindow();
+
+  /** The queues that take turns at this peer's next credits. */
+  final SequencedSet<ReadQueue> waitingQueues = new LinkedHashSet<>();
+
   double reportedLoad;
 
   /** The requests that were sent since {@link #reportedLoad} arrived. */
@@ -48,9 +48,9 @@ public final class PeerState {
   long lastReceiveNanos;
   long lastCallNanos;
   long lastPingNanos;
-  long refusalEndNanos;
   boolean isWatched;
   boolean wasDialed;
+  boolean isCreditTimerSet;
 
   /** When the first request since the last received envelope was sent. */
   long silentSinceNanos = NOT_WAITING;
@@ -65,9 +65,13 @@ public final class PeerState {
     this.address = address;
   }
 
+  public String getAddress() {
+    return address;
+  }
+
   /** Returns whether a request would be sent without first opening a connection. */
   boolean hasOpenConnection(long nowNanos) {
-    return isConnected && nowNanos - lastReceiveNanos < IDLE_TIMEOUT_NANOS;
+    return isConnected && nowNanos - lastReceiveNanos < Transport.IDLE_TIMEOUT.toNanos();
   }
 
   /** Returns whether a request or a ping has been sent since the last received envelope. */
@@ -75,27 +79,30 @@ public final class PeerState {
     return silentSinceNanos != NOT_WAITING;
   }
 
-  /**
-   * Notes that another peer was preferred. A busy caller thereby soon retries a peer that reported
-   * a short burst, and learns its present load.
-   */
-  void discountLoad(long nowNanos) {
+  /** Notes that another peer was preferred, so that a short burst is soon forgotten. */
+  public void discountLoad(long nowNanos) {
     if (!hasRecentLoad(nowNanos)) {
-      reportedLoad *= LOAD_DISCOUNT;
+      reportedLoad *= 1 - LOAD_DISCOUNT;
     }
   }
 
-  boolean hasShortQueue(long nowNanos) {
-    return hasRecentLoad(nowNanos) && estimateWaitMicros(nowNanos) < SHORT_QUEUE_MICROS;
-  }
-
-  /** Returns whether the peer has recently refused a read, or is slow to answer one. */
-  boolean isBusy(long nowNanos) {
-    return nowNanos < refusalEndNanos || getSilenceNanos(nowNanos) > RECENT_LOAD_NANOS;
-  }
-
+  /** Returns whether the reported load still describes the peer's queue. */
   boolean hasRecentLoad(long nowNanos) {
-    return nowNanos - lastReceiveNanos < RECENT_LOAD_NANOS;
+    return nowNanos - lastReceiveNanos < HedgePolicy.MIN_DELAY_NANOS;
+  }
+
+  public boolean isBusy(long nowNanos) {
+    return estimateWaitMicros(nowNanos) > LIGHT_LOAD_MICROS;
+  }
+
+  /**
+   * Returns whether a coordinator lacks a credit at this peer. A peer whose load exceeds {@code
+   * maxLoadNanos} gets one request at a time, with a pause that grows with that load.
+   */
+  public boolean isOverloaded(long maxLoadNanos, boolean countsSilence, long nowNanos) {
+    double loadNanos = reportedLoad * 1e3 + (countsSilence ? getSilenceNanos(nowNanos) : 0);
+    return loadNanos > maxLoadNanos
+        && (!calls.isEmpty() || nowNanos - lastReceiveNanos < 2 * loadNanos);
   }
 
   long getSilenceNanos(long nowNanos) {
@@ -111,6 +118,6 @@ public final class PeerState {
     double weight = LOAD_HALF_LIFE_NANOS / (LOAD_HALF_LIFE_NANOS + (nowNanos - lastReceiveNanos));
     return reportedLoad * weight
         + unreportedRequestCount * UNREPORTED_REQUEST_MICROS
-        + Math.max(0, getSilenceNanos(nowNanos) - NORMAL_SILENCE_NANOS) / 1e3;
+        + Math.max(0, getSilenceNanos(nowNanos) / 1e3 - LIGHT_LOAD_MICROS);
   }
 }

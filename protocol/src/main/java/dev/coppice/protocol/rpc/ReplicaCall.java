@@ -1,10 +1,10 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
@@ -12,287 +12,358 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One read from any replica of a group, with its hedges and retries. */
+/** A client's read from any replica of a group. Each attempt, hedge and retry spends a credit. */
 final class ReplicaCall {
-  private static final long MAX_HEDGE_DELAY_NANOS = SECONDS.toNanos(1);
-
-  /** Longer than any queue, so that a hedge after this time needs no token. */
-  private static final long OVERDUE_NANOS = SECONDS.toNanos(3);
-
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(40);
-
-  private static final long MAX_WITHHELD_DELAY_NANOS = MILLISECONDS.toNanos(200);
-
-  private static final int STOPPED_PEER_CALL_COUNT = 12;
-
-  /** After this many answers that the group lacks a majority, the call believes them. */
-  private static final int MAX_UNAVAILABLE_COUNT = 3;
+  /** A coordinator that is cut off from the cells answers pings, but may use the whole timeout. */
+  private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   private final GroupCaller caller;
-  private final long groupId;
-  private final GroupTraffic traffic;
-  private final ReplicaPreference preference;
-  private final Supplier<Message> createRequest;
+  private final ReadQueue queue;
+  private final ReadTarget target;
+  private final GroupCaller.ReadFactory requestFactory;
   private final long startNanos;
   private final long deadlineNanos;
   private final Consumer<GroupCaller.Outcome> onDone;
 
-  /** The peers of the current round of attempts, in order. */
+  /** The peers of the current round of attempts. */
   private final List<PeerState> triedPeers = new ArrayList<>(2);
 
+  private final List<Attempt> openAttempts = new ArrayList<>(2);
   private Scheduler.@Nullable Timer timer;
-  private long hedgeDelayNanos;
-  private long lastSendNanos;
-  private int outstandingCount;
   private int noReplyCount;
   private int unavailableCount;
+  private int refusalCount;
   private boolean isDone;
-
-  /** The group's congestion has prevented the latest attempt. */
-  private boolean isWithheld;
 
   /** A partial result. Its coordinator may be the one that is cut off, so another is asked. */
   private GroupCaller.@Nullable Outcome partialOutcome;
 
+  private static final class Attempt {
+    final PeerState peer;
+    final long sentNanos;
+    final boolean isProxy;
+    boolean holdsCredit = true;
+
+    Attempt(PeerState peer, boolean isProxy, long sentNanos) {
+      this.peer = peer;
+      this.isProxy = isProxy;
+      this.sentNanos = sentNanos;
+    }
+  }
+
   ReplicaCall(
       GroupCaller caller,
       long groupId,
-      ReplicaPreference preference,
-      Supplier<Message> createRequest,
+      ReadTarget target,
+      GroupCaller.ReadFactory requestFactory,
       long deadlineNanos,
       Consumer<GroupCaller.Outcome> onDone) {
     this.caller = caller;
-    this.groupId = groupId;
-    this.preference = preference;
-    this.createRequest = createRequest;
+    this.target = target;
+    this.requestFactory = requestFactory;
     this.deadlineNanos = deadlineNanos;
     this.onDone = onDone;
-    hedgeDelayNanos = caller.hedgePolicy.getDelayNanos();
     startNanos = caller.scheduler.nanoTime();
-    traffic = caller.getTraffic(groupId);
+    queue = caller.getReadQueue(groupId, startNanos);
   }
 
   void start() {
-    traffic.recordRead(startNanos);
-    if (!sendAttempt()) {
-      if (isWithheld) {
-        traffic.recordWithheldRead();
+    if (target != ReadTarget.RANDOM_NODE) {
+      queue.recordRead(startNanos);
+    }
+    sendOrWait(startNanos);
+  }
+
+  long getAgeNanos(long nowNanos) {
+    return nowNanos - startNanos;
+  }
+
+  boolean allowsPartialResult() {
+    return target == ReadTarget.REPLICA_OR_PARTIAL_RESULT;
+  }
+
+  boolean hasUsedHalfItsTimeout(long nowNanos) {
+    return nowNanos - startNanos > deadlineNanos - nowNanos;
+  }
+
+  private void sendOrWait(long nowNanos) {
+    if (target == ReadTarget.RANDOM_NODE) {
+      // Its nodes are not the queue's, so it looks for a credit by itself.
+      if (!trySendTo(caller.selector.chooseRandomNode(triedPeers), false, nowNanos)) {
+        setTimer(0, this::startNextRound);
       }
-      setTimer(0, this::retryOrFail);
+    } else if (queue.hasWaiters() || !tryLeaveQueue(nowNanos)) {
+      cancelTimer();
+      queue.addWaiter(this, nowNanos);
     }
   }
 
-  /**
-   * Sends the request to a peer that this round has not tried. Returns false if there is none, or
-   * if the attempt is withheld.
-   */
-  private boolean sendAttempt() {
-    long nowNanos = caller.scheduler.nanoTime();
-    PeerState peer = choosePeer(nowNanos);
-    isWithheld = peer != null && shouldWithhold(peer, nowNanos);
-    if (peer == null || isWithheld) {
+  /** Sends the read or starts a retry. Returns false if it must wait for a credit instead. */
+  boolean tryLeaveQueue(long nowNanos) {
+    ReplicaSelector selector = caller.selector;
+    PeerState replica = selector.chooseReplica(queue, triedPeers, true, nowNanos);
+    boolean allowsProxy = target != ReadTarget.REPLICA;
+    if (replica == null) {
+      // Replicas that refuse reads have no time for a proxy's either.
+      if (allowsProxy && (refusalCount == 0 || triedPeers.isEmpty())) {
+        if (!hasProxyCredit(nowNanos)) {
+          return false;
+        }
+        PeerState proxy = selector.chooseProxy(queue.groupId, triedPeers, nowNanos);
+        if (trySendTo(
+            proxy == null ? selector.chooseRandomNode(triedPeers) : proxy, true, nowNanos)) {
+          return true;
+        }
+      }
+      setTimer(0, this::startNextRound);
+      return true;
+    }
+    if (allowsProxy
+        && !selector.isConnected(replica, nowNanos)
+        && !selector.hasReadReplicas(queue.groupId)) {
+      PeerState proxy = selector.chooseProxy(queue.groupId, triedPeers, nowNanos);
+      if (proxy != null || !hasProxyCredit(nowNanos)) {
+        return hasProxyCredit(nowNanos) && trySendTo(proxy, true, nowNanos);
+      }
+    }
+    if (trySendTo(replica, false, nowNanos)) {
+      return true;
+    }
+    selector.awaitCredit(caller, queue, replica);
+    return false;
+  }
+
+  /** A lasting silence is an outage, for which any node may have a partial result. */
+  private boolean hasProxyCredit(long nowNanos) {
+    return queue.proxyWindow.hasCredit(nowNanos)
+        || (target == ReadTarget.REPLICA_OR_PARTIAL_RESULT
+            && 3 * (nowNanos - startNanos) > deadlineNanos - nowNanos);
+  }
+
+  /** A hedge opens no connection while its peer may only be slow: all clients would do so. */
+  private boolean tryHedge(boolean isPeerLost, long nowNanos) {
+    ReplicaSelector selector = caller.selector;
+    if (target == ReadTarget.RANDOM_NODE) {
+      return isPeerLost && trySendTo(selector.chooseRandomNode(triedPeers), false, nowNanos);
+    }
+    PeerState replica =
+        selector.chooseReplica(
+            queue, triedPeers, isPeerLost && target == ReadTarget.REPLICA, nowNanos);
+    if (replica != null || target == ReadTarget.REPLICA) {
+      return trySendTo(replica, false, nowNanos);
+    }
+    return openAttempts.size() == 1
+        && hasProxyCredit(nowNanos)
+        && trySendTo(selector.chooseProxy(queue.groupId, triedPeers, nowNanos), true, nowNanos);
+  }
+
+  private boolean trySendTo(@Nullable PeerState peer, boolean isProxy, long nowNanos) {
+    if (peer == null || !peer.window.hasCredit(nowNanos) || nowNanos >= deadlineNanos) {
       return false;
     }
-    send(peer, nowNanos);
+    send(peer, isProxy, nowNanos);
     return true;
   }
 
-  /** An attempt on a peer that has just reported a short queue cannot feed an overload. */
-  private boolean sendAttemptAfterOverload() {
-    long nowNanos = caller.scheduler.nanoTime();
-    PeerState peer = choosePeer(nowNanos);
-    if (peer == null
-        || !(peer.hasShortQueue(nowNanos) || caller.hedgePolicy.tryAcquireToken())
-        || shouldWithhold(peer, nowNanos)) {
-      return false;
+  void send(PeerState peer, boolean isProxy, long nowNanos) {
+    Message request =
+        requestFactory.createRequest(
+            target == ReadTarget.RANDOM_NODE ? 1 : queue.takeDemandCount(),
+            peer.window.isLastCredit());
+    var attempt = new Attempt(peer, isProxy, nowNanos);
+    if (isProxy) {
+      queue.proxyWindow.acquireCredit();
     }
-    send(peer, nowNanos);
-    return true;
-  }
-
-  private boolean shouldWithhold(PeerState peer, long nowNanos) {
-    // An overloaded node also refuses the reads of groups whose other replicas have room.
-    boolean isCongested =
-        traffic.isSilent(nowNanos)
-            || (traffic.isRefusing(nowNanos) && (peer.isBusy(nowNanos) || !isReplica(peer)));
-    if (!isCongested
-        || preference == ReplicaPreference.RANDOM_NODE
-        || caller.rpc.isLocal(peer.address)) {
-      return false;
-    }
-    // A lasting silence is an outage, for which another node may have a partial result.
-    boolean isOutage =
-        preference == ReplicaPreference.ANY_NODE_FOR_PARTIAL_RESULT
-            && !traffic.isRefusing(nowNanos)
-            && nowNanos - startNanos >= Math.min(OVERDUE_NANOS, (deadlineNanos - startNanos) / 3);
-    return !isOutage && !traffic.tryAcquireToken(nowNanos);
-  }
-
-  private boolean isReplica(PeerState peer) {
-    Placement placement = caller.map.getPlacement(groupId);
-    return placement != null
-        && LongStream.concat(
-                Arrays.stream(placement.learnerNodeIds()), Arrays.stream(placement.voterNodeIds()))
-            .anyMatch(nodeId -> peer.address.equals(caller.map.getAddress(nodeId)));
-  }
-
-  private void send(PeerState peer, long nowNanos) {
+    peer.window.acquireCredit();
     triedPeers.add(peer);
-    outstandingCount++;
-    lastSendNanos = nowNanos;
-    traffic.recordAttempt();
-    setTimer(hedgeDelayNanos, () -> hedge(peer));
+    openAttempts.add(attempt);
+    setTimer(caller.hedgePolicy.getDelayNanos(), this::checkAttempts);
     caller.rpc.call(
         peer.address,
-        createRequest.get(),
+        request,
         deadlineNanos - nowNanos,
         noReplyCount,
-        reply -> handleReply(peer, nowNanos, reply));
+        reply -> handleReply(attempt, reply));
   }
 
-  private void hedge(PeerState slowPeer) {
+  private void checkAttempts() {
     long nowNanos = caller.scheduler.nanoTime();
     if (nowNanos >= deadlineNanos) {
-      finish(caller.createTimeoutError(groupId, false), null);
+      finish(caller.createTimeoutError(queue.groupId, false), null);
       return;
     }
-    // A busy peer keeps answering some of many calls. One that answers none is stopped, so a hedge
-    // adds no load and needs no token. A few slow calls prove nothing.
-    boolean isStopped =
-        slowPeer.isUnresponsive(nowNanos)
-            || (slowPeer.calls.size() >= STOPPED_PEER_CALL_COUNT
-                && slowPeer.getSilenceNanos(nowNanos)
-                    >= caller.hedgePolicy.getDelayNanos() * 3 / 2);
-    hedgeDelayNanos = Math.min(MAX_HEDGE_DELAY_NANOS, nowNanos - startNanos);
-    boolean isLong = preference == ReplicaPreference.RANDOM_NODE;
-    // A coordinator that is cut off from the cells answers pings, but may use the whole deadline.
-    boolean isOverdue = preference.allowsProxy() && nowNanos - lastSendNanos >= OVERDUE_NANOS;
-    if (isStopped
-        || isOverdue
-        || (!isLong && traffic.allowsHedge() && caller.hedgePolicy.tryAcquireToken())) {
-      if (sendAttempt()) {
-        return;
-      }
-      if (hedgeDelayNanos == MAX_HEDGE_DELAY_NANOS) {
-        // A slow coordinator would only be slow again, but a stopped one may have lost the request.
-        triedPeers.removeIf(peer -> isStopped || !peer.equals(slowPeer));
+    for (Attempt attempt : List.copyOf(openAttempts)) {
+      // Credits belong to a node's queue. This read has left it, and waits for another cell.
+      PeerState peer = attempt.peer;
+      if (attempt.holdsCredit
+          && peer.lastReceiveNanos > attempt.sentNanos
+          && !peer.isBusy(nowNanos)) {
+        releaseCredit(attempt);
+        peer.window.recordUnmarkedReply(true);
+        ReadQueue.useCredits(caller, peer);
       }
     }
-    setTimer(hedgeDelayNanos, () -> hedge(slowPeer));
+    Attempt last = openAttempts.getLast();
+    boolean isLate =
+        nowNanos - last.sentNanos >= ATTEMPT_TIMEOUT_NANOS && target != ReadTarget.RANDOM_NODE;
+    boolean isPeerLost = isLate || last.peer.isUnresponsive(nowNanos);
+    // A coordinator that answers other reads hedges this one's scans by itself.
+    boolean isSuspect =
+        target != ReadTarget.RANDOM_NODE
+            && (target == ReadTarget.REPLICA || last.peer.lastReceiveNanos < last.sentNanos)
+            && !queue.hasWaiters();
+    if (isLate) {
+      triedPeers.removeIf(peer -> !peer.equals(last.peer));
+    }
+    boolean isHedged =
+        (isPeerLost
+                || caller.hedgePolicy.isStopped(last.peer, nowNanos)
+                || (isSuspect && caller.hedgePolicy.tryAcquireToken()))
+            && tryHedge(isPeerLost, nowNanos);
+    if (!isHedged) {
+      setTimer(HedgePolicy.getBackoffNanos(nowNanos - last.sentNanos), this::checkAttempts);
+    }
   }
 
-  private void handleReply(PeerState peer, long sentNanos, Message reply) {
-    outstandingCount--;
-    recordReply(peer, reply);
+  private static void releaseCredit(Attempt attempt) {
+    if (attempt.holdsCredit) {
+      attempt.holdsCredit = false;
+      attempt.peer.window.releaseCredit();
+    }
+  }
+
+  private void handleReply(Attempt attempt, Message reply) {
+    long nowNanos = caller.scheduler.nanoTime();
+    PeerState peer = attempt.peer;
+    openAttempts.remove(attempt);
+    releaseCredit(attempt);
+    updateWindow(peer.window, peer, reply, nowNanos);
+    ReadQueue.useCredits(caller, peer);
+    if (attempt.isProxy) {
+      queue.proxyWindow.releaseCredit();
+      updateWindow(queue.proxyWindow, peer, reply, nowNanos);
+      if (reply instanceof SearchReply search && search.pauseMicros() == 0) {
+        caller.selector.dialReplica(queue, nowNanos);
+      }
+      queue.dispatchWaiters(nowNanos);
+    }
     if (isDone) {
       return;
     }
-    boolean isRetried =
-        switch (reply) {
-          case NoReply _ -> {
-            noReplyCount++;
-            yield true;
-          }
-          case RedirectReply redirect -> {
-            caller.learnRedirect(redirect, peer.address);
-            yield !isRetired();
-          }
-          case ErrorReply error when error.code() == ErrorCode.UNAVAILABLE ->
-              ++unavailableCount < MAX_UNAVAILABLE_COUNT;
-          case ErrorReply error when error.code() == ErrorCode.OVERLOADED ->
-              outstandingCount > 0 || sendAttemptAfterOverload();
-          case ErrorReply _ -> false;
-          case SearchReply search
-              when search.missingCells().length > 0 && partialOutcome == null -> {
-            partialOutcome = new GroupCaller.Outcome(reply, peer.address, false);
-            yield true;
-          }
-          default -> {
-            if (preference != ReplicaPreference.RANDOM_NODE) {
-              caller.hedgePolicy.recordAnswer(caller.scheduler.nanoTime() - sentNanos);
-            }
-            yield false;
-          }
-        };
-    if (!isRetried) {
+    if (reply instanceof BusyReply) {
+      retryAfterRefusal(nowNanos);
+    } else if (!shouldRetry(attempt, reply, nowNanos)) {
       finish(reply, peer.address);
-    } else if (!isRefusal(reply)) {
-      continueAfterFailure();
+    } else if (openAttempts.isEmpty()) {
+      sendOrWait(nowNanos);
+    } else {
+      tryHedge(false, nowNanos);
     }
   }
 
-  private void recordReply(PeerState peer, Message reply) {
-    if (!isRefusal(reply)) {
-      if (!(reply instanceof NoReply)) {
-        traffic.recordAnswer();
+  private void updateWindow(CreditWindow window, PeerState peer, Message reply, long nowNanos) {
+    RandomGenerator random = caller.scheduler.getRandom();
+    switch (reply) {
+      case BusyReply busy ->
+          window.recordMarkedReply(
+              nowNanos
+                  + Math.max(
+                      MICROSECONDS.toNanos(busy.pauseMicros()), window.increaseBackoff(random)));
+      // As in TCP, a loss is a sign of congestion.
+      case NoReply _ when !peer.isDisconnected ->
+          window.recordMarkedReply(nowNanos + random.nextLong(2 * CreditWindow.MAX_BACKOFF_NANOS));
+      case NoReply _, ErrorReply _ -> {}
+      case SearchReply search when search.pauseMicros() > 0 -> {
+        window.resetBackoff();
+        window.recordMarkedReply(nowNanos + MICROSECONDS.toNanos(search.pauseMicros()));
       }
-    } else if (preference != ReplicaPreference.RANDOM_NODE) {
-      long nowNanos = caller.scheduler.nanoTime();
-      traffic.recordRefusal(nowNanos);
-      peer.refusalEndNanos = nowNanos + GroupTraffic.REFUSAL_NANOS;
-      // The group may have new read replicas. Another node can tell that at no cost to it.
-      caller.synchronizer.refresh(null);
+      default -> {
+        window.resetBackoff();
+        window.recordUnmarkedReply(!peer.isBusy(nowNanos));
+      }
     }
   }
 
-  private static boolean isRefusal(Message reply) {
-    return reply instanceof ErrorReply error && error.code() == ErrorCode.OVERLOADED;
+  private boolean shouldRetry(Attempt attempt, Message reply, long nowNanos) {
+    return switch (reply) {
+      case NoReply _ -> {
+        noReplyCount++;
+        yield true;
+      }
+      case RedirectReply redirect -> {
+        caller.learnRedirect(redirect, attempt.peer.address);
+        yield !isRetired();
+      }
+      case ErrorReply error ->
+          error.code() == ErrorCode.UNAVAILABLE
+              && ++unavailableCount < GroupCaller.MAX_UNAVAILABLE_COUNT;
+      case SearchReply search when search.missingCells().length > 0 && partialOutcome == null -> {
+        partialOutcome = new GroupCaller.Outcome(reply, attempt.peer.address, false);
+        yield true;
+      }
+      default -> {
+        queue.answerCountSinceDial++;
+        if (target != ReadTarget.RANDOM_NODE) {
+          caller.hedgePolicy.recordAnswer(nowNanos - attempt.sentNanos);
+        }
+        yield false;
+      }
+    };
   }
 
-  private void continueAfterFailure() {
-    if (!sendAttempt() && outstandingCount == 0) {
-      retryOrFail();
+  /** A read that is refused repeatedly is expensive, and must not use up the credits of others. */
+  private void retryAfterRefusal(long nowNanos) {
+    caller.synchronizer.refresh(null);
+    refusalCount++;
+    if (!openAttempts.isEmpty()) {
+      return;
+    }
+    if (queue.isOverloaded(nowNanos) || hasUsedHalfItsTimeout(nowNanos)) {
+      failAsOverloaded();
+    } else if (refusalCount == 1) {
+      sendOrWait(nowNanos);
+    } else {
+      setTimer(0, this::startNextRound);
     }
   }
 
-  private void retryOrFail() {
+  /** Ends a read that got no credit in time. */
+  void failAfterWait(long nowNanos) {
+    if (caller.selector.chooseReplica(queue, List.of(), false, nowNanos) == null) {
+      finish(caller.createTimeoutError(queue.groupId, true), null);
+    } else {
+      failAsOverloaded();
+    }
+  }
+
+  private void failAsOverloaded() {
+    String reason = " has more queries than it can serve; retry later";
+    finish(new ErrorReply(ErrorCode.OVERLOADED, Ids.formatGroup(queue.groupId) + reason), null);
+  }
+
+  private void startNextRound() {
     long nowNanos = caller.scheduler.nanoTime();
     if (isRetired()) {
-      finish(new RedirectReply(0, caller.map.getPlacement(groupId)), null);
-      return;
+      finish(new RedirectReply(0, caller.map.getPlacement(queue.groupId)), null);
+    } else if (nowNanos >= deadlineNanos) {
+      finish(caller.createTimeoutError(queue.groupId, true), null);
+    } else {
+      caller.synchronizer.refresh(null);
+      triedPeers.clear();
+      setTimer(
+          HedgePolicy.getBackoffNanos((nowNanos - startNanos) / 2),
+          () -> sendOrWait(caller.scheduler.nanoTime()));
     }
-    if (nowNanos >= deadlineNanos) {
-      finish(caller.createTimeoutError(groupId, true), null);
-      return;
-    }
-    caller.synchronizer.refresh(null);
-    if (isWithheld && traffic.isRefusing(nowNanos)) {
-      String reason = " has more queries than it can serve; retry later";
-      finish(new ErrorReply(ErrorCode.OVERLOADED, Ids.formatGroup(groupId) + reason), null);
-      return;
-    }
-    triedPeers.clear();
-    long maxDelayNanos = isWithheld ? MAX_WITHHELD_DELAY_NANOS : RETRY_DELAY_NANOS;
-    setTimer(
-        Math.clamp((nowNanos - startNanos) / 4, RETRY_DELAY_NANOS, maxDelayNanos),
-        this::continueAfterFailure);
   }
 
   /** Returns whether the request needs a replica of the group, and the group has none any more. */
   private boolean isRetired() {
-    return caller.isRetired(groupId)
-        && !preference.allowsProxy()
-        && preference != ReplicaPreference.RANDOM_NODE;
-  }
-
-  private @Nullable PeerState choosePeer(long nowNanos) {
-    if (nowNanos >= deadlineNanos) {
-      return null;
-    }
-    if (preference == ReplicaPreference.RANDOM_NODE) {
-      return caller.selector.chooseRandomNode(triedPeers);
-    }
-    PeerState peer = caller.selector.choosePeer(groupId, traffic, preference, triedPeers, nowNanos);
-    return peer != null || !preference.allowsProxy() || outstandingCount > 0
-        ? peer
-        : caller.selector.chooseAnyNode(groupId, traffic, triedPeers, nowNanos);
+    return target == ReadTarget.REPLICA && caller.isRetired(queue.groupId);
   }
 
   private void setTimer(long delayNanos, Runnable task) {

@@ -1,184 +1,209 @@
 package dev.coppice.protocol.rpc;
 
-import static dev.coppice.protocol.rpc.ReplicaCandidates.computeRank;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the node that receives a read: the less loaded of two random replicas.
+ * Chooses the node that receives a read: the less loaded of two random replicas with a credit.
  *
  * <p>In a large cluster most pairs of processes have no connection, and opening one costs a TLS
  * handshake and several round trips. So only connected replicas compete. Another connection is
  * opened in the background, at a bounded rate, when those are missing or loaded.
  */
-final class ReplicaSelector {
-  private static final long CONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
-  private static final int CONNECT_BURST_COUNT = 8;
+public final class ReplicaSelector {
+  /** A process that has dialed fewer peers than this treats every peer as connected. */
+  private static final int FREE_CONNECTION_COUNT = 32;
 
-  /** What a node reports at half of its capacity. Below it, more replicas would not help. */
-  private static final double LIGHT_LOAD_MICROS = 300;
+  private static final long DIAL_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
+  private static final int DIAL_BURST_COUNT = 8;
 
-  /** A local replica saves two messages, which is worth this much more load. */
-  private static final double LOCAL_LOAD_RATIO = 1.3;
+  /** A TLS handshake costs a replica as much as ten reads. */
+  private static final int ANSWERS_PER_DIAL = 32;
 
-  private static final double LOCAL_ALLOWANCE_MICROS = 150;
-
-  /**
-   * A caller uses a random subset of a group with read replicas: about this many, and one more per
-   * {@link #READ_RATE_PER_CONNECTION}. Otherwise every new replica would owe every client a
-   * handshake.
-   */
-  private static final double MIN_SUBSET_SIZE = 3;
-
-  private static final double READ_RATE_PER_CONNECTION = 50;
-
-  /** With this many read replicas, the voters have no time for the handshakes of new callers. */
-  private static final int VOTERS_UNDIALED_LEARNER_COUNT = 6;
-
-  /** With this many read replicas, the leader needs its CPU to send them the log and leases. */
-  private static final int VOTERS_IDLE_LEARNER_COUNT = 16;
-
-  /**
-   * How much more load cache affinity is worth. The value 0 turns it off, which is only for
-   * measurements (journal/query-batching.md).
-   */
-  private static final double AFFINITY_LOAD_RATIO =
-      Double.parseDouble(System.getProperty("coppice.affinityLoadRatio", "1.5"));
+  /** All clients prefer one replica, which keeps the cell in its cache, up to this load ratio. */
+  private static final double AFFINITY_LOAD_RATIO = 1.5;
 
   private final Rpc rpc;
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final RandomGenerator random;
-  private final long subsetSalt;
-  private long nextConnectNanos;
+
+  /** The connected replicas, and those with a credit, during one choice. */
+  private final List<PeerState> connected = new ArrayList<>();
+
+  private final List<PeerState> candidates = new ArrayList<>();
+  private final List<PeerState> unconnected = new ArrayList<>();
+  private long nextDialNanos;
 
   ReplicaSelector(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
     this.map = map;
     this.synchronizer = synchronizer;
     random = rpc.getScheduler().getRandom();
-    subsetSalt = random.nextLong();
   }
 
-  /** Returns a replica of the group, or a proxy for one, that is not among {@code triedPeers}. */
-  @Nullable PeerState choosePeer(
-      long groupId,
-      GroupTraffic traffic,
-      ReplicaPreference preference,
-      List<PeerState> triedPeers,
-      long nowNanos) {
-    Placement placement = map.getPlacement(groupId);
+  /** Returns the rendezvous hash of a group and a node, on which all callers agree. */
+  public static long computeRank(long groupId, PeerState peer) {
+    return HashCommon.murmurHash3(HashCommon.mix(groupId) + peer.address.hashCode());
+  }
+
+  /** Returns the node's state, or null if it is unknown or unresponsive. Pings a doubtful node. */
+  public @Nullable PeerState findResponsivePeer(long nodeId, long nowNanos) {
+    String address = map.getAddress(nodeId);
+    if (address == null) {
+      return null;
+    }
+    PeerState peer = rpc.getPeer(address);
+    boolean isUnresponsive = peer.isUnresponsive(nowNanos);
+    if (isUnresponsive
+        || (peer.getSilenceNanos(nowNanos) > HedgePolicy.MIN_DELAY_NANOS && peer.calls.isEmpty())) {
+      rpc.ping(peer);
+    }
+    return isUnresponsive ? null : peer;
+  }
+
+  /** Returns whether a request to {@code peer} needs no handshake that is worth avoiding. */
+  public boolean isConnected(PeerState peer, long nowNanos) {
+    return peer.hasOpenConnection(nowNanos) || rpc.getDialedPeerCount() < FREE_CONNECTION_COUNT;
+  }
+
+  /** Connects to {@code peer} in the background, unless this process has just opened many. */
+  public void dial(PeerState peer, long nowNanos) {
+    if (!peer.isAwaited() && nowNanos >= nextDialNanos) {
+      nextDialNanos =
+          Math.max(nextDialNanos, nowNanos - DIAL_BURST_COUNT * DIAL_INTERVAL_NANOS)
+              + DIAL_INTERVAL_NANOS;
+      rpc.ping(peer);
+    }
+  }
+
+  /**
+   * Returns a responsive replica that is not among {@code triedPeers}. It lacks a credit only if
+   * all alternatives do, and a connection only if all do and {@code mayConnect}.
+   */
+  @Nullable PeerState chooseReplica(
+      ReadQueue queue, List<PeerState> triedPeers, boolean mayConnect, long nowNanos) {
+    connected.clear();
+    candidates.clear();
+    unconnected.clear();
+    Placement placement = map.getPlacement(queue.groupId);
     if (placement == null) {
       return null;
     }
-    ReplicaCandidates candidates = collectCandidates(placement, traffic, triedPeers, nowNanos);
-    if (candidates.isGroupSilent()) {
-      traffic.recordSilence(nowNanos);
-    }
-    if (candidates.local != null && preference == ReplicaPreference.LOCAL) {
-      return candidates.local;
-    }
-    PeerState best = candidates.chooseRemote();
-    double waitMicros = best == null ? Double.POSITIVE_INFINITY : best.estimateWaitMicros(nowNanos);
-    if (candidates.local != null) {
-      int localLoad = rpc.getLocalLoad();
-      if (localLoad <= LOCAL_LOAD_RATIO * waitMicros + LOCAL_ALLOWANCE_MICROS) {
-        if (best != null) {
-          best.discountLoad(nowNanos);
-        }
-        best = candidates.local;
-        waitMicros = localLoad;
-      }
-    }
-    // A group with read replicas has more load than one node can take, as a replica or a proxy.
+    collectPeers(placement.learnerNodeIds(), triedPeers, nowNanos);
+    int connectedLearnerCount = connected.size();
+    int unconnectedLearnerCount = unconnected.size();
+    collectPeers(placement.voterNodeIds(), triedPeers, nowNanos);
     boolean isHot = placement.learnerNodeIds().length > 0;
-    if (preference != ReplicaPreference.LEAST_LOADED
-        && !isHot
-        && candidates.affine != null
-        && isWithinAffinityLoad(candidates.affine, waitMicros, nowNanos)) {
-      best = candidates.affine;
+    PeerState best = chooseCandidate(isHot ? 0 : queue.groupId, nowNanos);
+    if (unconnected.isEmpty() || !mayConnect) {
+      return best;
     }
-    PeerState unconnected = candidates.unconnected;
-    if (unconnected == null) {
-      return best == null ? candidates.spare : best;
-    }
-    if (best == null && preference.allowsProxy() && !isHot) {
-      best = chooseProxy(groupId, triedPeers, nowNanos);
-    }
+    // The voters of a hot cell have no time for the handshakes of all clients.
+    int dialableCount = unconnectedLearnerCount > 0 ? unconnectedLearnerCount : unconnected.size();
     if (best == null) {
-      return unconnected;
+      return chooseDialTarget(unconnected.subList(0, dialableCount));
     }
-    // Hedges open no connections: at the start of a hotspot, all clients would do so at once.
-    boolean isAdditional = candidates.hasConnectedSubset() || candidates.local != null;
-    boolean isConnectionDue =
-        isAdditional
-            ? waitMicros > LIGHT_LOAD_MICROS && traffic.hasEarnedConnection()
-            : triedPeers.isEmpty()
-                && (isHot || !traffic.isSilent(nowNanos) || traffic.hasRecentAnswers());
-    if (isConnectionDue) {
-      connectInBackground(unconnected, traffic, nowNanos);
+    boolean hasAnswersForDial = queue.answerCountSinceDial >= ANSWERS_PER_DIAL;
+    boolean isDialAllowed =
+        isHot
+            ? unconnectedLearnerCount > 0 && (connectedLearnerCount < 2 || hasAnswersForDial)
+            : hasAnswersForDial;
+    if (isDialAllowed && (candidates.isEmpty() || best.isBusy(nowNanos))) {
+      queue.answerCountSinceDial = 0;
+      dial(chooseDialTarget(unconnected.subList(0, dialableCount)), nowNanos);
     }
     return best;
   }
 
-  private ReplicaCandidates collectCandidates(
-      Placement placement, GroupTraffic traffic, List<PeerState> triedPeers, long nowNanos) {
-    var candidates = new ReplicaCandidates(rpc, placement.groupId(), triedPeers, nowNanos);
-    int learnerCount = placement.learnerNodeIds().length;
-    boolean areVotersIdle = learnerCount >= VOTERS_IDLE_LEARNER_COUNT;
-    double subsetShare =
-        (MIN_SUBSET_SIZE + traffic.getReadRate() / READ_RATE_PER_CONNECTION)
-            / (learnerCount + (areVotersIdle ? 0 : placement.voterNodeIds().length));
-    for (long nodeId : placement.learnerNodeIds()) {
-      PeerState peer = findPeer(nodeId);
-      if (peer != null) {
-        candidates.offer(peer, isInSubset(nodeId, subsetShare));
+  /** Connects to a replica of a group that has just shown, through a proxy, that it has time. */
+  void dialReplica(ReadQueue queue, long nowNanos) {
+    PeerState replica = chooseReplica(queue, List.of(), true, nowNanos);
+    if (replica != null && !isConnected(replica, nowNanos)) {
+      dial(replica, nowNanos);
+    }
+  }
+
+  boolean hasReadReplicas(long groupId) {
+    Placement placement = map.getPlacement(groupId);
+    return placement != null && placement.learnerNodeIds().length > 0;
+  }
+
+  /** Lets {@code queue} wait for {@code peer} and the other replicas of the last choice. */
+  void awaitCredit(GroupCaller caller, ReadQueue queue, PeerState peer) {
+    for (PeerState awaited : connected.isEmpty() ? List.of(peer) : List.copyOf(connected)) {
+      if (awaited.waitingQueues.add(queue)) {
+        ReadQueue.useCredits(caller, awaited);
       }
     }
-    for (long nodeId : placement.voterNodeIds()) {
-      PeerState peer = findPeer(nodeId);
-      if (peer != null) {
-        candidates.offer(
-            peer,
-            learnerCount < VOTERS_UNDIALED_LEARNER_COUNT
-                || (!areVotersIdle && peer.isConnected && isInSubset(nodeId, subsetShare)));
+  }
+
+  private void collectPeers(long[] nodeIds, List<PeerState> triedPeers, long nowNanos) {
+    for (long nodeId : nodeIds) {
+      PeerState peer = findResponsivePeer(nodeId, nowNanos);
+      if (peer == null || triedPeers.contains(peer)) {
+        continue;
+      }
+      if (!isConnected(peer, nowNanos)) {
+        unconnected.add(peer);
+        continue;
+      }
+      connected.add(peer);
+      if (peer.window.hasCredit(nowNanos)) {
+        candidates.add(peer);
       }
     }
-    return candidates;
   }
 
-  private @Nullable PeerState findPeer(long nodeId) {
-    String address = map.getAddress(nodeId);
-    return address == null ? null : rpc.getPeer(address);
+  /** {@code affinityGroupId} is 0 for a group whose load needs all of its replicas. */
+  private @Nullable PeerState chooseCandidate(long affinityGroupId, long nowNanos) {
+    int count = candidates.size();
+    if (count < 2) {
+      return count == 1 ? candidates.getFirst() : connected.isEmpty() ? null : connected.getFirst();
+    }
+    int firstIndex = random.nextInt(count);
+    PeerState first = candidates.get(firstIndex);
+    PeerState second = candidates.get((firstIndex + random.nextInt(1, count)) % count);
+    double firstMicros = first.estimateWaitMicros(nowNanos);
+    double secondMicros = second.estimateWaitMicros(nowNanos);
+    (firstMicros <= secondMicros ? second : first).discountLoad(nowNanos);
+    PeerState best = firstMicros <= secondMicros ? first : second;
+    if (affinityGroupId == 0) {
+      return best;
+    }
+    PeerState affine = best;
+    for (PeerState peer : candidates) {
+      if (computeRank(affinityGroupId, peer) > computeRank(affinityGroupId, affine)) {
+        affine = peer;
+      }
+    }
+    // Without a recent load, many callers would overload that peer before any of them noticed.
+    return affine.hasRecentLoad(nowNanos)
+            && affine.estimateWaitMicros(nowNanos)
+                < AFFINITY_LOAD_RATIO * Math.min(firstMicros, secondMicros)
+        ? affine
+        : best;
   }
 
-  private boolean isInSubset(long nodeId, double subsetShare) {
-    return (HashCommon.murmurHash3(nodeId + subsetSalt) >>> 11) * 0x1p-53 < subsetShare;
+  /** Returns a peer that is being connected to if there is one, and otherwise a random one. */
+  private PeerState chooseDialTarget(List<PeerState> peers) {
+    for (PeerState peer : peers) {
+      if (peer.isAwaited()) {
+        return peer;
+      }
+    }
+    return peers.get(random.nextInt(peers.size()));
   }
 
-  /** Without a recent load, many callers would overload the peer before any of them noticed. */
-  private boolean isWithinAffinityLoad(PeerState peer, double otherWaitMicros, long nowNanos) {
-    double maxWaitMicros = AFFINITY_LOAD_RATIO * otherWaitMicros;
-    return rpc.isLocal(peer.address)
-        ? rpc.getLocalLoad() < maxWaitMicros
-        : peer.hasRecentLoad(nowNanos) && peer.estimateWaitMicros(nowNanos) < maxWaitMicros;
-  }
-
-  /** Returns any node that is not among {@code triedPeers}, for a group without usable replicas. */
-  @Nullable PeerState chooseAnyNode(
-      long groupId, GroupTraffic traffic, List<PeerState> triedPeers, long nowNanos) {
-    // A few shared proxies can take the probes of a congested group, but not all of its queries.
-    boolean isProbe = traffic.isSilent(nowNanos) && traffic.hasToken(nowNanos);
-    PeerState proxy = chooseProxy(isProbe ? groupId : random.nextLong(), triedPeers, nowNanos);
-    return proxy == null ? chooseRandomNode(triedPeers) : proxy;
-  }
-
+  /** Returns any node that is not among {@code triedPeers}. */
   @Nullable PeerState chooseRandomNode(List<PeerState> triedPeers) {
+    connected.clear();
     PeerState peer = rpc.getPeer(synchronizer.chooseAnyAddress());
     return triedPeers.contains(peer) ? null : peer;
   }
@@ -187,26 +212,17 @@ final class ReplicaSelector {
    * Chooses among the connected peers by rendezvous hashing. Clients then tend to share the proxies
    * of a group, which therefore have connections to its replicas.
    */
-  private @Nullable PeerState chooseProxy(long groupId, List<PeerState> triedPeers, long nowNanos) {
+  @Nullable PeerState chooseProxy(long groupId, List<PeerState> triedPeers, long nowNanos) {
     PeerState best = null;
     for (PeerState peer : rpc.getConnectedPeers()) {
       if ((best == null || computeRank(groupId, peer) > computeRank(groupId, best))
           && peer.hasOpenConnection(nowNanos)
-          && peer.getSilenceNanos(nowNanos) < ReplicaCandidates.PING_SILENCE_NANOS
+          && peer.window.hasCredit(nowNanos)
+          && peer.getSilenceNanos(nowNanos) < HedgePolicy.MIN_DELAY_NANOS
           && !triedPeers.contains(peer)) {
         best = peer;
       }
     }
     return best;
-  }
-
-  private void connectInBackground(PeerState peer, GroupTraffic traffic, long nowNanos) {
-    if (!peer.isAwaited() && nowNanos >= nextConnectNanos) {
-      nextConnectNanos =
-          Math.max(nextConnectNanos, nowNanos - CONNECT_BURST_COUNT * CONNECT_INTERVAL_NANOS)
-              + CONNECT_INTERVAL_NANOS;
-      traffic.recordConnection();
-      rpc.ping(peer);
-    }
   }
 }

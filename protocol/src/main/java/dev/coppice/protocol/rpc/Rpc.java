@@ -1,7 +1,6 @@
 package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -120,8 +119,13 @@ public final class Rpc implements Transport.Listener {
     return address.equals(localAddress);
   }
 
+  /** Returns how long a new query would wait on this node, in microseconds. */
   public int getLocalLoad() {
-    return loadSupplier.getAsInt() + (int) NANOSECONDS.toMicros(transport.getInputDelayNanos());
+    return loadSupplier.getAsInt();
+  }
+
+  public long getInputDelayNanos() {
+    return transport.getInputDelayNanos();
   }
 
   /** Returns the reason for which a peer last refused this process's connection, if any. */

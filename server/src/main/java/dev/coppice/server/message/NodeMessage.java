@@ -68,41 +68,51 @@ public sealed interface NodeMessage extends Message {
   record SnapshotRelease(long sessionId, boolean isCorrupt) implements NodeMessage {}
 
   /**
-   * Asks a replica for its nearest points within a closed ball.
+   * Asks a node for the nearest points of some of its cells within a closed ball.
    *
+   * @param lowerBounds for each cell, the radius below which the sender does not need it
    * @param lookbackNanos how far before its arrival the request needs departure records
-   * @param timeoutNanos how long after its arrival the scan is still worth starting
-   * @param isLowPriority the query needs many cells, and must not delay those that need few
+   * @param timeoutNanos how long after its arrival a scan is still worth starting
+   * @param costClass selects the queue; 0 is that of the cheapest queries
+   * @param demandCount the queries that this one represents, including those waiting at its client
+   * @param isRetry the sender has no better replica, so a scan waits for one that lags
    */
   record ScanRequest(
-      long label,
+      long[] labels,
+      double[] lowerBounds,
       float[] query,
       int k,
       double squaredRadius,
       long lookbackNanos,
       long timeoutNanos,
-      boolean isLowPriority)
-      implements NodeMessage {
-    /** Returns whether the query has no radius yet. */
-    public boolean isFirstScan() {
-      return squaredRadius == Double.POSITIVE_INFINITY;
-    }
-  }
+      int costClass,
+      int demandCount,
+      boolean isRetry)
+      implements NodeMessage {}
 
   /**
-   * The result of a linearizable read of a whole cell.
+   * The linearizable read of one whole cell, or the redirect or error that prevented it.
    *
    * @param leafIds the leaves that the cell owned in the state that was read, sorted
+   */
+  record CellOutcome(long label, long[] leafIds, @Nullable ClientMessage failure) {}
+
+  /**
+   * The merged result of a {@link ScanRequest}.
+   *
+   * @param cells omits the cells that the other cells' neighbors have excluded
    * @param departures the recent departures whose two vectors both lie in the ball
    * @param coveredNanos {@code departures} is complete for this long before the reply
+   * @param delayNanos the node's queueing delay for the request's cost class
    */
   record ScanReply(
-      long[] leafIds,
+      List<CellOutcome> cells,
       long[] ids,
       double[] squaredDistances,
       List<Departure> departures,
       long coveredNanos,
-      long vectorsScanned)
+      long vectorsScanned,
+      long delayNanos)
       implements NodeMessage {}
 
   /** Succeeds if the group has a leader with a majority. */

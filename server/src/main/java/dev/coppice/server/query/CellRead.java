@@ -1,17 +1,25 @@
 package dev.coppice.server.query;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.rpc.PeerState;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a query knows of one cell. */
 final class CellRead {
+  final long label;
+
+  /** No needed point of the cell is nearer than this. */
+  double lowerBound;
+
   long[] leafIds = LongArrays.EMPTY_ARRAY;
 
   /** The scan that returned {@link #leafIds}. Scans are numbered from 1. */
   int scanNumber;
 
-  /** The scan that has not returned yet, or 0. */
+  /** The scan that has not returned yet, or 0. Its hedges and retries have the same number. */
   int inFlightScanNumber;
 
   /** When the cell first turned out to be retired, or 0. */
@@ -20,4 +28,19 @@ final class CellRead {
   boolean isSynced;
   @Nullable String address;
   @Nullable ErrorReply failure;
+
+  // The attempts of the scan in flight.
+  final List<PeerState> triedPeers = new ArrayList<>(0);
+  long deadlineNanos;
+  int openAttemptCount;
+  int noReplyCount;
+  int refusalCount;
+  boolean isRetry;
+
+  /** The latest cover has skipped a replica because of its load. */
+  boolean hasOverloadedReplica;
+
+  CellRead(long label) {
+    this.label = label;
+  }
 }

@@ -46,8 +46,9 @@ final class LeafCoverage {
   }
 
   /** Numbers a new scan of the cell {@code label}. */
-  CellRead startRead(long label) {
-    CellRead read = reads.computeIfAbsent(label, (long _) -> new CellRead());
+  CellRead startRead(long label, double lowerBound) {
+    CellRead read = reads.computeIfAbsent(label, CellRead::new);
+    read.lowerBound = lowerBound;
     read.inFlightScanNumber = ++scanCount;
     return read;
   }

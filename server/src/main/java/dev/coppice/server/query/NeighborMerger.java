@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class NeighborMerger {
   private final int k;
+  private final double maxSquaredRadius;
   private long[] firstIds = LongArrays.EMPTY_ARRAY;
   private double[] firstSquaredDistances = DoubleArrays.EMPTY_ARRAY;
   private @Nullable NeighborCollector collector;
 
-  NeighborMerger(int k) {
+  NeighborMerger(int k, double maxSquaredRadius) {
     this.k = k;
+    this.maxSquaredRadius = maxSquaredRadius;
   }
 
   /** Adds at most k neighbors with distinct ids, nearest first. The arrays are not copied. */
@@ -28,6 +30,7 @@ final class NeighborMerger {
     } else if (ids.length > 0 && squaredDistances[0] <= getSquaredRadius()) {
       if (collector == null) {
         collector = new NeighborCollector(k);
+        collector.limitRadius(maxSquaredRadius);
         offerAll(collector, firstIds, firstSquaredDistances);
       }
       offerAll(collector, ids, squaredDistances);
@@ -40,15 +43,15 @@ final class NeighborMerger {
     }
   }
 
-  /** Returns the k-th squared distance, or infinity while there are fewer than k neighbors. */
+  /** Returns the k-th squared distance, or the limit while there are fewer than k neighbors. */
   double getSquaredRadius() {
     if (collector != null) {
       return collector.getSquaredRadius();
     }
-    return firstIds.length == k ? firstSquaredDistances[k - 1] : Double.POSITIVE_INFINITY;
+    return firstIds.length == k ? firstSquaredDistances[k - 1] : maxSquaredRadius;
   }
 
-  boolean isIncomplete() {
+  boolean isUnbounded() {
     return getSquaredRadius() == Double.POSITIVE_INFINITY;
   }
 

@@ -2,9 +2,9 @@ package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
-import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
@@ -12,16 +12,6 @@ import org.HdrHistogram.Histogram;
 
 /** Admits queries and measures their latency. */
 public final class QueryCoordinator {
-  private static final ErrorReply OVERLOADED_REPLY =
-      new ErrorReply(
-          ErrorCode.OVERLOADED, "the node has more queries than it can serve; retry later");
-
-  /** Their cost is in messages, which the scan backlog does not show. */
-  private static final int MAX_WIDE_QUERY_COUNT = 4;
-
-  /** Bounds the load that one request can claim. */
-  private static final int MAX_WITHHELD_COUNT = 1000;
-
   /** Bounds the heap of queries that wait for other nodes, which no local queue shows. */
   private static final long MAX_ACTIVE_BYTES_PER_CORE = 64 << 20;
 
@@ -30,58 +20,70 @@ public final class QueryCoordinator {
   private static final int NEIGHBOR_BYTES = 64;
 
   private final NodeContext context;
-  private final ScanService scanService;
-  private final QueryExecution.LocalScanner localScanner;
-  private final LoadMeter loadMeter;
+  private final LocalScanner localScanner;
+  private final Admission admission;
   private final Histogram latencyMicros = new Histogram(2);
   private final long maxActiveBytes;
   private long activeBytes;
-  private int wideQueryCount;
 
-  public QueryCoordinator(NodeContext context, ScanService scanService, LoadMeter loadMeter) {
+  public QueryCoordinator(NodeContext context, ScanService scanService, Admission admission) {
     this.context = context;
-    this.scanService = scanService;
-    localScanner = scanService::tryScanUnderLease;
-    this.loadMeter = loadMeter;
+    localScanner = scanService;
+    this.admission = admission;
     maxActiveBytes = MAX_ACTIVE_BYTES_PER_CORE * context.workers().getCoreCount();
   }
 
   /** Runs a query that has been validated. */
   public void search(SearchRequest message, Request request) {
     context.counters().increment(Counter.QUERIES);
-    long byteCount =
-        QUERY_BYTES
-            + (long) message.k() * NEIGHBOR_BYTES
-            + (long) message.vector().length * Float.BYTES;
-    int wideCount = message.isWide() ? 1 : 0;
-    boolean isShed =
-        loadMeter.shouldShedQuery()
-            || activeBytes + byteCount > maxActiveBytes
-            || wideQueryCount + wideCount > MAX_WIDE_QUERY_COUNT;
-    int refusedCount =
-        Math.clamp(message.withheldCount(), 0, MAX_WITHHELD_COUNT) + (isShed ? 1 : 0);
-    if (refusedCount > 0) {
-      scanService.recordRefusedQueries(
-          context.map().getTree().findLikelyLeaf(message.vector()).owner(), refusedCount);
+    long nowNanos = context.nanoTime();
+    var query = new ActiveQuery(message, request, nowNanos);
+    long scanNanos = CostClass.estimateScanNanos(0, message.k());
+    activeBytes += query.byteCount;
+    if (activeBytes > maxActiveBytes
+        || admission.shouldRefuseQuery(CostClass.classify(scanNanos), nowNanos)) {
+      localScanner.recordDemand(
+          context.map().getTree().findLikelyLeaf(message.vector()).owner(), message.demandCount());
+      query.onReply(new BusyReply(query.getPauseMicros(scanNanos, 0, true)));
+    } else {
+      QueryExecution.start(context, localScanner, message, query, nowNanos);
     }
-    if (isShed) {
-      context.counters().increment(Counter.QUERIES_SHED);
-      request.reply(OVERLOADED_REPLY);
-      return;
+  }
+
+  private final class ActiveQuery implements QueryExecution.Listener {
+    final long byteCount;
+    private final Request request;
+    private final boolean isLastCredit;
+    private final long startNanos;
+
+    ActiveQuery(SearchRequest message, Request request, long startNanos) {
+      this.request = request;
+      this.startNanos = startNanos;
+      isLastCredit = message.isLastCredit();
+      byteCount =
+          QUERY_BYTES
+              + (long) message.k() * NEIGHBOR_BYTES
+              + (long) message.vector().length * Float.BYTES;
     }
-    wideQueryCount += wideCount;
-    activeBytes += byteCount;
-    long startNanos = context.nanoTime();
-    QueryExecution.start(
-        context,
-        localScanner,
-        message,
-        reply -> {
-          wideQueryCount -= wideCount;
-          activeBytes -= byteCount;
-          latencyMicros.recordValue(NANOSECONDS.toMicros(context.nanoTime() - startNanos));
-          request.reply(reply);
-        });
+
+    @Override
+    public int getPauseMicros(long queryNanos, long delayNanos, boolean isRefused) {
+      long nowNanos = context.nanoTime();
+      return isRefused || admission.isCongested(delayNanos, nowNanos)
+          ? admission.issueCredit(queryNanos, isLastCredit, nowNanos)
+          : 0;
+    }
+
+    @Override
+    public void onReply(Message reply) {
+      activeBytes -= byteCount;
+      if (reply instanceof BusyReply) {
+        context.counters().increment(Counter.QUERIES_SHED);
+      } else {
+        latencyMicros.recordValue(NANOSECONDS.toMicros(context.nanoTime() - startNanos));
+      }
+      request.reply(reply);
+    }
   }
 
   /**

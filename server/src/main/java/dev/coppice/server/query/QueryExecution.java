@@ -4,15 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapSynchronizer;
-import dev.coppice.protocol.rpc.ReplicaPreference;
+import dev.coppice.server.message.NodeMessage.CellOutcome;
 import dev.coppice.server.message.NodeMessage.ScanReply;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -20,9 +20,8 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.ArrayList;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to answer one query.
@@ -30,15 +29,12 @@ import org.jspecify.annotations.Nullable;
  * <p>It scans the home cell, then the owners of the other leaves that the ball meets, nearest
  * first. The result is complete when {@link LeafCoverage} needs no more cells.
  */
-final class QueryExecution {
+final class QueryExecution implements ScanDispatcher.Owner {
   /**
    * The reply goes out at this share of the client's timeout, so that a partial result arrives in
    * time.
    */
   private static final double REPLY_TIME_SHARE = 0.9;
-
-  /** A cell that gives no answer for this long counts as unavailable. */
-  private static final long CELL_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   /** The first allowance for the transit of a scan and its reply; see {@code DepartureLog}. */
   private static final long INITIAL_SLACK_NANOS = MILLISECONDS.toNanos(100);
@@ -53,30 +49,57 @@ final class QueryExecution {
    * A result that will be partial anyway stops growing after this many scans. Otherwise every query
    * of an unavailable cell, which has no neighbor elsewhere, would scan the whole cluster.
    */
-  private static final int MAX_PARTIAL_SCAN_COUNT = WavePlanner.MAX_NARROW_CELL_COUNT;
+  private static final int MAX_PARTIAL_SCAN_COUNT = 32;
 
-  /** Queues a scan on a local replica that holds a read lease, or returns false. */
-  interface LocalScanner {
-    boolean tryScan(ScanRequest message, long arrivalNanos, Consumer<Message> onReply);
+  /** A query that needs more cells reads the nearest few first, which usually excludes most. */
+  private static final int MAX_UNPROBED_CELL_COUNT = 32;
+
+  private static final int PROBE_CELL_COUNT = 4;
+
+  /** Bounds the time that one round takes on the event loop. */
+  private static final int MAX_ROUND_CELL_COUNT = 2048;
+
+  /**
+   * A query that needs more nodes is <em>wide</em>. Such queries share few home cells, so the
+   * client takes them to a random node.
+   */
+  private static final int MAX_NARROW_NODE_COUNT = 32;
+
+  /** Limits the demand that one query, which may be untypical, ascribes to its other cells. */
+  private static final int MAX_SECONDARY_DEMAND_COUNT = 16;
+
+  /** Receives the end of a query. */
+  interface Listener {
+    /** Returns the pause for the reply to a query with this cost and highest queueing delay. */
+    int getPauseMicros(long queryNanos, long delayNanos, boolean isRefused);
+
+    void onReply(Message reply);
   }
 
   private final NodeContext context;
   private final LocalScanner localScanner;
   private final SearchRequest message;
-  private final Consumer<Message> onReply;
+  private final Listener listener;
   private final long startNanos;
   private final long startBallChangeCount;
   private final long deadlineNanos;
   private final long slackNanos;
   private final NeighborMerger neighbors;
   private final LeafCoverage coverage;
-  private final WavePlanner waves;
+  private final ScanDispatcher dispatcher;
   private long homeLabel;
-  private int inFlightCount;
+  private int demandCount;
   private int staleRoundCount;
   private int pendingSyncCount;
+  private int scannedCellCount;
   private long vectorsScanned;
+
+  /** The estimated CPU time of the scans that have been started. */
+  private long queryNanos;
+
+  private long maxDelayNanos;
   private boolean hasDepartureGap;
+  private boolean hasProbed;
 
   /** The caller allows a partial result, and no needed cell has asked it to retry later. */
   private boolean isPartialPossible;
@@ -90,121 +113,96 @@ final class QueryExecution {
       SearchRequest message,
       long deadlineNanos,
       long slackNanos,
-      Consumer<Message> onReply) {
+      Listener listener,
+      long nowNanos) {
     this.context = context;
     this.localScanner = localScanner;
     this.message = message;
     this.deadlineNanos = deadlineNanos;
     this.slackNanos = slackNanos;
-    this.onReply = onReply;
+    this.listener = listener;
     isPartialPossible = message.allowPartial();
-    startNanos = context.nanoTime();
+    startNanos = nowNanos;
     startBallChangeCount = context.map().getTree().getBallChangeCount();
-    neighbors = new NeighborMerger(message.k());
+    neighbors = new NeighborMerger(message.k(), computeSquaredRadius(message.maxDistance()));
     coverage = new LeafCoverage(context.map(), message.vector());
-    waves = new WavePlanner(context.map(), neighbors, this::scanCell);
+    dispatcher = new ScanDispatcher(context, localScanner, this, deadlineNanos);
   }
 
   static void start(
       NodeContext context,
       LocalScanner localScanner,
       SearchRequest message,
-      Consumer<Message> onReply) {
+      Listener listener,
+      long nowNanos) {
     long deadlineNanos =
-        context.nanoTime()
-            + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
-    long slackNanos = message.isWide() ? WIDE_SLACK_NANOS : INITIAL_SLACK_NANOS;
-    new QueryExecution(context, localScanner, message, deadlineNanos, slackNanos, onReply)
-        .scanHomeCell();
+        nowNanos + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
+    var execution =
+        new QueryExecution(
+            context, localScanner, message, deadlineNanos, INITIAL_SLACK_NANOS, listener, nowNanos);
+    execution.demandCount = message.demandCount();
+    execution.scanHomeCell();
+  }
+
+  /** Returns the largest value whose square root, as reported to the user, is within the limit. */
+  static double computeSquaredRadius(double maxDistance) {
+    double squaredRadius = maxDistance * maxDistance;
+    while (Double.isFinite(squaredRadius) && Math.sqrt(Math.nextUp(squaredRadius)) <= maxDistance) {
+      squaredRadius = Math.nextUp(squaredRadius);
+    }
+    return squaredRadius;
   }
 
   private void scanHomeCell() {
     homeLabel = context.map().getTree().findLeaf(message.vector()).owner();
-    CellRead read = startRead(homeLabel);
-    Consumer<Message> onLocalReply =
-        reply -> {
-          if (reply instanceof RedirectReply
-              || (reply instanceof ErrorReply error && error.code() == ErrorCode.UNAVAILABLE)) {
-            callReplica(homeLabel, read, ReplicaPreference.LOCAL);
-          } else {
-            finishRead(read, reply, context.rpc().getLocalAddress());
-          }
-        };
-    if (!localScanner.tryScan(createScanRequest(homeLabel, startNanos), startNanos, onLocalReply)) {
-      callReplica(homeLabel, read, ReplicaPreference.LOCAL);
-    }
+    queryNanos = getScanNanos();
+    dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), startNanos);
+    demandCount = Math.min(demandCount, MAX_SECONDARY_DEMAND_COUNT);
   }
 
-  private CellRead startRead(long label) {
-    inFlightCount++;
-    return coverage.startRead(label);
+  @Override
+  public long getScanNanos() {
+    return CostClass.estimateScanNanos(vectorsScanned / Math.max(1, scannedCellCount), message.k());
   }
 
-  private void callReplica(long label, CellRead read, ReplicaPreference preference) {
-    context
-        .caller()
-        .callReplica(
-            label,
-            preference,
-            () -> createScanRequest(label, context.nanoTime()),
-            Math.min(deadlineNanos, context.nanoTime() + CELL_TIMEOUT_NANOS),
-            outcome -> finishRead(read, outcome.reply(), outcome.address()));
-  }
-
-  private ScanRequest createScanRequest(long label, long nowNanos) {
+  @Override
+  public ScanRequest createRequest(
+      long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos) {
+    int costClass = CostClass.classify(queryNanos);
     return new ScanRequest(
-        label,
+        labels,
+        lowerBounds,
         message.vector(),
         message.k(),
         neighbors.getSquaredRadius(),
         (long) ((nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO)
-            + (waves.isWide() ? Math.max(slackNanos, WIDE_SLACK_NANOS) : slackNanos),
+            + (costClass == CostClass.COUNT - 1
+                ? Math.max(slackNanos, WIDE_SLACK_NANOS)
+                : slackNanos),
         deadlineNanos - nowNanos,
-        waves.isWide());
+        costClass,
+        isRetry ? 0 : demandCount,
+        isRetry);
   }
 
-  private void finishRead(CellRead read, Message outcome, @Nullable String address) {
-    int scanNumber = read.inFlightScanNumber;
-    read.inFlightScanNumber = 0;
-    inFlightCount--;
-    if (isDone) {
-      return;
+  @Override
+  public void mergeReply(ScanReply reply, long nowNanos) {
+    neighbors.addNeighbors(reply.ids(), reply.squaredDistances());
+    vectorsScanned += reply.vectorsScanned();
+    maxDelayNanos = Math.max(maxDelayNanos, reply.delayNanos());
+    for (CellOutcome outcome : reply.cells()) {
+      if (outcome.failure() == null) {
+        scannedCellCount++;
+        hasDepartureGap |= (nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
+      }
     }
-    read.address = address;
-    read.isSynced = false;
-    if (outcome instanceof ScanReply reply) {
-      read.leafIds = reply.leafIds();
-      read.scanNumber = scanNumber;
-      neighbors.addNeighbors(reply.ids(), reply.squaredDistances());
-      vectorsScanned += reply.vectorsScanned();
-      hasDepartureGap |=
-          (context.nanoTime() - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
-      reply.departures().forEach(coverage::recordDeparture);
-    } else if (outcome instanceof ErrorReply error) {
-      read.failure = error;
-      waves.cancelWave();
-    } else {
-      recordRedirect(read);
-    }
-    waves.continueWave(inFlightCount);
-    // Finishing early matters only when a last slow cell may no longer be needed.
-    if (inFlightCount <= 2) {
-      advance();
-    }
+    reply.departures().forEach(coverage::recordDeparture);
   }
 
-  /** A node that is cut off cannot learn a retired cell's successor. The client asks another. */
-  private void recordRedirect(CellRead read) {
-    if (read.firstRedirectNanos == 0) {
-      read.firstRedirectNanos = context.nanoTime();
-    } else if (context.nanoTime() - read.firstRedirectNanos > CELL_TIMEOUT_NANOS) {
-      read.failure =
-          new ErrorReply(ErrorCode.UNAVAILABLE, "no node that answers knows the owner of a leaf");
-    }
-  }
-
-  private void advance() {
-    if (isDone || isWaiting) {
+  @Override
+  public void advance() {
+    // Finishing early matters only when a last slow node may no longer be needed.
+    if (isDone || isWaiting || dispatcher.hasMorePendingRequestsThan(2)) {
       return;
     }
     Long2DoubleMap neededCells = coverage.findNeededCells(neighbors);
@@ -227,23 +225,60 @@ final class QueryExecution {
       }
     }
     if (Double.isFinite(maxLowerBound)) {
-      dropFutileScans(labelsToScan, neededCells, maxLowerBound);
+      dropScansBeyondFailure(labelsToScan, neededCells, maxLowerBound);
     }
-    if (labelsToScan.isEmpty() || context.nanoTime() >= deadlineNanos) {
+    long nowNanos = context.nanoTime();
+    if (labelsToScan.isEmpty() || nowNanos >= deadlineNanos) {
       finish(neededCells);
-    } else if (!repairRoutes(labelsToScan)
-        && !waves.tryStartWave(labelsToScan, neededCells, inFlightCount, message.isWide())) {
+    } else if (!repairRoutes(labelsToScan)) {
+      startRound(labelsToScan, neededCells, nowNanos);
+    }
+  }
+
+  @Override
+  public void refuse() {
+    if (!isDone) {
       isDone = true;
-      onReply.accept(new WideQueryReply());
+      dispatcher.close();
+      listener.onReply(new BusyReply(listener.getPauseMicros(queryNanos, maxDelayNanos, true)));
     }
   }
 
   /** Only a cell that is nearer than a failed one can shrink the ball enough to exclude that. */
-  private void dropFutileScans(LongList labels, Long2DoubleMap lowerBounds, double failedBound) {
-    int spareCount = isPartialPossible ? MAX_PARTIAL_SCAN_COUNT - coverage.getScanCount() : 0;
-    while (labels.size() > Math.max(0, spareCount)
+  private void dropScansBeyondFailure(
+      LongList labels, Long2DoubleMap lowerBounds, double failedBound) {
+    int allowedCount = isPartialPossible ? MAX_PARTIAL_SCAN_COUNT - coverage.getScanCount() : 0;
+    while (labels.size() > Math.max(0, allowedCount)
         && lowerBounds.get(labels.getLong(labels.size() - 1)) >= failedBound) {
       labels.removeLong(labels.size() - 1);
+    }
+  }
+
+  /** Reads the nearest of {@code labels}, which are sorted by their lower bounds. */
+  private void startRound(LongList labels, Long2DoubleMap lowerBounds, long nowNanos) {
+    int count = Math.min(labels.size(), MAX_ROUND_CELL_COUNT);
+    if (neighbors.isUnbounded() || (!hasProbed && count > MAX_UNPROBED_CELL_COUNT)) {
+      // Without a radius each scan reads its whole cell, so the rounds only double.
+      hasProbed = true;
+      count = Math.min(count, Math.max(PROBE_CELL_COUNT, coverage.getScanCount()));
+    }
+    var reads = new ArrayList<CellRead>(count);
+    for (int index = 0; index < count; index++) {
+      long label = labels.getLong(index);
+      if (coverage.isReadAgainForDeparture(label)) {
+        context.counters().increment(Counter.DEPARTURES_FOLLOWED);
+      }
+      reads.add(coverage.startRead(label, lowerBounds.get(label)));
+    }
+    queryNanos = getScanNanos() * coverage.getScanCount();
+    if (CostClass.classify(queryNanos) == CostClass.COUNT - 1) {
+      demandCount = Math.min(demandCount, 1);
+    }
+    int maxNodeCount = message.isWide() ? Integer.MAX_VALUE : MAX_NARROW_NODE_COUNT;
+    if (!dispatcher.startReads(reads, maxNodeCount, nowNanos)) {
+      isDone = true;
+      dispatcher.close();
+      listener.onReply(new WideQueryReply());
     }
   }
 
@@ -280,20 +315,18 @@ final class QueryExecution {
     advance();
   }
 
-  private void scanCell(long label, ReplicaPreference preference) {
-    if (coverage.isReadAgainForDeparture(label)) {
-      context.counters().increment(Counter.DEPARTURES_FOLLOWED);
-    }
-    callReplica(label, startRead(label), preference);
-  }
-
   private void finish(Long2DoubleMap missingCells) {
     isDone = true;
+    dispatcher.close();
     // One scan is an atomic read; several need the departures since the query started. A dropped
     // ball enlarges other leaves, which a read from before that does not cover.
     boolean hasOutdatedReads =
         (hasDepartureGap && coverage.getScanCount() > 1)
-            || startBallChangeCount != context.map().getTree().getBallChangeCount();
+            || context
+                .map()
+                .getTree()
+                .hasEnlargedLeaves(
+                    startBallChangeCount, message.vector(), neighbors.getSquaredRadius());
     if (hasOutdatedReads && (missingCells.isEmpty() || isPartialPossible)) {
       restart();
       return;
@@ -326,21 +359,29 @@ final class QueryExecution {
       return;
     }
     context.counters().increment(Counter.QUERY_RESTARTS);
-    long newSlackNanos = Math.min(4 * slackNanos, CELL_TIMEOUT_NANOS);
+    long newSlackNanos = Math.min(4 * slackNanos, ScanDispatcher.CELL_TIMEOUT_NANOS);
     context
         .scheduler()
         .schedule(
             MILLISECONDS.toNanos(1),
             () ->
                 new QueryExecution(
-                        context, localScanner, message, deadlineNanos, newSlackNanos, onReply)
+                        context,
+                        localScanner,
+                        message,
+                        deadlineNanos,
+                        newSlackNanos,
+                        listener,
+                        context.nanoTime())
                     .scanHomeCell());
   }
 
   private void replyWithNeighbors(Long2DoubleMap missingCells) {
-    var addresses = new ArrayList<@Nullable String>(coverage.getReads().size());
+    var addresses = new ObjectArraySet<String>(4);
+    int cellCount = 0;
     for (CellRead read : coverage.getReads()) {
-      if (!addresses.contains(read.address)) {
+      if (read.scanNumber > 0 && read.address != null) {
+        cellCount++;
         addresses.add(read.address);
       }
     }
@@ -349,23 +390,28 @@ final class QueryExecution {
       exactWithinDistance = Math.min(exactWithinDistance, lowerBound);
     }
     Placement homePlacement = context.map().getPlacement(homeLabel);
-    onReply.accept(
+    listener.onReply(
         new SearchReply(
             neighbors.getIds(),
             neighbors.getSquaredDistances(),
             missingCells.keySet().toLongArray(),
             exactWithinDistance,
-            coverage.getReads().size(),
+            cellCount,
             addresses.size(),
             vectorsScanned,
             context.map().getVersion(),
             homeLabel,
-            homePlacement == null ? 0 : homePlacement.version()));
+            homePlacement == null ? 0 : homePlacement.version(),
+            listener.getPauseMicros(queryNanos, maxDelayNanos, false)));
   }
 
   private void fail(ErrorReply error) {
-    context.counters().increment(Counter.QUERIES_FAILED);
-    onReply.accept(error);
+    if (error.code() == ErrorCode.OVERLOADED) {
+      listener.onReply(new BusyReply(listener.getPauseMicros(queryNanos, maxDelayNanos, true)));
+    } else {
+      context.counters().increment(Counter.QUERIES_FAILED);
+      listener.onReply(error);
+    }
   }
 
   private ErrorReply createDeadlineError() {

@@ -1,17 +1,9 @@
 package dev.coppice.server.query;
 
-import dev.coppice.protocol.message.Message;
-import dev.coppice.server.message.NodeMessage.ScanRequest;
-import java.util.function.Consumer;
-
 /**
- * A scan that waits for its pass.
+ * The scan of one cell, which waits for its pass.
  *
+ * @param cellIndex the cell's index in the request
  * @param queuedNanos when it passed the read barrier
  */
-record QueuedScan(
-    ScanRequest message,
-    Consumer<Message> onReply,
-    long arrivalNanos,
-    long queuedNanos,
-    double estimatedNanos) {}
+record QueuedScan(NodeScan nodeScan, int cellIndex, long queuedNanos) {}

@@ -7,9 +7,8 @@ import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.server.cell.Cell;
-import dev.coppice.server.cell.DepartureLog;
-import dev.coppice.server.message.NodeMessage.ScanReply;
-import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.Scrubber;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.Workers;
@@ -21,80 +20,93 @@ import org.jspecify.annotations.Nullable;
  * owner thread.
  */
 final class ScanPass {
-  final Cell cell;
-  final List<QueuedScan> scans;
+  private final Cell cell;
+  private final List<QueuedScan> scans;
   private final long[] leafIds;
   private final Snapshot snapshot;
-  private final NeighborCollector[] collectors;
+
+  /** Null for a scan whose ball had left the cell when the pass began. */
+  private final @Nullable NeighborCollector[] collectorsByScan;
+
+  private int searchCount;
   private long vectorsScanned;
-  long elapsedNanos;
+  private long elapsedNanos;
 
   /** Set if the pass has read a damaged row, and therefore has no result. */
-  @Nullable CorruptSegmentException corruption;
+  private @Nullable CorruptSegmentException corruption;
 
-  ScanPass(Cell cell, List<QueuedScan> scans) {
-    this.cell = cell;
+  ScanPass(Replica replica, List<QueuedScan> scans) {
+    cell = (Cell) replica.getMachine();
     this.scans = scans;
     leafIds = cell.getRegions().leafIds();
     snapshot = cell.getPoints().acquireSnapshot();
-    collectors = new NeighborCollector[scans.size()];
+    collectorsByScan = new NeighborCollector[scans.size()];
+  }
+
+  int getScanCount() {
+    return scans.size();
+  }
+
+  long getElapsedNanos() {
+    return elapsedNanos;
   }
 
   void run(Searcher searcher, Workers workers) {
     long startNanos = workers.readWorkClockNanos(0);
-    float[][] queries = new float[collectors.length][];
-    for (int index = 0; index < queries.length; index++) {
-      ScanRequest message = scans.get(index).message();
-      queries[index] = message.query();
-      collectors[index] = new NeighborCollector(message.k());
-      collectors[index].limitRadius(message.squaredRadius());
+    float[][] queries = new float[scans.size()][];
+    var collectors = new NeighborCollector[scans.size()];
+    for (int index = 0; index < scans.size(); index++) {
+      QueuedScan scan = scans.get(index);
+      NeighborCollector collector = scan.nodeScan().createCollector(scan.cellIndex());
+      collectorsByScan[index] = collector;
+      if (collector != null) {
+        queries[searchCount] = scan.nodeScan().request.query();
+        collectors[searchCount++] = collector;
+      }
     }
     try {
-      vectorsScanned = searcher.search(snapshot, queries, collectors, queries.length);
+      vectorsScanned = searcher.search(snapshot, queries, collectors, searchCount);
+      for (int index = 0; index < scans.size(); index++) {
+        NeighborCollector collector = collectorsByScan[index];
+        if (collector != null) {
+          scans.get(index).nodeScan().addNeighbors(collector);
+        }
+      }
     } catch (CorruptSegmentException failure) {
       corruption = failure;
     }
     elapsedNanos = workers.readWorkClockNanos(vectorsScanned) - startNanos;
   }
 
-  void sendReplies(Counters counters, long nowNanos) {
+  void finish(Counters counters, Scrubber scrubber) {
     snapshot.release();
     if (corruption != null) {
+      scrubber.removeUsers(corruption.getFileId());
       var error =
           new ErrorReply(ErrorCode.UNAVAILABLE, "a replica is damaged: " + corruption.getMessage());
-      scans.forEach(scan -> scan.onReply().accept(error));
+      scans.forEach(scan -> scan.nodeScan().failCell(scan.cellIndex(), error));
       return;
     }
     counters.increment(Counter.SCAN_PASSES);
-    counters.add(Counter.SCANS, collectors.length);
+    counters.add(Counter.SCANS, searchCount);
     counters.add(Counter.SCAN_NANOS, elapsedNanos);
     counters.add(Counter.VECTORS_SCANNED, vectorsScanned);
-    DepartureLog departures = cell.getDepartures();
-    for (int index = 0; index < collectors.length; index++) {
-      QueuedScan scan = scans.get(index);
-      NeighborCollector collector = collectors[index];
-      float[] query = scan.message().query();
-      long sinceNanos =
-          Math.max(
-              scan.arrivalNanos() - scan.message().lookbackNanos(), departures.getHorizonNanos());
+    for (int index = 0; index < scans.size(); index++) {
+      NodeScan nodeScan = scans.get(index).nodeScan();
+      NeighborCollector collector = collectorsByScan[index];
+      if (collector == null) {
+        nodeScan.skipCell();
+        continue;
+      }
+      // No boundary helps the most expensive queries, so they stay out of the cell's sample.
+      boolean isSampled = nodeScan.request.costClass() < CostClass.COUNT - 1;
       cell.getLoad()
           .recordCompletedScan(
-              (double) elapsedNanos / collectors.length,
-              query,
-              // No boundary helps a wide query, so it stays out of the cell's sample.
-              scan.message().isLowPriority()
-                  ? Double.POSITIVE_INFINITY
-                  : collector.getSquaredRadius(),
+              (double) elapsedNanos / searchCount,
+              nodeScan.request.query(),
+              isSampled ? collector.getSquaredRadius() : Double.POSITIVE_INFINITY,
               collector.size() > 0);
-      scan.onReply()
-          .accept(
-              new ScanReply(
-                  leafIds,
-                  collector.getIds(),
-                  collector.getSquaredDistances(),
-                  departures.findInBall(sinceNanos, query, collector.getSquaredRadius()),
-                  nowNanos - sinceNanos,
-                  vectorsScanned / collectors.length));
+      nodeScan.completeCell(cell, leafIds, vectorsScanned / searchCount);
     }
   }
 }

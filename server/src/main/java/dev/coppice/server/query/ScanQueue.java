@@ -1,7 +1,6 @@
 package dev.coppice.server.query;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,17 +10,25 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * Waiting scans, grouped by cell. Cells take turns in the order of their oldest scan, and a turn
- * takes the cell's later scans along, so the batches grow with the queue.
+ * The waiting scans of one cost class, grouped by cell. Cells take turns in the order of their
+ * oldest scan, and a turn takes the cell's later scans along, so the batches grow with the queue.
  *
  * @param <C> identifies a cell
  */
 final class ScanQueue<C> {
-  /** A batch stops growing at this cost, because nothing can preempt it. */
-  private static final double MAX_BATCH_NANOS = MILLISECONDS.toNanos(8);
+  /** The means follow about this many scans. */
+  private static final double SMOOTHING_SCAN_COUNT = 32;
 
   private final int maxBatchSize;
   private final LinkedHashMap<C, Deque<QueuedScan>> scansByCell = new LinkedHashMap<>();
+  private int scanCount;
+  private double meanScanNanos = 100_000;
+
+  /** The time per scan by the clock, which includes the messages and the other threads. */
+  private double meanServiceNanos = meanScanNanos;
+
+  /** The weighted service that the class has received. */
+  long virtualTimeNanos;
 
   ScanQueue(int maxBatchSize) {
     this.maxBatchSize = maxBatchSize;
@@ -29,31 +36,64 @@ final class ScanQueue<C> {
 
   void add(C cell, QueuedScan scan) {
     scansByCell.computeIfAbsent(cell, _ -> new ArrayDeque<>()).add(scan);
+    scanCount++;
   }
 
   boolean isEmpty() {
-    return scansByCell.isEmpty();
+    return scanCount == 0;
+  }
+
+  double getMeanServiceNanos() {
+    return meanServiceNanos;
+  }
+
+  double getBacklogNanos() {
+    return scanCount * meanScanNanos;
+  }
+
+  /** Returns the wait of the oldest scan, or the predicted wait of a new one if that is longer. */
+  long getDelayNanos(int parallelism, long nowNanos) {
+    if (scanCount == 0) {
+      return 0;
+    }
+    QueuedScan oldest = requireNonNull(scansByCell.firstEntry()).getValue().element();
+    return Math.max(
+        nowNanos - oldest.queuedNanos(), (long) (scanCount * meanServiceNanos / parallelism));
+  }
+
+  void recordTask(int taskScanCount, long scanNanos, long serviceNanos) {
+    double weight = taskScanCount / (taskScanCount + SMOOTHING_SCAN_COUNT);
+    meanScanNanos = updateMean(meanScanNanos, (double) scanNanos / taskScanCount, weight);
+    meanServiceNanos = updateMean(meanServiceNanos, (double) serviceNanos / taskScanCount, weight);
+  }
+
+  /** Limits the sample, which may include a pause of the process. */
+  private static double updateMean(double mean, double sample, double weight) {
+    return mean + weight * (Math.min(sample, 8 * mean + 1000) - mean);
   }
 
   /**
-   * Removes at least one batch, if any waits, and then more until they cost {@code budgetNanos}.
+   * Removes at least one batch, and then more until they cost {@code budgetNanos}. A batch costs at
+   * most about {@code maxBatchNanos}, because nothing can preempt it.
    */
-  void takeBatches(double budgetNanos, BiConsumer<C, List<QueuedScan>> onBatch) {
+  void takeBatches(
+      double budgetNanos, double maxBatchNanos, BiConsumer<C, List<QueuedScan>> onBatch) {
+    int batchLimit = Math.clamp((long) (maxBatchNanos / meanScanNanos), 1, maxBatchSize);
     double takenNanos = 0;
-    while (!scansByCell.isEmpty() && takenNanos <= budgetNanos) {
+    do {
       var entry = requireNonNull(scansByCell.pollFirstEntry());
       Deque<QueuedScan> scans = entry.getValue();
-      var batch = new ArrayList<QueuedScan>(Math.min(maxBatchSize, scans.size()));
-      double batchNanos = 0;
-      while (!scans.isEmpty() && batch.size() < maxBatchSize && batchNanos < MAX_BATCH_NANOS) {
+      int batchSize = Math.min(batchLimit, scans.size());
+      var batch = new ArrayList<QueuedScan>(batchSize);
+      while (batch.size() < batchSize) {
         batch.add(scans.remove());
-        batchNanos += batch.getLast().estimatedNanos();
       }
       if (!scans.isEmpty()) {
         scansByCell.put(entry.getKey(), scans);
       }
-      takenNanos += batchNanos;
+      scanCount -= batchSize;
+      takenNanos += batchSize * meanScanNanos;
       onBatch.accept(entry.getKey(), batch);
-    }
+    } while (scanCount > 0 && takenNanos < budgetNanos);
   }
 }

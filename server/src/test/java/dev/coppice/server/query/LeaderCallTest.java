@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
-import dev.coppice.server.message.NodeMessage.ScanReply;
-import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,7 @@ class LeaderCallTest {
   void asksAnotherVoterAfterAnIsolatedOne(int isolatedIndex) {
     cluster.nodes.get(isolatedIndex).scanError = ErrorCode.UNAVAILABLE;
 
-    assertThat(callLeader()).isInstanceOf(ScanReply.class);
+    assertThat(callLeader()).isInstanceOf(OkReply.class);
   }
 
   @Test
@@ -46,7 +46,7 @@ class LeaderCallTest {
     long timeoutNanos = SECONDS.toNanos(1);
     caller.callLeader(
         LABEL,
-        () -> new ScanRequest(LABEL, new float[] {0}, 1, 1, 0, timeoutNanos, false),
+        () -> new QuorumProbe(LABEL),
         cluster.scheduler.nanoTime() + timeoutNanos,
         outcome -> reply.complete(outcome.reply()));
     cluster.scheduler.advanceMillis(2000);

@@ -13,7 +13,7 @@ class NeighborMergerTest {
     var random = new SplittableRandom(1);
     for (int trial = 0; trial < 2000; trial++) {
       int k = random.nextInt(1, 6);
-      var merger = new NeighborMerger(k);
+      var merger = new NeighborMerger(k, Double.POSITIVE_INFINITY);
       var expected = new NeighborCollector(k);
       for (int scanCount = random.nextInt(4); scanCount > 0; scanCount--) {
         var scan = new NeighborCollector(k);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.index.InMemorySegmentStorage;
 import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
@@ -13,11 +15,14 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.NodeTuning;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,8 +31,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 class QueryExecutionTest {
   private static final int CELL_COUNT = 200;
 
+  private static final BusyReply BUSY_REPLY = new BusyReply(1);
+
   private final ScriptedCluster cluster = new ScriptedCluster(CELL_COUNT);
   private final NodeContext context = createContext();
+  private double maxDistance = Double.POSITIVE_INFINITY;
 
   @Test
   void scansOnlyTheCellsThatTheBallMeets() {
@@ -40,14 +48,15 @@ class QueryExecutionTest {
   @EnumSource(names = {"OVERLOADED", "UNAVAILABLE"})
   void scansNoOtherCellAfterTheHomeCellFails(ErrorCode code) {
     failCell(0, code);
-    assertThat(runQuery(false, false)).isEqualTo(new ErrorReply(code, ""));
+    assertThat(runQuery(false, false))
+        .isEqualTo(code == ErrorCode.OVERLOADED ? BUSY_REPLY : new ErrorReply(code, ""));
     assertThat(countScannedCells()).isEqualTo(1);
   }
 
   @Test
   void givesNoPartialResultForAnOverloadedCell() {
     failCell(0, ErrorCode.OVERLOADED);
-    assertThat(runQuery(true, false)).isEqualTo(new ErrorReply(ErrorCode.OVERLOADED, ""));
+    assertThat(runQuery(true, false)).isEqualTo(BUSY_REPLY);
     assertThat(countScannedCells()).isEqualTo(1);
   }
 
@@ -67,23 +76,50 @@ class QueryExecutionTest {
   }
 
   @Test
-  void scansTheCellsOfAWideQueryOnceAndFewAtATime() {
+  void scansTheCellsOfAWideQueryOnceAndInOneRound() {
     CompletableFuture<Message> reply = startQuery(false, true);
-    for (int elapsedMillis = 0; elapsedMillis < 1000; elapsedMillis++) {
-      long earlierCount = countScannedCells();
-      cluster.scheduler.advanceMillis(1);
-      assertThat(countScannedCells() - earlierCount).isLessThanOrEqualTo(16);
-    }
+    cluster.scheduler.advanceMillis(3 * (ScriptedCluster.CONNECT_MILLIS + 1));
     assertThat(((SearchReply) reply.resultNow()).missingCells()).isEmpty();
-    assertThat(cluster.nodes.stream().mapToInt(node -> node.scanCount).sum()).isEqualTo(CELL_COUNT);
+    assertThat(cluster.nodes.stream().mapToInt(node -> node.scannedLabels.size()).sum())
+        .isEqualTo(CELL_COUNT);
   }
 
   @Test
-  void stopsAWideQueryAtAFailedCell() {
+  void failsAWideQueryWithAnOverloadedCell() {
     failCell(50, ErrorCode.OVERLOADED);
-    assertThat(runQuery(false, true)).isEqualTo(new ErrorReply(ErrorCode.OVERLOADED, ""));
-    // A window of scans can start during the attempt on each of the three replicas.
-    assertThat(countScannedCells()).isLessThanOrEqualTo(51 + 3 * 16);
+    assertThat(runQuery(false, true)).isEqualTo(BUSY_REPLY);
+  }
+
+  @Test
+  void sendsOneRequestToANodeThatHoldsAllOtherCells() {
+    cluster.scanSquaredDistance = 100;
+    for (long label = 2; label <= 20; label++) {
+      long[] voters = {3 * label - 2, 3 * label - 1, 600};
+      cluster.map.publish(List.of(new Placement(label, 2, voters, new long[0])));
+    }
+    var reply = (SearchReply) runQuery(false, false);
+    assertThat(reply.cellsVisited()).isGreaterThan(10);
+    assertThat(reply.nodesVisited()).isEqualTo(2);
+    assertThat(cluster.nodes.getLast().scanRequestCount).isEqualTo(1);
+  }
+
+  @Test
+  void scansOnlyTheCellsWithinTheMaximumDistance() {
+    maxDistance = 2;
+    cluster.scanSquaredDistance = 4;
+    assertThat(((SearchReply) runQuery(false, false)).cellsVisited()).isEqualTo(3);
+  }
+
+  @Test
+  void includesExactlyTheDistancesThatRoundToTheMaximum() {
+    new SplittableRandom(1)
+        .doubles(10_000, 0, 1000)
+        .forEach(
+            distance -> {
+              double squaredRadius = QueryExecution.computeSquaredRadius(distance);
+              assertThat(Math.sqrt(squaredRadius)).isLessThanOrEqualTo(distance);
+              assertThat(Math.sqrt(Math.nextUp(squaredRadius))).isGreaterThan(distance);
+            });
   }
 
   private void failCell(int cell, ErrorCode code) {
@@ -99,7 +135,7 @@ class QueryExecutionTest {
 
   private long countScannedCells() {
     return cluster.nodes.stream()
-        .filter(node -> node.scanCount > 0)
+        .filter(node -> node.scanRequestCount > 0)
         .map(node -> cluster.nodes.indexOf(node) / 3)
         .distinct()
         .count();
@@ -107,8 +143,21 @@ class QueryExecutionTest {
 
   private CompletableFuture<Message> startQuery(boolean allowPartial, boolean isWide) {
     var reply = new CompletableFuture<Message>();
-    var request = new SearchRequest(new float[1], 1, allowPartial, 10_000, isWide, 0);
-    QueryExecution.start(context, (_, _, _) -> false, request, reply::complete);
+    var request =
+        new SearchRequest(new float[1], 1, allowPartial, 10_000, isWide, 1, false, maxDistance);
+    var listener =
+        new QueryExecution.Listener() {
+          @Override
+          public int getPauseMicros(long queryNanos, long delayNanos, boolean isRefused) {
+            return isRefused ? 1 : 0;
+          }
+
+          @Override
+          public void onReply(Message message) {
+            reply.complete(message);
+          }
+        };
+    QueryExecution.start(context, new NoReplicas(), request, listener, context.nanoTime());
     return reply;
   }
 
@@ -116,6 +165,21 @@ class QueryExecutionTest {
     CompletableFuture<Message> reply = startQuery(allowPartial, isWide);
     cluster.scheduler.advanceMillis(1000);
     return reply.resultNow();
+  }
+
+  private static final class NoReplicas implements LocalScanner {
+    @Override
+    public Readiness getReadiness(long label, long nowNanos) {
+      return Readiness.NOT_READY;
+    }
+
+    @Override
+    public void recordDemand(long label, int demandCount) {}
+
+    @Override
+    public Runnable startScan(ScanRequest message, Consumer<Message> onReply) {
+      throw new AssertionError("the coordinator has no replica");
+    }
   }
 
   private NodeContext createContext() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,26 +63,58 @@ class QueryRoutingTest {
   }
 
   @Test
-  void failsMostQueriesWithoutSendingThemDuringAnOverload() {
-    var cluster = new ScriptedCluster(2);
+  void holdsQueriesAtTheClientDuringAShortOverloadAndReportsThem() {
+    var cluster = new ScriptedCluster(1);
     cluster.nodes.forEach(node -> node.isOverloaded = true);
-    cluster.nodes.forEach(node -> node.loadMicros = 8000);
+    var results = cluster.searchRepeatedly(0, 2000);
+    assertThat(results).noneMatch(CompletableFuture::isDone);
+    assertThat(cluster.countSearchRequests()).isBetween(3, 30);
+
+    cluster.nodes.forEach(node -> node.isOverloaded = false);
+    cluster.scheduler.advanceMillis(600);
+    assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+    assertThat(cluster.nodes.stream().mapToInt(node -> node.demandCount).sum()).isEqualTo(2000);
+  }
+
+  @Test
+  void answersTheNewestQueriesAndFailsTheOthersInALastingOverload() {
+    var cluster = new ScriptedCluster(1);
+    cluster.nodes.forEach(node -> node.pauseMicros = 30_000);
+    cluster.searchRepeatedly(0, 6000);
+
     var results = cluster.searchRepeatedly(0, 1000);
-    cluster.scheduler.advanceMillis(5);
-    assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
-    assertThat(cluster.countSearchRequests()).isBetween(2, 25);
+    cluster.scheduler.advanceMillis(25);
+    assertThat(results).allMatch(CompletableFuture::isDone);
+    assertThat(results.stream().filter(result -> !result.isCompletedExceptionally()).count())
+        .isBetween(90L, 100L);
+
+    cluster.nodes.forEach(node -> node.pauseMicros = 0);
+    cluster.searchRepeatedly(0, 100);
+    results = cluster.searchRepeatedly(0, 1000);
+    assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+  }
+
+  @Test
+  void failsNoQueryOfAFixedNumberOfCallers() {
+    var cluster = new ScriptedCluster(1);
+    cluster.nodes.forEach(node -> node.pauseMicros = 1000);
+    var results = new ArrayList<>(Stream.generate(() -> cluster.search(0)).limit(2000).toList());
+    for (int millis = 0; millis < 20_000; millis += 10) {
+      cluster.scheduler.advanceMillis(10);
+      assertThat(results).noneMatch(CompletableFuture::isCompletedExceptionally);
+      results.replaceAll(result -> result.isDone() ? cluster.search(0) : result);
+    }
   }
 
   @Test
   void sendsEveryQueryToABusyCellWhileAnotherRefuses() {
     var cluster = new ScriptedCluster(2);
-    cluster.nodes.forEach(node -> node.loadMicros = 8000);
+    cluster.nodes.forEach(node -> node.loadMicros = 2000);
     cluster.nodes.subList(0, 3).forEach(node -> node.isOverloaded = true);
-    assertThat(cluster.searchRepeatedly(0, 100).getFirst()).isCompletedExceptionally();
-    cluster.searchRepeatedly(1, 20);
+    cluster.searchRepeatedly(0, 100);
 
     var results = Stream.generate(() -> cluster.search(1)).limit(10_000).toList();
-    cluster.scheduler.advanceMillis(5);
+    cluster.scheduler.advanceMillis(30);
     assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
   }
 
@@ -120,7 +153,7 @@ class QueryRoutingTest {
     cluster.searchRepeatedly(49, 500);
     assertThat(replicas).filteredOn(node -> node.searchCount > 0).hasSize(1);
 
-    replicas.forEach(node -> node.loadMicros = 2000);
+    replicas.forEach(node -> node.loadMicros = 5000);
     cluster.searchRepeatedly(49, 500);
     assertThat(replicas).allMatch(node -> node.searchCount > 0);
   }

@@ -11,33 +11,50 @@ class ScanQueueTest {
 
   @Test
   void groupsScansByCellInTheOrderOfTheOldest() {
-    addScans("abacaab", 0.1);
-    assertThat(takeBatches(10)).containsExactly("a3", "b2", "c1", "a1");
+    addScans("abacaab");
+    assertThat(takeBatches(10, 10)).containsExactly("a3", "b2", "c1", "a1");
     assertThat(queue.isEmpty()).isTrue();
   }
 
   @Test
   void stopsAfterTheBatchThatExceedsTheBudget() {
-    addScans("abc", 1);
-    assertThat(takeBatches(0)).containsExactly("a1");
-    assertThat(takeBatches(1.5)).containsExactly("b1", "c1");
+    addScans("abcd");
+    assertThat(takeBatches(0, 10)).containsExactly("a1");
+    assertThat(takeBatches(0.15, 10)).containsExactly("b1", "c1");
   }
 
   @Test
   void keepsBatchesOfExpensiveScansSmall() {
-    addScans("aaa", 5);
-    assertThat(takeBatches(100)).containsExactly("a2", "a1");
+    addScans("aaa");
+    assertThat(takeBatches(100, 0.25)).containsExactly("a2", "a1");
   }
 
-  private void addScans(String cells, double estimatedMillis) {
-    cells.chars().forEach(cell -> queue.add((char) cell, QueuedScans.create(estimatedMillis)));
+  @Test
+  void reportsTheLongerOfTheMeasuredAndThePredictedDelay() {
+    assertThat(queue.getDelayNanos(1, 1000)).isZero();
+    addScans("abab");
+    assertThat(queue.getDelayNanos(2, 1000)).isEqualTo(200_000);
+    assertThat(queue.getDelayNanos(2, 900_000)).isEqualTo(900_000);
+  }
+
+  @Test
+  void barelyCountsAPauseOfTheProcess() {
+    queue.recordTask(1, 100_000, 4_000_000_000L);
+    assertThat(queue.getMeanServiceNanos()).isLessThan(130_000);
+  }
+
+  /** Each scan is expected to take 0.1 ms. */
+  private void addScans(String cells) {
+    cells.chars().forEach(cell -> queue.add((char) cell, new QueuedScan(null, 0, 0)));
   }
 
   /** Returns the cell and the size of each batch. */
-  private List<String> takeBatches(double budgetMillis) {
+  private List<String> takeBatches(double budgetMillis, double maxBatchMillis) {
     var batches = new ArrayList<String>();
     queue.takeBatches(
-        budgetMillis * 1e6, (cell, scans) -> batches.add(cell.toString() + scans.size()));
+        budgetMillis * 1e6,
+        maxBatchMillis * 1e6,
+        (cell, scans) -> batches.add(cell.toString() + scans.size()));
     return batches;
   }
 }

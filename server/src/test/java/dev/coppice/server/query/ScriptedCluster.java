@@ -13,6 +13,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.MapCursor;
 import dev.coppice.protocol.message.ClientMessage.MapPage;
@@ -30,9 +31,12 @@ import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.message.NodeMessage.CellOutcome;
+import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.message.NodeMessage.ScanReply;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.replica.ManualScheduler;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +126,10 @@ final class ScriptedCluster implements Transport {
     boolean ignoresSearches;
     int searchCount;
     int syncCount;
-    int scanCount;
+    int scanRequestCount;
+    int demandCount;
+    int pauseMicros;
+    final LongArrayList scannedLabels = new LongArrayList();
     @Nullable ErrorCode scanError;
     private long openNanos;
 
@@ -152,20 +159,25 @@ final class ScriptedCluster implements Transport {
           if (isQueryWide && !search.isWide()) {
             yield new WideQueryReply();
           }
-          yield isOverloaded ? new ErrorReply(ErrorCode.OVERLOADED, "") : createReply(search);
+          demandCount += search.demandCount();
+          yield isOverloaded ? new BusyReply(500_000) : createReply(search);
         }
+        case QuorumProbe _ -> scanError == null ? new OkReply() : new ErrorReply(scanError, "");
         case ScanRequest scan -> {
-          scanCount++;
-          long label = scan.label();
-          yield scanError != null
-              ? new ErrorReply(scanError, "")
-              : new ScanReply(
-                  new long[] {label},
-                  new long[] {label},
-                  new double[] {scanSquaredDistance},
-                  List.of(),
-                  Long.MAX_VALUE,
-                  1);
+          scanRequestCount++;
+          scannedLabels.addAll(LongArrayList.wrap(scan.labels()));
+          var error = scanError == null ? null : new ErrorReply(scanError, "");
+          long[] ids = error == null ? new long[] {scan.labels()[0]} : new long[0];
+          yield new ScanReply(
+              LongStream.of(scan.labels())
+                  .mapToObj(label -> new CellOutcome(label, new long[] {label}, error))
+                  .toList(),
+              ids,
+              LongStream.of(ids).mapToDouble(_ -> scanSquaredDistance).toArray(),
+              List.of(),
+              Long.MAX_VALUE,
+              1,
+              0);
         }
         default -> new OkReply();
       };
@@ -184,7 +196,8 @@ final class ScriptedCluster implements Transport {
           0,
           map.getVersion(),
           label,
-          placementVersion);
+          placementVersion,
+          pauseMicros);
     }
 
     @Override

@@ -1,0 +1,96 @@
+package dev.coppice.server.query;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
+
+/**
+ * Turns a node's queueing delay into its reported load, the marks that govern clients' credits, and
+ * refusals (journal/admission.md).
+ */
+public final class Admission {
+  /** Replies are marked above this delay. A query's two rounds then still take under 25 ms. */
+  private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** New queries are refused above this delay, which only a burst from many clients reaches. */
+  static final long MAX_QUERY_DELAY_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Refusing a later scan wastes the query's earlier work, so it only bounds the queue. */
+  private static final long MAX_SCAN_DELAY_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Clients learn within this time that a congestion has ended. */
+  private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(1);
+
+  /** The smoothing of the reported load, which most clients see only now and then. */
+  private static final double LOAD_SMOOTHING_NANOS = MILLISECONDS.toNanos(200);
+
+  /** The delays of a node, by cost class. */
+  public interface Delays {
+    /** Returns how long a scan waits, in its socket and in its queue. */
+    long getDelayNanos(int costClass, long nowNanos);
+
+    long getQueueDelayNanos(int costClass, long nowNanos);
+
+    /** Returns the time between two completed scans of a saturated node. */
+    long getServiceIntervalNanos();
+  }
+
+  private final Scheduler scheduler;
+  private final Delays delays;
+
+  /** For each cost class, when the last credit that was issued becomes valid. */
+  private final long[] scheduleEndNanos = new long[CostClass.COUNT];
+
+  private double meanDelayNanos;
+  private long lastSampleNanos;
+
+  public Admission(Scheduler scheduler, Delays delays) {
+    this.scheduler = scheduler;
+    this.delays = delays;
+  }
+
+  /** Returns the expected wait of a cheap query in microseconds. */
+  public int getLoad() {
+    long nowNanos = scheduler.nanoTime();
+    long delayNanos = Math.min(MAX_SCAN_DELAY_NANOS, delays.getDelayNanos(0, nowNanos));
+    long elapsedNanos = nowNanos - lastSampleNanos;
+    lastSampleNanos = nowNanos;
+    meanDelayNanos +=
+        (delayNanos - meanDelayNanos) * elapsedNanos / (elapsedNanos + LOAD_SMOOTHING_NANOS);
+    return (int) ((delayNanos + meanDelayNanos) / 2e3);
+  }
+
+  /** A refusal costs as much input as an answer, so only the queue counts. */
+  boolean shouldRefuseQuery(int costClass, long nowNanos) {
+    return delays.getQueueDelayNanos(costClass, nowNanos) > MAX_QUERY_DELAY_NANOS;
+  }
+
+  boolean shouldRefuseScan(ScanRequest scan, long nowNanos) {
+    return delays.getQueueDelayNanos(scan.costClass(), nowNanos) > MAX_SCAN_DELAY_NANOS;
+  }
+
+  /** Returns whether a query that met {@code scanDelayNanos} at its scans gets a marked reply. */
+  boolean isCongested(long scanDelayNanos, long nowNanos) {
+    return Math.max(scanDelayNanos, delays.getDelayNanos(0, nowNanos)) > TARGET_DELAY_NANOS;
+  }
+
+  /**
+   * Returns the positive pause of a marked reply. A client that has no other credit gets the next
+   * free time. These times fill only half of the capacity, so that an error of the estimate causes
+   * no refusals. Clients with unmarked replies fill the rest.
+   */
+  int issueCredit(long queryNanos, boolean isLastCredit, long nowNanos) {
+    int costClass = CostClass.classify(queryNanos);
+    long pauseNanos = Math.max(0, scheduleEndNanos[costClass] - nowNanos);
+    if (pauseNanos > MAX_PAUSE_NANOS) {
+      pauseNanos = scheduler.getRandom().nextLong(MAX_PAUSE_NANOS / 2, MAX_PAUSE_NANOS * 3 / 2);
+    } else if (isLastCredit) {
+      scheduleEndNanos[costClass] =
+          nowNanos + pauseNanos + 2 * Math.max(queryNanos, delays.getServiceIntervalNanos());
+    }
+    return 1 + (int) NANOSECONDS.toMicros(pauseNanos);
+  }
+}

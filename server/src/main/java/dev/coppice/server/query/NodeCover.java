@@ -1,0 +1,179 @@
+package dev.coppice.server.query;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.rpc.PeerState;
+import dev.coppice.protocol.rpc.ReplicaSelector;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns cell reads to few and lightly loaded nodes: a greedy set cover that minimizes CPU time,
+ * with queueing delay as a price (journal/admission.md).
+ */
+final class NodeCover {
+  /** The CPU time of a request and its reply, on both nodes. */
+  private static final double MESSAGE_MICROS = 100;
+
+  /** A microsecond of CPU time is worth this much waiting. */
+  private static final double WAIT_PER_CPU = 32;
+
+  /** A first message waits for a handshake. */
+  private static final double HANDSHAKE_WAIT_MICROS = 8000;
+
+  /** What a scan saves on the replica that all coordinators prefer, by sharing its pass. */
+  private static final double AFFINITY_SAVING = 0.4;
+
+  /** The reads that one node gets in one request. */
+  static final class Assignment {
+    final PeerState peer;
+    final boolean isLocal;
+    final List<CellRead> reads = new ArrayList<>(4);
+    private double waitMicros;
+    private boolean isConnected = true;
+
+    /** The reads that the node could serve and that have no node yet. */
+    private int hostedCount;
+
+    Assignment(PeerState peer, boolean isLocal) {
+      this.peer = peer;
+      this.isLocal = isLocal;
+    }
+  }
+
+  private final NodeContext context;
+  private final ReplicaSelector selector;
+  private final LocalScanner localScanner;
+  private final boolean mayConnect;
+  private final long nowNanos;
+  private final IdentityHashMap<PeerState, Assignment> assignmentsByPeer = new IdentityHashMap<>(8);
+
+  final List<Assignment> assignments = new ArrayList<>(4);
+
+  /** The reads for which no untried replica is responsive. */
+  final List<CellRead> unassignedReads = new ArrayList<>(0);
+
+  /** Covers {@code reads}, each of which costs about {@code scanNanos}. */
+  NodeCover(
+      NodeContext context,
+      LocalScanner localScanner,
+      List<CellRead> reads,
+      long scanNanos,
+      boolean mayConnect,
+      long nowNanos) {
+    this.mayConnect = mayConnect;
+    this.context = context;
+    this.localScanner = localScanner;
+    this.nowNanos = nowNanos;
+    selector = context.caller().getSelector();
+    var hostsByRead = new ArrayList<List<Assignment>>(reads.size());
+    for (CellRead read : reads) {
+      var hosts = new ArrayList<Assignment>(4);
+      read.hasOverloadedReplica = false;
+      Placement placement = context.map().getPlacement(read.label);
+      if (placement != null) {
+        addHosts(read, placement.voterNodeIds(), hosts);
+        addHosts(read, placement.learnerNodeIds(), hosts);
+      }
+      hostsByRead.add(hosts);
+    }
+    for (int index = 0; index < reads.size(); index++) {
+      assignRead(reads.get(index), hostsByRead.get(index), scanNanos / 1e3);
+    }
+  }
+
+  private void addHosts(CellRead read, long[] nodeIds, List<Assignment> hosts) {
+    for (long nodeId : nodeIds) {
+      PeerState peer = selector.findResponsivePeer(nodeId, nowNanos);
+      boolean isLocal = nodeId == context.nodeId();
+      if (peer == null
+          || read.triedPeers.contains(peer)
+          || !(mayConnect || isLocal || selector.isConnected(peer, nowNanos))
+          || (isLocal
+              && !read.isRetry
+              && localScanner.getReadiness(read.label, nowNanos)
+                  == LocalScanner.Readiness.NOT_READY)) {
+        continue;
+      }
+      // The home scan is a query's first work, so nothing is lost by refusing it early.
+      boolean isHome = read.inFlightScanNumber == 1;
+      if (!isLocal && peer.isOverloaded(Admission.MAX_QUERY_DELAY_NANOS, isHome, nowNanos)) {
+        read.hasOverloadedReplica = true;
+        continue;
+      }
+      Assignment host = assignmentsByPeer.get(peer);
+      if (host == null) {
+        host = createAssignment(peer, isLocal);
+        assignmentsByPeer.put(peer, host);
+      }
+      host.hostedCount++;
+      hosts.add(host);
+    }
+  }
+
+  private Assignment createAssignment(PeerState peer, boolean isLocal) {
+    var host = new Assignment(peer, isLocal);
+    if (isLocal) {
+      host.waitMicros = context.rpc().getLocalLoad();
+    } else {
+      host.isConnected = selector.isConnected(peer, nowNanos);
+      // The jitter keeps coordinators with equal, stale loads from choosing the same node.
+      host.waitMicros =
+          peer.estimateWaitMicros(nowNanos) * context.scheduler().getRandom().nextDouble(0.7, 1.3)
+              + (host.isConnected ? 0 : HANDSHAKE_WAIT_MICROS);
+    }
+    return host;
+  }
+
+  private void assignRead(CellRead read, List<Assignment> hosts, double scanMicros) {
+    Assignment affine = findAffineHost(read.label, hosts);
+    Assignment best = null;
+    double bestMicros = Double.POSITIVE_INFINITY;
+    for (Assignment host : hosts) {
+      double costMicros =
+          (host.waitMicros + host.reads.size() * scanMicros) / WAIT_PER_CPU
+              + (host.isLocal || !host.reads.isEmpty() ? 0 : MESSAGE_MICROS / host.hostedCount)
+              - (host.equals(affine) ? AFFINITY_SAVING * scanMicros : 0);
+      host.hostedCount--;
+      if (costMicros < bestMicros) {
+        best = host;
+        bestMicros = costMicros;
+      }
+    }
+    if (best == null) {
+      unassignedReads.add(read);
+      return;
+    }
+    if (best.reads.isEmpty()) {
+      assignments.add(best);
+      prepareAlternatives(best, hosts);
+    }
+    best.reads.add(read);
+  }
+
+  /** Returns null for a cell with read replicas, whose load needs all of them. */
+  private static @Nullable Assignment findAffineHost(long label, List<Assignment> hosts) {
+    Assignment affine = null;
+    for (Assignment host : hosts.size() > 3 ? List.<Assignment>of() : hosts) {
+      if (affine == null
+          || ReplicaSelector.computeRank(label, host.peer)
+              > ReplicaSelector.computeRank(label, affine.peer)) {
+        affine = host;
+      }
+    }
+    return affine;
+  }
+
+  /** Ages the load of one replica that was not chosen, and connects to it if it may be needed. */
+  private void prepareAlternatives(Assignment chosen, List<Assignment> hosts) {
+    Assignment other = hosts.get(context.scheduler().getRandom().nextInt(hosts.size()));
+    if (!other.equals(chosen) && !other.isLocal) {
+      other.peer.discountLoad(nowNanos);
+      if (!other.isConnected && !chosen.isLocal && chosen.peer.isBusy(nowNanos)) {
+        selector.dial(other.peer, nowNanos);
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.coppice.server.query;
+
+import dev.coppice.index.NeighborCollector;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.DepartureLog;
+import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.NodeMessage.CellOutcome;
+import dev.coppice.server.message.NodeMessage.ScanReply;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.replica.Replica;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scans of one request on this node. They share one ball, so each cell's result narrows or
+ * saves the scans of the others. Workers use the synchronized methods, the owner thread all others.
+ */
+final class NodeScan {
+  private static final ErrorReply EXPIRED_REPLY =
+      new ErrorReply(ErrorCode.DEADLINE_EXCEEDED, "the query's timeout passed in a scan queue");
+
+  final ScanRequest request;
+
+  private final ScanScheduler scheduler;
+  private final long arrivalNanos;
+  private final Consumer<Message> onReply;
+  private final NeighborMerger neighbors;
+  private final List<CellOutcome> outcomes;
+  private final List<Departure> departures = new ArrayList<>(0);
+  private int remainingCount;
+  private long vectorsScanned;
+
+  /** {@link #departures} is complete from this time on. */
+  private long coveredSinceNanos;
+
+  private boolean isCancelled;
+
+  NodeScan(
+      ScanRequest request, ScanScheduler scheduler, long arrivalNanos, Consumer<Message> onReply) {
+    this.request = request;
+    this.scheduler = scheduler;
+    this.arrivalNanos = arrivalNanos;
+    this.onReply = onReply;
+    neighbors = new NeighborMerger(request.k(), request.squaredRadius());
+    remainingCount = request.labels().length;
+    outcomes = new ArrayList<>(remainingCount);
+    coveredSinceNanos = arrivalNanos - request.lookbackNanos();
+  }
+
+  /** Drops the scans that have not started. There will be no reply. */
+  void cancel() {
+    isCancelled = true;
+  }
+
+  /** Ends {@code scan} and returns true if it is not worth starting. */
+  boolean dropIfObsolete(QueuedScan scan, Replica replica, long nowNanos) {
+    if (replica.isClosed()) {
+      failCell(scan.cellIndex(), (ClientMessage) replica.createReadFailure());
+    } else if (isCancelled || nowNanos - arrivalNanos > request.timeoutNanos()) {
+      failCell(scan.cellIndex(), EXPIRED_REPLY);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Returns a collector for the present ball, or null if the cell lies outside it. */
+  synchronized @Nullable NeighborCollector createCollector(int cellIndex) {
+    double squaredRadius = neighbors.getSquaredRadius();
+    if (request.lowerBounds()[cellIndex] > Math.nextUp(Math.sqrt(squaredRadius))) {
+      return null;
+    }
+    var collector = new NeighborCollector(request.k());
+    collector.limitRadius(squaredRadius);
+    return collector;
+  }
+
+  synchronized void addNeighbors(NeighborCollector collector) {
+    if (collector.size() > 0) {
+      neighbors.addNeighbors(collector.getIds(), collector.getSquaredDistances());
+    }
+  }
+
+  private synchronized double getSquaredRadius() {
+    return neighbors.getSquaredRadius();
+  }
+
+  void completeCell(Cell cell, long[] leafIds, long vectorCount) {
+    DepartureLog log = cell.getDepartures();
+    long sinceNanos = Math.max(arrivalNanos - request.lookbackNanos(), log.getHorizonNanos());
+    coveredSinceNanos = Math.max(coveredSinceNanos, sinceNanos);
+    departures.addAll(log.findInBall(sinceNanos, request.query(), getSquaredRadius()));
+    vectorsScanned += vectorCount;
+    outcomes.add(new CellOutcome(cell.getLabel(), leafIds, null));
+    skipCell();
+  }
+
+  void failCell(int cellIndex, ClientMessage failure) {
+    outcomes.add(new CellOutcome(request.labels()[cellIndex], LongArrays.EMPTY_ARRAY, failure));
+    skipCell();
+  }
+
+  /** Ends the scan of a cell without an outcome. */
+  void skipCell() {
+    if (--remainingCount == 0 && !isCancelled) {
+      long nowNanos = scheduler.getNowNanos();
+      onReply.accept(
+          new ScanReply(
+              outcomes,
+              neighbors.getIds(),
+              neighbors.getSquaredDistances(),
+              departures,
+              nowNanos - coveredSinceNanos,
+              vectorsScanned,
+              scheduler.getDelayNanos(request.costClass(), nowNanos)));
+    }
+  }
+}

@@ -1,0 +1,383 @@
+package dev.coppice.server.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.HedgePolicy;
+import dev.coppice.protocol.rpc.NoReply;
+import dev.coppice.protocol.rpc.PeerState;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.message.NodeMessage.CellOutcome;
+import dev.coppice.server.message.NodeMessage.ScanReply;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.query.LocalScanner.Readiness;
+import dev.coppice.server.query.NodeCover.Assignment;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one query's cell reads, one request per node, with their hedges and retries. */
+final class ScanDispatcher {
+  /** A cell that gives no answer for this long counts as unavailable. */
+  static final long CELL_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /** The query. The dispatcher never calls it from within {@link #startReads}, except to ask. */
+  interface Owner {
+    ScanRequest createRequest(long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos);
+
+    /** Returns the estimated CPU time of one scan. */
+    long getScanNanos();
+
+    /** Takes the neighbors and departures of a reply, whichever reads it ends. */
+    void mergeReply(ScanReply reply, long nowNanos);
+
+    /** Continues after reads may have ended. */
+    void advance();
+
+    /** Ends the query, because the replicas of a needed cell are overloaded. */
+    void refuse();
+  }
+
+  private final NodeContext context;
+  private final GroupCaller caller;
+  private final LocalScanner localScanner;
+  private final Owner owner;
+  private final long deadlineNanos;
+  private final List<Attempt> openAttempts = new ArrayList<>(2);
+  private boolean isClosed;
+
+  /** One request. */
+  private static final class Attempt {
+    final Assignment assignment;
+    final int[] scanNumbers;
+    final long sentNanos;
+    Scheduler.@Nullable Timer timer;
+    @Nullable Runnable canceller;
+
+    Attempt(Assignment assignment, long sentNanos) {
+      this.assignment = assignment;
+      this.sentNanos = sentNanos;
+      scanNumbers = new int[assignment.reads.size()];
+    }
+
+    /** Returns the reads that no other attempt has ended. */
+    List<CellRead> getPendingReads() {
+      var reads = new ArrayList<CellRead>(scanNumbers.length);
+      for (int index = 0; index < scanNumbers.length; index++) {
+        CellRead read = assignment.reads.get(index);
+        if (read.inFlightScanNumber == scanNumbers[index]) {
+          reads.add(read);
+        }
+      }
+      return reads;
+    }
+  }
+
+  ScanDispatcher(NodeContext context, LocalScanner localScanner, Owner owner, long deadlineNanos) {
+    this.context = context;
+    caller = context.caller();
+    this.localScanner = localScanner;
+    this.owner = owner;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  /** Returns whether more than {@code count} requests still have reads that may be needed. */
+  boolean hasMorePendingRequestsThan(int count) {
+    return openAttempts.size() > count
+        && openAttempts.stream()
+            .filter(attempt -> !attempt.getPendingReads().isEmpty())
+            .skip(count)
+            .findAny()
+            .isPresent();
+  }
+
+  /** Reads the home cell locally if possible, because the client has chosen this node by load. */
+  void startHomeRead(CellRead read, long nowNanos) {
+    if (localScanner.getReadiness(read.label, nowNanos) == Readiness.NOT_READY) {
+      startReads(List.of(read), Integer.MAX_VALUE, nowNanos);
+      return;
+    }
+    prepareRead(read, nowNanos);
+    var local =
+        new Assignment(
+            context.rpc().getPeer(requireNonNull(context.rpc().getLocalAddress())), true);
+    local.reads.add(read);
+    send(local, nowNanos);
+  }
+
+  /** Starts {@code reads}, or returns false if they need more than {@code maxNodeCount} nodes. */
+  boolean startReads(List<CellRead> reads, int maxNodeCount, long nowNanos) {
+    reads.forEach(read -> prepareRead(read, nowNanos));
+    NodeCover cover = createCover(reads, nowNanos);
+    if (cover.assignments.size() > maxNodeCount) {
+      return false;
+    }
+    sendAll(cover, nowNanos);
+    return true;
+  }
+
+  /** Ignores all further replies, and cancels the local scans that have not started. */
+  void close() {
+    isClosed = true;
+    for (Attempt attempt : openAttempts) {
+      cancelTimer(attempt);
+      if (attempt.canceller != null) {
+        attempt.canceller.run();
+      }
+    }
+  }
+
+  private void prepareRead(CellRead read, long nowNanos) {
+    read.triedPeers.clear();
+    read.deadlineNanos = Math.min(deadlineNanos, nowNanos + CELL_TIMEOUT_NANOS);
+    read.openAttemptCount = 0;
+    read.noReplyCount = 0;
+    read.refusalCount = 0;
+    read.isRetry = false;
+  }
+
+  private NodeCover createCover(List<CellRead> reads, long nowNanos) {
+    return new NodeCover(context, localScanner, reads, owner.getScanNanos(), true, nowNanos);
+  }
+
+  private void sendAll(NodeCover cover, long nowNanos) {
+    List<CellRead> idleReads = cover.unassignedReads;
+    idleReads.removeIf(read -> read.openAttemptCount > 0);
+    for (CellRead read : idleReads) {
+      if (read.hasOverloadedReplica) {
+        // The query waits at its client instead, and its other scans are not started.
+        context.scheduler().defer(owner::refuse);
+        return;
+      }
+    }
+    cover.assignments.forEach(assignment -> send(assignment, nowNanos));
+    if (!idleReads.isEmpty()) {
+      // A first attempt skips a local replica that is not ready; only a retry waits for it.
+      boolean isFirst = idleReads.stream().noneMatch(read -> read.isRetry);
+      long elapsedNanos = nowNanos - (idleReads.getFirst().deadlineNanos - CELL_TIMEOUT_NANOS);
+      context
+          .scheduler()
+          .schedule(
+              isFirst ? 0 : HedgePolicy.getBackoffNanos(elapsedNanos / 4),
+              () -> startNextRound(idleReads));
+    }
+  }
+
+  private void startNextRound(List<CellRead> reads) {
+    if (isClosed) {
+      return;
+    }
+    long nowNanos = context.nanoTime();
+    context.synchronizer().refresh(null);
+    var retriedReads = new ArrayList<CellRead>();
+    for (CellRead read : reads) {
+      if (caller.isRetired(read.label)) {
+        endAsRetired(read, null, nowNanos);
+      } else if (nowNanos >= read.deadlineNanos) {
+        endRead(read, null, caller.createTimeoutError(read.label, true));
+      } else {
+        read.triedPeers.clear();
+        read.isRetry = true;
+        retriedReads.add(read);
+      }
+    }
+    sendAll(createCover(retriedReads, nowNanos), nowNanos);
+    if (retriedReads.size() < reads.size()) {
+      owner.advance();
+    }
+  }
+
+  private void send(Assignment assignment, long nowNanos) {
+    var attempt = new Attempt(assignment, nowNanos);
+    int count = assignment.reads.size();
+    long[] labels = new long[count];
+    double[] lowerBounds = new double[count];
+    boolean isRetry = false;
+    boolean isLeased = assignment.isLocal;
+    int noReplyCount = 0;
+    for (int index = 0; index < count; index++) {
+      CellRead read = assignment.reads.get(index);
+      labels[index] = read.label;
+      lowerBounds[index] = read.lowerBound;
+      attempt.scanNumbers[index] = read.inFlightScanNumber;
+      read.triedPeers.add(assignment.peer);
+      read.openAttemptCount++;
+      isRetry |= read.isRetry;
+      noReplyCount = Math.max(noReplyCount, read.noReplyCount);
+      isLeased = isLeased && localScanner.getReadiness(read.label, nowNanos) == Readiness.LEASED;
+    }
+    openAttempts.add(attempt);
+    ScanRequest request = owner.createRequest(labels, lowerBounds, isRetry, nowNanos);
+    if (!isLeased) {
+      setTimer(
+          attempt,
+          caller.getHedgePolicy().getDelayNanos()
+              + (request.costClass() == 0 ? 0 : 4L * count * owner.getScanNanos()));
+    }
+    if (assignment.isLocal) {
+      attempt.canceller = localScanner.startScan(request, reply -> handleReply(attempt, reply));
+    } else {
+      context
+          .rpc()
+          .call(
+              assignment.peer.getAddress(),
+              request,
+              Math.min(deadlineNanos - nowNanos, CELL_TIMEOUT_NANOS),
+              noReplyCount,
+              reply -> handleReply(attempt, reply));
+    }
+  }
+
+  private void setTimer(Attempt attempt, long delayNanos) {
+    attempt.timer =
+        context
+            .scheduler()
+            .schedule(
+                Math.min(delayNanos, Math.max(0, deadlineNanos - context.nanoTime())),
+                () -> checkAttempt(attempt));
+  }
+
+  private static void cancelTimer(Attempt attempt) {
+    if (attempt.timer != null) {
+      attempt.timer.cancel();
+    }
+  }
+
+  /** Repeats a slow attempt's reads on other replicas, or fails them at their deadline. */
+  private void checkAttempt(Attempt attempt) {
+    long nowNanos = context.nanoTime();
+    List<CellRead> reads = attempt.getPendingReads();
+    boolean hasExpiredRead = false;
+    for (CellRead read : reads) {
+      if (nowNanos >= read.deadlineNanos) {
+        hasExpiredRead = true;
+        endRead(read, null, caller.createTimeoutError(read.label, false));
+      }
+    }
+    reads.removeIf(read -> read.inFlightScanNumber == 0);
+    if (!reads.isEmpty()) {
+      setTimer(attempt, HedgePolicy.getBackoffNanos(nowNanos - attempt.sentNanos));
+      PeerState peer = attempt.assignment.peer;
+      // Only the latest attempt of a read is hedged.
+      reads.removeIf(read -> !read.triedPeers.isEmpty() && !read.triedPeers.getLast().equals(peer));
+      // A handshake would add load to a node that is only slow.
+      HedgePolicy policy = caller.getHedgePolicy();
+      boolean mayConnect = attempt.assignment.isLocal || peer.isUnresponsive(nowNanos);
+      var cover =
+          new NodeCover(context, localScanner, reads, owner.getScanNanos(), mayConnect, nowNanos);
+      if (!cover.assignments.isEmpty()
+          && (attempt.assignment.isLocal
+              || policy.isStopped(peer, nowNanos)
+              || policy.tryAcquireToken())) {
+        cover.assignments.forEach(assignment -> send(assignment, nowNanos));
+      }
+      if (nowNanos - attempt.sentNanos > CELL_TIMEOUT_NANOS / 8) {
+        // The replicas that failed earlier may have recovered.
+        cover.unassignedReads.forEach(read -> read.triedPeers.retainAll(List.of(peer)));
+      }
+    }
+    if (hasExpiredRead) {
+      owner.advance();
+    }
+  }
+
+  private void handleReply(Attempt attempt, Message reply) {
+    if (isClosed) {
+      return;
+    }
+    long nowNanos = context.nanoTime();
+    openAttempts.remove(attempt);
+    cancelTimer(attempt);
+    String address = attempt.assignment.peer.getAddress();
+    List<CellRead> reads = attempt.getPendingReads();
+    List<CellOutcome> outcomes = List.of();
+    if (reply instanceof ScanReply scanReply) {
+      if (!attempt.assignment.isLocal) {
+        caller.getHedgePolicy().recordAnswer(nowNanos - attempt.sentNanos);
+      }
+      owner.mergeReply(scanReply, nowNanos);
+      outcomes = scanReply.cells();
+    }
+    var outcomesByLabel = new Long2ObjectOpenHashMap<CellOutcome>(outcomes.size());
+    outcomes.forEach(outcome -> outcomesByLabel.put(outcome.label(), outcome));
+    var retriedReads = new ArrayList<CellRead>(0);
+    for (CellRead read : reads) {
+      read.openAttemptCount--;
+      CellOutcome outcome = outcomesByLabel.get(read.label);
+      Message failure =
+          !(reply instanceof ScanReply) ? reply : outcome == null ? null : outcome.failure();
+      if (failure == null) {
+        // Without an outcome, the reply's neighbors have excluded the cell.
+        if (outcome != null) {
+          read.leafIds = outcome.leafIds();
+          read.scanNumber = read.inFlightScanNumber;
+        }
+        endRead(read, address, null);
+      } else if (handleFailure(read, failure, address, nowNanos)) {
+        read.isRetry = true;
+        retriedReads.add(read);
+      }
+    }
+    if (!retriedReads.isEmpty()) {
+      sendAll(createCover(retriedReads, nowNanos), nowNanos);
+    }
+    owner.advance();
+  }
+
+  /** Ends {@code read}, or returns true if another replica should be asked. */
+  private boolean handleFailure(CellRead read, Message failure, String address, long nowNanos) {
+    switch (failure) {
+      case RedirectReply redirect -> {
+        caller.learnRedirect(redirect, address);
+        if (caller.isRetired(read.label)) {
+          endAsRetired(read, address, nowNanos);
+          return false;
+        }
+      }
+      case ErrorReply error -> {
+        boolean isRetryable =
+            error.code() == ErrorCode.UNAVAILABLE || error.code() == ErrorCode.OVERLOADED;
+        if (!isRetryable || ++read.refusalCount >= GroupCaller.MAX_UNAVAILABLE_COUNT) {
+          endRead(read, address, error);
+          return false;
+        }
+      }
+      case NoReply _ -> read.noReplyCount++;
+      default -> {}
+    }
+    if (nowNanos >= read.deadlineNanos) {
+      endRead(read, null, caller.createTimeoutError(read.label, true));
+      return false;
+    }
+    return true;
+  }
+
+  /** A node that is cut off cannot learn a retired cell's successor. The client asks another. */
+  private static void endAsRetired(CellRead read, @Nullable String address, long nowNanos) {
+    if (read.firstRedirectNanos == 0) {
+      read.firstRedirectNanos = nowNanos;
+    }
+    endRead(
+        read,
+        address,
+        nowNanos - read.firstRedirectNanos <= CELL_TIMEOUT_NANOS
+            ? null
+            : new ErrorReply(
+                ErrorCode.UNAVAILABLE,
+                "no node that answers knows the successor of cell " + read.label));
+  }
+
+  private static void endRead(CellRead read, @Nullable String address, @Nullable ErrorReply error) {
+    read.inFlightScanNumber = 0;
+    read.address = address;
+    read.isSynced = false;
+    read.failure = error;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.coppice.server.query;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.index.Searcher;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.Workers;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Runs the waiting scans in short tasks, between which the event loop serves replication. The cost
+ * classes share the workers by weighted fair queueing.
+ */
+public final class ScanScheduler implements Admission.Delays {
+  /**
+   * A task takes waiting scans up to this cost. Each turn between two tasks costs system calls and
+   * evicts the caches, so short tasks lower the highest rate (journal/query-batching.md).
+   */
+  private static final long TASK_NANOS = MILLISECONDS.toNanos(3);
+
+  /** A class gets this many times the CPU of the next one while both have waiting scans. */
+  private static final int WEIGHT_RATIO = 4;
+
+  /**
+   * The most queries per pass. The value 1 scans each query alone: it gains nothing at any load and
+   * lowers the highest rate, so it is only for measurements (journal/query-batching.md).
+   */
+  private static final int MAX_BATCH_SIZE =
+      Math.clamp(
+          Integer.getInteger("coppice.scan.maxBatchSize", Searcher.MAX_QUERY_COUNT),
+          1,
+          Searcher.MAX_QUERY_COUNT);
+
+  private final NodeContext context;
+  private final ReplicaSet replicas;
+  private final int parallelism;
+  private final List<ScanQueue<Replica>> queues =
+      Stream.generate(() -> new ScanQueue<Replica>(MAX_BATCH_SIZE)).limit(CostClass.COUNT).toList();
+  private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+  private long virtualTimeNanos;
+  private boolean isDispatchScheduled;
+
+  private static final class Worker {
+    final Searcher searcher = new Searcher();
+
+    /** The end of the previous task if scans were waiting then, and otherwise 0. */
+    long backloggedSinceNanos;
+  }
+
+  public ScanScheduler(NodeContext context, ReplicaSet replicas) {
+    this.context = context;
+    this.replicas = replicas;
+    parallelism = context.workers().getParallelism(Workers.Lane.SCAN);
+    Stream.generate(Worker::new).limit(parallelism).forEach(idleWorkers::add);
+  }
+
+  long getNowNanos() {
+    return context.nanoTime();
+  }
+
+  @Override
+  public long getServiceIntervalNanos() {
+    return (long) queues.getFirst().getMeanServiceNanos() / parallelism;
+  }
+
+  @Override
+  public long getDelayNanos(int costClass, long nowNanos) {
+    return context.rpc().getInputDelayNanos() + getQueueDelayNanos(costClass, nowNanos);
+  }
+
+  @Override
+  public long getQueueDelayNanos(int costClass, long nowNanos) {
+    return queues.get(costClass).getDelayNanos(parallelism, nowNanos);
+  }
+
+  void add(Replica replica, QueuedScan scan) {
+    ScanQueue<Replica> queue = queues.get(scan.nodeScan().request.costClass());
+    queue.virtualTimeNanos = Math.max(queue.virtualTimeNanos, virtualTimeNanos);
+    queue.add(replica, scan);
+    scheduleDispatch();
+  }
+
+  /** Returns the class whose turn it is, or -1 if no scan waits. */
+  private int findNextClass() {
+    int next = -1;
+    for (int costClass = 0; costClass < CostClass.COUNT; costClass++) {
+      ScanQueue<Replica> queue = queues.get(costClass);
+      if (!queue.isEmpty()
+          && (next < 0 || queue.virtualTimeNanos < queues.get(next).virtualTimeNanos)) {
+        next = costClass;
+      }
+    }
+    return next;
+  }
+
+  private void scheduleDispatch() {
+    if (!isDispatchScheduled && !idleWorkers.isEmpty() && findNextClass() >= 0) {
+      isDispatchScheduled = true;
+      context.scheduler().defer(this::dispatch);
+    }
+  }
+
+  private void dispatch() {
+    isDispatchScheduled = false;
+    for (int costClass; !idleWorkers.isEmpty() && (costClass = findNextClass()) >= 0; ) {
+      startTask(costClass);
+    }
+  }
+
+  private void startTask(int costClass) {
+    ScanQueue<Replica> queue = queues.get(costClass);
+    long nowNanos = context.nanoTime();
+    var passes = new ArrayList<ScanPass>();
+    double backlogNanos = queue.getBacklogNanos();
+    virtualTimeNanos = queue.virtualTimeNanos;
+    queue.takeBatches(
+        Math.min((double) TASK_NANOS, backlogNanos / idleWorkers.size()),
+        (double) TASK_NANOS,
+        (replica, scans) -> {
+          scans.removeIf(scan -> scan.nodeScan().dropIfObsolete(scan, replica, nowNanos));
+          if (!scans.isEmpty()) {
+            passes.add(new ScanPass(replica, scans));
+          }
+        });
+    if (passes.isEmpty()) {
+      return;
+    }
+    Worker worker = idleWorkers.pop();
+    long startNanos = worker.backloggedSinceNanos > 0 ? worker.backloggedSinceNanos : nowNanos;
+    Workers workers = context.workers();
+    workers.submit(
+        Workers.Lane.SCAN,
+        () -> {
+          passes.forEach(pass -> pass.run(worker.searcher, workers));
+          return passes;
+        },
+        _ -> finishTask(worker, costClass, passes, startNanos));
+  }
+
+  private void finishTask(Worker worker, int costClass, List<ScanPass> passes, long startNanos) {
+    idleWorkers.push(worker);
+    long nowNanos = context.nanoTime();
+    int scanCount = 0;
+    long scanNanos = 0;
+    for (ScanPass pass : passes) {
+      scanCount += pass.getScanCount();
+      scanNanos += pass.getElapsedNanos();
+    }
+    ScanQueue<Replica> queue = queues.get(costClass);
+    queue.recordTask(scanCount, scanNanos, nowNanos - startNanos);
+    // The limit keeps a pause of the process from costing the class its next turns.
+    queue.virtualTimeNanos +=
+        Math.min(nowNanos - startNanos, 4 * TASK_NANOS) * Math.powExact(WEIGHT_RATIO, costClass);
+    worker.backloggedSinceNanos = findNextClass() >= 0 ? nowNanos : 0;
+    for (ScanPass pass : passes) {
+      pass.finish(context.counters(), replicas.getScrubber());
+    }
+    scheduleDispatch();
+  }
+}
