@@ -2,8 +2,6 @@ package dev.coppice.server.balancer;
 
 /** An exponential backoff between attempts at one kind of operation on one group. */
 final class Backoff {
-  private static final int MAX_DOUBLING_COUNT = 12;
-
   private int failureCount;
   private long nextAttemptNanos = ClusterModel.NEVER;
 
@@ -16,9 +14,8 @@ final class Backoff {
   }
 
   void recordFailure(long nowNanos, long firstDelayNanos, long maxDelayNanos) {
-    double delayNanos =
-        Math.scalb((double) firstDelayNanos, Math.min(failureCount, MAX_DOUBLING_COUNT));
-    nextAttemptNanos = nowNanos + Math.min((long) delayNanos, maxDelayNanos);
+    double delayNanos = Math.scalb((double) firstDelayNanos, failureCount);
+    nextAttemptNanos = (long) (nowNanos + Math.min(delayNanos, (double) maxDelayNanos));
     failureCount++;
   }
 

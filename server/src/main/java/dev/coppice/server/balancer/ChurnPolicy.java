@@ -4,7 +4,6 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.message.Operation.RebuildSubtree;
-import dev.coppice.server.message.Operation.SplitCause;
 import java.util.List;
 
 /** Issues random operations, so that fault tests meet every protocol in mid-flight. */
@@ -21,8 +20,7 @@ final class ChurnPolicy {
   private final OperationTracker tracker;
   private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
-  private final RebuildPolicy rebuildPolicy;
-  private final UnusedBallPolicy unusedBallPolicy;
+  private final TreePolicy treePolicy;
   private long lastOperationNanos;
 
   ChurnPolicy(
@@ -30,14 +28,12 @@ final class ChurnPolicy {
       OperationTracker tracker,
       SplitPolicy splitPolicy,
       MergePolicy mergePolicy,
-      RebuildPolicy rebuildPolicy,
-      UnusedBallPolicy unusedBallPolicy) {
+      TreePolicy treePolicy) {
     this.model = model;
     this.tracker = tracker;
     this.splitPolicy = splitPolicy;
     this.mergePolicy = mergePolicy;
-    this.rebuildPolicy = rebuildPolicy;
-    this.unusedBallPolicy = unusedBallPolicy;
+    this.treePolicy = treePolicy;
   }
 
   void plan(ClusterView view) {
@@ -65,12 +61,11 @@ final class ChurnPolicy {
               && tryAddMember(group, EventKind.ADD_READ_REPLICA);
       case 3 ->
           model.getRelativeSize(group) >= MIN_SPLIT_SIZE
-              && splitPolicy.trySplit(
-                  group, SplitCause.SIZE, CopyPriority.BACKGROUND, view, _ -> {}, () -> {}, REASON);
+              && splitPolicy.trySplit(group, Priority.OPTIONAL, view, REASON);
       case 4 -> tryMerge(group, view.getTree());
       case 5 -> tryRebuild(group, view.getTree());
       default -> {
-        unusedBallPolicy.startCheck(group, REASON);
+        treePolicy.startCheck(group, REASON);
         yield true;
       }
     };
@@ -82,12 +77,7 @@ final class ChurnPolicy {
       return false;
     }
     tracker.reconfigure(
-        group,
-        group.members,
-        voter.node,
-        EventKind.TRANSFER_LEADER,
-        CopyPriority.BACKGROUND,
-        REASON);
+        group, group.members, voter.node, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, REASON);
     return true;
   }
 
@@ -103,7 +93,7 @@ final class ChurnPolicy {
         kind == EventKind.MOVE
             ? members.remove(pickRandom(members.voters())).addVoter(added)
             : members.addLearner(added);
-    tracker.reconfigure(group, target, null, kind, CopyPriority.BACKGROUND, REASON);
+    tracker.reconfigure(group, target, null, kind, Priority.OPTIONAL, REASON);
     return true;
   }
 
@@ -133,7 +123,7 @@ final class ChurnPolicy {
     if (ownerLabels.length < 2 || ownerLabels.length > MAX_REBUILD_OWNER_COUNT) {
       return false;
     }
-    rebuildPolicy.startRebuild(
+    treePolicy.startRebuild(
         collector, new RebuildSubtree(collector.id, subtreeId, true), ownerLabels, REASON);
     return true;
   }

@@ -15,6 +15,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,19 +34,31 @@ final class ClusterModel {
   /** A draining node that stops is not marked DOWN, so liveness also requires a recent report. */
   private static final long MAX_REPORT_AGE_NANOS = 4_000_000_000L;
 
-  private static final double FAR_OVERSIZE = 2;
+  /** The relative size below which a cell is merged, and is not split for its writes. */
+  static final double SMALL_CELL_SIZE = 0.25;
+
+  /** The least demand that is worth a copy of a cell. */
+  static final double MIN_USEFUL_CORES = 0.02;
+
+  /** Nodes this busy have short queues, so a lower mean does not lower the thresholds. */
+  private static final double MIN_REFERENCE_UTILIZATION = 1.0 / 3;
+
+  /** The load margin as a share of the idle capacity. */
+  private static final double MARGIN_SHARE = 0.25;
+
+  /** Near saturation the margin is this share of the mean, which exceeds the reports' noise. */
+  private static final double MIN_RELATIVE_MARGIN = 0.05;
+
+  /** The weight of a planned cell until it is filled. */
   private static final double PLANNED_CELL_WEIGHT = 0.6;
 
   /** The weight of an empty cell. It is positive so that empty cells spread over the nodes too. */
-  private static final double MIN_CELL_WEIGHT = 1.0 / 16;
+  static final double MIN_CELL_WEIGHT = 1.0 / 16;
 
   /**
    * The growth of the point count, within a quarter of the settle time, that indicates an import.
    */
   private static final double MIN_IMPORT_GROWTH = 1.005;
-
-  /** The size for which a copy may take one more operation timeout. */
-  private static final double BYTES_PER_TIMEOUT = 256 << 20;
 
   final ClusterSettings settings;
   final PlannerOptions options;
@@ -60,7 +74,20 @@ final class ClusterModel {
   long elapsedNanos;
 
   double meanCellWeight;
+  double meanShardCount;
+  double meanCellLeaderCount;
+  double meanShardLeaderCount;
+
+  /** The offered load of the eligible nodes, as a share of their capacity. */
+  double meanUtilization;
+
+  double meanSteadyUtilization;
+
+  /** The unit, as a share of a node, in which a load counts as above the mean. */
+  double loadMargin;
+
   int eligibleZoneCount;
+  int eligibleMachineCount;
 
   /** The number of nodes that are voters of some group but are not live, and may return. */
   int downNodeCount;
@@ -68,10 +95,11 @@ final class ClusterModel {
   private final Long2ObjectMap<NodeModel> nodesById = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<GroupModel> groupsById = new Long2ObjectOpenHashMap<>();
   private final Map<String, Integer> zoneIndexesByName = new HashMap<>();
+  private final Map<String, Integer> machineIndexesById = new HashMap<>();
   private int liveNodeCount;
   private long growthCheckNanos = NEVER;
   private long pointCountAtGrowthCheck;
-  boolean isImporting;
+  private boolean isImporting;
 
   ClusterModel(ClusterSettings settings, PlannerOptions options, RandomGenerator random) {
     this.settings = settings;
@@ -112,7 +140,11 @@ final class ClusterModel {
       node.clearReplicaReports(round);
     }
     for (ReplicaReport report : reports) {
-      node.getOrCreateReplica(report.groupId()).report = report;
+      node.getOrCreateReplica(report.groupId()).recordReport(report, reportNanos);
+      GroupModel group = report.coVisits() == null ? null : findGroup(report.groupId());
+      if (group != null && report.coVisits() != null) {
+        group.coVisits.addSample(report.coVisits(), report.scanRate());
+      }
     }
   }
 
@@ -163,9 +195,25 @@ final class ClusterModel {
     return downNodeCount >= 3 && 4 * downNodeCount > downNodeCount + liveNodeCount;
   }
 
-  /** Returns the time after which a copy of {@code group} counts as stalled. */
-  long getCopyTimeoutNanos(GroupModel group) {
-    return (long) (options.operationTimeoutNanos() * (1 + group.byteCount / BYTES_PER_TIMEOUT));
+  /** Returns the utilization to which read replicas bring the nodes of a hotspot. */
+  double getTargetUtilization() {
+    return Math.max(meanUtilization, MIN_REFERENCE_UTILIZATION) + loadMargin;
+  }
+
+  /** Returns the utilization above which a node is overloaded. */
+  double getLimitUtilization() {
+    return getTargetUtilization() + loadMargin;
+  }
+
+  /**
+   * Returns whether {@code recipient} could take the load of all {@code cells}, its own included.
+   */
+  boolean canCombine(List<GroupModel> cells, GroupModel recipient) {
+    return cells.stream().allMatch(cell -> cell.members.learners().isEmpty())
+        && cells.stream().mapToDouble(cell -> Math.max(cell.scanCores, cell.steadyCores)).sum()
+            <= 2 * loadMargin * recipient.members.sumVoterCores()
+        && cells.stream().mapToDouble(cell -> cell.leaderWriteCores).sum()
+            <= SplitPolicy.MAX_WRITE_CORES / 2;
   }
 
   /** Returns the size of {@code group} in units of maxCellSize. */
@@ -173,13 +221,9 @@ final class ClusterModel {
     return (double) group.pointCount / settings.maxCellSize();
   }
 
-  /**
-   * Returns whether splits have fallen far behind the cell's growth. Read replicas would not help:
-   * each would repeat all of its writes, and the splits spread the queries too.
-   */
-  boolean isFarOversized(GroupModel cell) {
-    return getRelativeSize(cell) > FAR_OVERSIZE
-        && (cell.leaderReport == null || cell.leaderReport.unsplittablePointCount() == 0);
+  /** Returns whether a bulk import planned the cell and has yet to fill it. */
+  boolean isBeingImported(GroupModel cell) {
+    return cell.isPlanned && (isImporting || getRelativeSize(cell) < SMALL_CELL_SIZE);
   }
 
   /**
@@ -222,6 +266,11 @@ final class ClusterModel {
       node.address = record.address();
       node.zoneIndex =
           zoneIndexesByName.computeIfAbsent(record.zone(), _ -> zoneIndexesByName.size());
+      node.machineIndex =
+          record.machineId().isEmpty()
+              ? -1 - node.index
+              : machineIndexesById.computeIfAbsent(
+                  record.machineId(), _ -> machineIndexesById.size());
     }
     for (NodeModel node : nodes) {
       boolean wasLive = node.isLive;
@@ -274,7 +323,10 @@ final class ClusterModel {
 
   private void refreshGroup(GroupModel group) {
     if (group.isCell()) {
-      group.demand.update(group.scanRate, group.scanCores, nowNanos, elapsedNanos);
+      group.steadyCores +=
+          (group.scanCores - group.steadyCores)
+              * elapsedNanos
+              / (elapsedNanos + options.settleTimeNanos() + 1.0);
       if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {
         group.isPlanned = true;
         group.lastSplitNanos = nowNanos;
@@ -311,10 +363,27 @@ final class ClusterModel {
         downNodeCount++;
       }
     }
-    meanCellWeight =
-        eligibleNodes.stream().mapToDouble(node -> node.cellWeight).average().orElse(0);
-    eligibleZoneCount =
-        (int) eligibleNodes.stream().mapToInt(node -> node.zoneIndex).distinct().count();
+    meanCellWeight = computeMean(node -> node.cellWeight);
+    meanShardCount = computeMean(node -> node.shardCount);
+    meanCellLeaderCount = computeMean(node -> node.cellLeaderCount);
+    meanShardLeaderCount = computeMean(node -> node.shardLeaderCount);
+    double meanCores = eligibleNodes.isEmpty() ? 1 : computeMean(NodeModel::getCores);
+    meanUtilization = computeMean(node -> node.offeredCores) / meanCores;
+    meanSteadyUtilization = computeMean(node -> node.steadyCores) / meanCores;
+    loadMargin =
+        Math.max(
+            MARGIN_SHARE * (1 - Math.max(meanUtilization, MIN_REFERENCE_UTILIZATION)),
+            MIN_RELATIVE_MARGIN * meanUtilization);
+    eligibleZoneCount = countDistinct(node -> node.zoneIndex);
+    eligibleMachineCount = countDistinct(node -> node.machineIndex);
+  }
+
+  private double computeMean(ToDoubleFunction<NodeModel> getValue) {
+    return eligibleNodes.stream().mapToDouble(getValue).average().orElse(0);
+  }
+
+  private int countDistinct(ToIntFunction<NodeModel> getValue) {
+    return (int) eligibleNodes.stream().mapToInt(getValue).distinct().count();
   }
 
   /** An import is noticed in its first round, and ends with the first interval without growth. */

@@ -1,91 +1,59 @@
 package dev.coppice.server.balancer;
 
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.function.Predicate;
-
 /**
- * Counts the copies in flight per destination, per source and for the cluster. It is rebuilt in
- * every round from the pending operations. The replicas choose their source themselves, so a copy
- * is charged to all serving replicas in equal parts.
+ * Limits the copies in flight per destination, and the rate of optimizations. Sources limit
+ * themselves. The counts are rebuilt in every round from the pending operations.
  */
 final class CopyBudget {
-  /** A copy of this relative size or more counts as one; smaller ones count in proportion. */
-  private static final double FULL_COPY_SIZE = 0.25;
-
-  private static final double MIN_COPY_COST = 1.0 / 16;
-  private static final double MIN_CLUSTER_LIMIT = 4;
-
-  /** The copies of one priority. The arrays are indexed by node. */
-  private static final class Usage {
-    final double[] inbound;
-    final double[] outbound;
-    double total;
-
-    Usage(int nodeCount) {
-      inbound = new double[nodeCount];
-      outbound = new double[nodeCount];
-    }
-  }
+  /** One optional copy is in flight for each this many nodes. */
+  private static final int NODES_PER_OPTIONAL_COPY = 4;
 
   private final ClusterModel model;
-  private final Map<CopyPriority, Usage> usages = new EnumMap<>(CopyPriority.class);
+  private double totalCopyCount;
+  private long nextOptimizationNanos;
 
   CopyBudget(ClusterModel model) {
     this.model = model;
   }
 
   void clear() {
-    usages.clear();
+    totalCopyCount = 0;
+    model.nodes.forEach(node -> node.inboundCopyCounts.clear());
   }
 
-  /** Charges one copy of {@code source} to {@code destination}. */
-  void charge(CopyPriority priority, GroupModel source, NodeModel destination) {
-    double cost = Math.clamp(model.getRelativeSize(source) / FULL_COPY_SIZE, MIN_COPY_COST, 1);
-    addCost(getUsage(priority), source, destination, cost);
-    if (priority != CopyPriority.BACKGROUND) {
-      addCost(getUsage(CopyPriority.BACKGROUND), source, destination, cost);
+  /** Charges one copy of {@code group} to {@code destination}; a small one counts in proportion. */
+  void charge(Priority priority, GroupModel group, NodeModel destination) {
+    double cost =
+        Math.clamp(
+            model.getRelativeSize(group) / ClusterModel.SMALL_CELL_SIZE,
+            ClusterModel.MIN_CELL_WEIGHT,
+            1);
+    totalCopyCount += cost;
+    destination.inboundCopyCounts.merge(priority, cost, Double::sum);
+    if (priority != Priority.OPTIONAL) {
+      destination.inboundCopyCounts.merge(Priority.OPTIONAL, cost, Double::sum);
     }
   }
 
-  boolean hasClusterCapacity(CopyPriority priority) {
-    return getUsage(priority).total
-        < Math.max(MIN_CLUSTER_LIMIT, priority.maxMeanCopiesPerNode * model.eligibleNodes.size());
+  boolean canReceive(Priority priority, NodeModel node) {
+    return node.inboundCopyCounts.getOrDefault(priority, 0.0) < priority.maxCopiesPerNode;
   }
 
-  /** Returns whether the cluster and the replicas of {@code source} can afford another copy. */
-  boolean canSend(CopyPriority priority, GroupModel source) {
-    if (!hasClusterCapacity(priority)) {
-      return false;
-    }
-    double[] outbound = getUsage(priority).outbound;
-    double copyCount =
-        source
-            .members
-            .streamMembers()
-            .filter(ReplicaModel::isServing)
-            .mapToDouble(member -> outbound[member.node.index])
-            .sum();
-    return copyCount < priority.maxCopiesPerNode * Math.max(1, source.servingCount);
+  boolean canStartOptionalCopy() {
+    return totalCopyCount * NODES_PER_OPTIONAL_COPY < model.eligibleNodes.size();
   }
 
-  /** Returns a test, valid in this round, of whether a node can afford to receive another copy. */
-  Predicate<NodeModel> createReceiverFilter(CopyPriority priority) {
-    double[] inbound = getUsage(priority).inbound;
-    return node -> inbound[node.index] < priority.maxCopiesPerNode;
+  /**
+   * Returns whether an operation that only lowers the cost of queries may start. Each takes about
+   * 0.2 s of CPU, so one per node and settle time is 1% of the cluster.
+   */
+  boolean canOptimize() {
+    return model.nowNanos >= nextOptimizationNanos && canStartOptionalCopy();
   }
 
-  private Usage getUsage(CopyPriority priority) {
-    return usages.computeIfAbsent(priority, _ -> new Usage(model.nodes.size()));
-  }
-
-  private static void addCost(Usage usage, GroupModel source, NodeModel destination, double cost) {
-    usage.total += cost;
-    usage.inbound[destination.index] += cost;
-    source
-        .members
-        .streamMembers()
-        .filter(ReplicaModel::isServing)
-        .forEach(member -> usage.outbound[member.node.index] += cost / source.servingCount);
+  void chargeOptimization() {
+    nextOptimizationNanos =
+        Math.max(nextOptimizationNanos, model.nowNanos - model.elapsedNanos)
+            + model.options.settleTimeNanos() / Math.max(1, model.eligibleNodes.size());
   }
 }

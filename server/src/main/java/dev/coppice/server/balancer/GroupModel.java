@@ -27,7 +27,7 @@ final class GroupModel {
   /** The members once the operations in flight have completed. */
   Membership target = Membership.EMPTY;
 
-  // The operations in flight. Only a split and the addition of read replicas overlap.
+  // The operations in flight. Only a repair or new read replicas overlap with a handoff.
   @Nullable PendingReconfiguration reconfiguration;
   @Nullable PendingHandoff handoff;
 
@@ -35,16 +35,24 @@ final class GroupModel {
   @Nullable NodeModel leader;
   @Nullable LeaderReport leaderReport;
   long pointCount;
-  long byteCount;
   int leafCount;
   double scanRate;
 
-  /** The cores of average speed that the offered scans need. */
+  /** The cores that the offered scans need. */
   double scanCores;
 
   double writeRate;
   int servingCount;
-  final DemandFilter demand;
+
+  /** What the writes cost the cheapest replica, and the leader. */
+  double writeCores;
+
+  double leaderWriteCores;
+
+  /** {@link #scanCores}, averaged over the settle time. */
+  double steadyCores;
+
+  final CoVisits coVisits = new CoVisits();
 
   /** The storage that a replica of this cell is expected to need, in units of maxCellSize. */
   double weight;
@@ -63,26 +71,28 @@ final class GroupModel {
   long lastSplitNanos;
 
   long lastProbeNanos = ClusterModel.NEVER;
-  long previousLeaderNodeId;
-  long lastLeaderTransferNanos = ClusterModel.NEVER;
   final Long2LongMap departureNanosByNodeId = new Long2LongArrayMap();
   final Backoff reconfigureBackoff = new Backoff();
+  final Backoff repairBackoff = new Backoff();
   final Backoff splitBackoff = new Backoff();
-  final Backoff loadSplitBackoff = new Backoff();
   final Backoff mergeBackoff = new Backoff();
   final ConditionTimer unsplittableTimer = new ConditionTimer();
   final ConditionTimer writeLoadTimer = new ConditionTimer();
-  final ConditionTimer queryLoadTimer = new ConditionTimer();
   final ConditionTimer mergeTimer = new ConditionTimer();
   final ConditionTimer leaflessTimer = new ConditionTimer();
-  final ReadReplicaRetention.History readReplicaHistory = new ReadReplicaRetention.History();
-  final FanOutPolicy.History fanOutHistory = new FanOutPolicy.History();
+  final TreePolicy.History treeHistory = new TreePolicy.History();
+  @Nullable PlanPosition planPosition;
+
+  /** The demand that the read replicas were added for, or the highest since. */
+  double provisionedCores;
+
+  /** For how long the read replicas have been too many. */
+  final ConditionTimer surplusTimer = new ConditionTimer();
 
   private long highestTerm;
 
   GroupModel(long id, long nowNanos) {
     this.id = id;
-    demand = new DemandFilter(nowNanos);
     lastSplitNanos = nowNanos;
   }
 
@@ -121,17 +131,18 @@ final class GroupModel {
     return handoff != null && equals(handoff.recipient);
   }
 
-  /** Returns whether the cell is the donor of a split in flight. */
-  boolean isSplitting() {
-    return handoff != null && handoff.message instanceof Split split && split.groupId() == id;
+  boolean isRepairing() {
+    return reconfiguration != null && reconfiguration.priority == Priority.REPAIR;
   }
 
-  /** Returns whether the cell is the donor of a split whose new cell gets read replicas. */
-  boolean isSplittingUnderLoad() {
-    return isSplitting()
-        && handoff != null
-        && handoff.message instanceof Split split
-        && split.learnerNodeIds().length > 0;
+  boolean canStartHandoff() {
+    return handoff == null
+        && (reconfiguration == null || (isAddingReadReplicas() && !isRepairing()));
+  }
+
+  /** Returns whether the demand is under half of what the read replicas were added for. */
+  boolean hasLostDemand() {
+    return 2 * scanCores < provisionedCores;
   }
 
   /** Returns whether the group could start an operation, and all of its members are serving. */
@@ -149,18 +160,22 @@ final class GroupModel {
               departureNanosByNodeId.put(member.node.id, nowNanos);
             });
     members = newMembers;
-    if (reconfiguration == null && (handoff == null || isSplitting())) {
+    // The target of a split's new cell includes read replicas that its placement does not list yet.
+    if (reconfiguration == null
+        && !(isReceiving() && handoff != null && handoff.message instanceof Split)) {
       target = newMembers;
     }
   }
 
-  /** Derives the group's figures from its members' reports, and adds its scans to their nodes. */
+  /** Derives the group's figures from its members' reports, and adds its load to their nodes. */
   void aggregateReports(long round, long nowNanos) {
     leader = null;
     leaderReport = null;
     scanRate = 0;
     scanCores = 0;
     writeRate = 0;
+    writeCores = 0;
+    leaderWriteCores = 0;
     servingCount = 0;
     ReplicaReport sizeReport = null;
     for (int index = 0; index < members.getSize(); index++) {
@@ -172,14 +187,19 @@ final class GroupModel {
       }
       servingCount++;
       scanRate += report.scanRate();
-      scanCores += report.scanCores() * member.node.speed;
-      member.node.scanCores += report.scanCores();
+      scanCores += report.scanCores();
+      member.node.offeredCores += report.scanCores() + report.writeCores();
+      // A new replica has no rates yet.
+      if (report.writeCores() > 0 && (writeCores == 0 || report.writeCores() < writeCores)) {
+        writeCores = report.writeCores();
+      }
       writeRate = Math.max(writeRate, report.writeRate());
       LeaderReport claim = report.leader();
       if (claim != null && claim.term() >= highestTerm) {
         highestTerm = claim.term();
         leader = member.node;
         leaderReport = claim;
+        leaderWriteCores = report.writeCores();
         leafCount = claim.leafCount();
         sizeReport = report;
       } else if (leader == null
@@ -192,7 +212,6 @@ final class GroupModel {
     }
     if (sizeReport != null) {
       pointCount = sizeReport.pointCount();
-      byteCount = sizeReport.byteCount();
       peakPointCount = Math.max(peakPointCount, pointCount);
     }
   }
@@ -204,6 +223,7 @@ final class GroupModel {
     for (ReplicaModel voter : target.voters()) {
       if (isCell()) {
         voter.node.cellWeight += sign * weight;
+        voter.node.steadyCores += sign * steadyCores / target.getSize();
       } else {
         voter.node.shardCount += sign;
       }

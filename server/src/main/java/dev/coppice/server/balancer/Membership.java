@@ -53,12 +53,16 @@ record Membership(List<ReplicaModel> voters, List<ReplicaModel> learners) {
         && learners.containsAll(other.learners);
   }
 
-  double sumVoterCapacities() {
-    return voters.stream().mapToDouble(voter -> voter.node.getCapacity()).sum();
+  double sumVoterCores() {
+    return voters.stream().mapToDouble(voter -> voter.node.getCores()).sum();
   }
 
   boolean hasLiveMajority() {
-    return 2 * voters.stream().filter(voter -> voter.node.isLive).count() > voters.size();
+    int liveCount = 0;
+    for (int index = 0; index < voters.size(); index++) {
+      liveCount += voters.get(index).node.isLive ? 1 : 0;
+    }
+    return 2 * liveCount > voters.size();
   }
 
   /** Adds a voter, which stops being a learner if it was one. */

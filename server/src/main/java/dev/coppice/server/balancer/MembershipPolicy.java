@@ -7,19 +7,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps every group at its voter count, on live nodes and in distinct zones: repair, drain, and
- * growth of a small cluster. It never changes a group that lacks a live majority.
+ * Keeps every group at its voter count, on live nodes and in distinct zones and machines: repair,
+ * drain, and growth of a small cluster. A change replaces the group's pending one and runs beside
+ * its handoff. A group that lacks a live majority is never changed.
  */
 final class MembershipPolicy {
-  /** During a mass failure, repair waits this many times longer than for a single node. */
-  private static final int MASS_FAILURE_DELAY_FACTOR = 20;
-
-  /** A node that stops reporting a replica has dropped it, so repair waits this much less. */
-  private static final int DROPPED_REPLICA_DELAY_DIVISOR = 8;
-
   /** Why a member has to leave its group. The text completes a sentence about its node. */
   private enum Defect {
     DOWN("is down"),
@@ -37,14 +33,14 @@ final class MembershipPolicy {
   private final ClusterModel model;
   private final OperationTracker tracker;
   private final CopyBudget budget;
-  private final NodeSelector selector;
+  private final Allocator allocator;
 
   MembershipPolicy(
-      ClusterModel model, OperationTracker tracker, CopyBudget budget, NodeSelector selector) {
+      ClusterModel model, OperationTracker tracker, CopyBudget budget, Allocator allocator) {
     this.model = model;
     this.tracker = tracker;
     this.budget = budget;
-    this.selector = selector;
+    this.allocator = allocator;
   }
 
   void plan() {
@@ -52,18 +48,19 @@ final class MembershipPolicy {
     List<GroupModel> dueGroups =
         model.groups.stream()
             .filter(
-                group -> group.isIdle() && needsChange(group) && group.members.hasLiveMajority())
+                group ->
+                    !group.isRepairing()
+                        && group.lastPlacedRound == model.round
+                        && needsChange(group)
+                        && group.members.hasLiveMajority())
             .sorted(
                 Comparator.<GroupModel>comparingInt(
                         group -> group.servingCount - group.members.voters().size() / 2)
                     .thenComparing(GroupModel::isCell))
             .toList();
-    int remainingSelections = selector.getSelectionLimit();
+    int remainingSelections = allocator.getSelectionLimit();
     for (GroupModel group : dueGroups) {
-      boolean canStart =
-          remainingSelections > 0
-              && group.reconfigureBackoff.isElapsed(model.nowNanos)
-              && budget.canSend(CopyPriority.REPAIR, group);
+      boolean canStart = remainingSelections > 0 && group.repairBackoff.isElapsed(model.nowNanos);
       if (canStart) {
         remainingSelections--;
       }
@@ -78,21 +75,22 @@ final class MembershipPolicy {
     Membership members = group.members;
     int voterCount = members.voters().size();
     for (int index = 0; index < members.getSize(); index++) {
-      Defect defect = findDefect(group, members.getMember(index));
+      Defect defect = findDefect(members.getMember(index));
       if (defect != null
+          && !(index >= voterCount && group.reconfiguration != null)
           && (index >= voterCount
-              || canLeaveUnreplaced(defect, members)
+              || canLeaveUnreplaced(defect, members.getMember(index), members)
               || hasCandidate(members))) {
         return true;
       }
     }
     int desiredCount = group.getDesiredVoterCount();
-    return voterCount > desiredCount
+    return (voterCount > desiredCount && group.reconfiguration == null)
         || (voterCount < desiredCount && hasCandidate(members))
-        || lacksZone(group);
+        || lacksDiversity(group);
   }
 
-  private @Nullable Defect findDefect(GroupModel group, ReplicaModel member) {
+  private @Nullable Defect findDefect(ReplicaModel member) {
     NodeModel node = member.node;
     if (node.state == NodeState.REPLACED) {
       return Defect.REPLACED;
@@ -102,30 +100,38 @@ final class MembershipPolicy {
     }
     long delayNanos = model.options.repairDelayNanos();
     if (!node.isLive) {
-      int factor = model.isMassFailure() ? MASS_FAILURE_DELAY_FACTOR : 1;
-      return model.nowNanos - node.lastLiveNanos > factor * delayNanos ? Defect.DOWN : null;
+      // After a mass failure most nodes return, and copying all their data would not help.
+      long limitNanos =
+          model.isMassFailure() ? Math.max(delayNanos, model.options.cooldownNanos()) : delayNanos;
+      return model.nowNanos - node.lastLiveNanos > limitNanos ? Defect.DOWN : null;
     }
     if (member.isServing() || !node.hasCompleteReport) {
       return null;
     }
-    long absenceNanos = member.hasServed ? delayNanos / DROPPED_REPLICA_DELAY_DIVISOR : delayNanos;
-    long limitNanos = member.report == null ? absenceNanos : model.getCopyTimeoutNanos(group);
+    // A node that stops reporting a replica has dropped it.
+    long absenceNanos = member.hasServed ? 2 * model.options.retryIntervalNanos() : delayNanos;
+    long limitNanos = member.report == null ? absenceNanos : model.options.operationTimeoutNanos();
     long sinceNanos = Math.max(member.lastHealthyNanos, node.reportingSinceNanos);
     return node.lastReportNanos - sinceNanos > limitNanos ? Defect.BROKEN : null;
   }
 
   /**
    * Returns whether a voter is removed even if no node can take over. One that is down stays, since
-   * it may return. A broken one goes, so that its node can rejoin as a new member.
+   * it may return. So does one that exists but is not serving: a slow or cut link may be the cause.
+   * One that its node lacks goes if the others serve, so that the node can rejoin.
    */
-  private boolean canLeaveUnreplaced(Defect defect, Membership members) {
+  private boolean canLeaveUnreplaced(Defect defect, ReplicaModel member, Membership members) {
     return switch (defect) {
       case DOWN -> false;
       case DRAINING ->
           model.downNodeCount == 0
               && members.voters().stream()
                   .anyMatch(voter -> voter.node.isEligible() && voter.isServing());
-      case REPLACED, BROKEN -> true;
+      case BROKEN ->
+          member.report == null
+              && members.voters().stream()
+                  .allMatch(voter -> voter.equals(member) || voter.isServing());
+      case REPLACED -> true;
     };
   }
 
@@ -134,21 +140,47 @@ final class MembershipPolicy {
         .anyMatch(node -> !Membership.includesNode(members.voters(), node));
   }
 
-  private boolean lacksZone(GroupModel group) {
+  /** Returns whether a voter could move to a zone or machine that fewer of the others share. */
+  private boolean lacksDiversity(GroupModel group) {
     List<ReplicaModel> voters = group.members.voters();
-    return model.eligibleZoneCount > 1
-        && group.isReadyAndHealthy()
-        && countZones(voters) < Math.min(voters.size(), model.eligibleZoneCount);
+    if (!group.isReadyAndHealthy()
+        || (isSpreadEvenly(voters, node -> node.zoneIndex, model.eligibleZoneCount)
+            && isSpreadEvenly(voters, node -> node.machineIndex, model.eligibleMachineCount))) {
+      return false;
+    }
+    ReplicaModel crowded = findLeastUsefulVoter(group.members);
+    List<ReplicaModel> others = Membership.removeReplica(voters, crowded);
+    int conflictCount = Allocator.countConflicts(others, crowded.node);
+    return model.eligibleNodes.stream()
+        .anyMatch(
+            node ->
+                !Membership.includesNode(voters, node)
+                    && Allocator.countConflicts(others, node) < conflictCount);
   }
 
-  private static int countZones(List<ReplicaModel> voters) {
-    int count = 0;
-    for (int index = 0; index < voters.size(); index++) {
-      if (NodeSelector.countInZone(voters.subList(0, index), voters.get(index).node) == 0) {
-        count++;
+  private static boolean isSpreadEvenly(
+      List<ReplicaModel> voters, ToIntFunction<NodeModel> getDomain, int domainCount) {
+    int maxCount = Math.ceilDiv(voters.size(), Math.max(1, domainCount));
+    for (int first = 0; first + maxCount < voters.size(); first++) {
+      int domain = getDomain.applyAsInt(voters.get(first).node);
+      int count = 0;
+      for (int index = first; index < voters.size(); index++) {
+        count += getDomain.applyAsInt(voters.get(index).node) == domain ? 1 : 0;
+      }
+      if (count > maxCount) {
+        return false;
       }
     }
-    return count;
+    return true;
+  }
+
+  private static String describeVoters(List<ReplicaModel> voters) {
+    return String.format(
+        Locale.ROOT,
+        "%d voters on %d machines in %d zones",
+        voters.size(),
+        voters.stream().mapToInt(voter -> voter.node.machineIndex).distinct().count(),
+        voters.stream().mapToInt(voter -> voter.node.zoneIndex).distinct().count());
   }
 
   /** Returns false if the change has to wait for copy budget or for a majority of live nodes. */
@@ -156,73 +188,69 @@ final class MembershipPolicy {
     Membership members = group.members;
     int desiredCount = group.getDesiredVoterCount();
     List<ReplicaModel> defective =
-        members.streamMembers().filter(member -> findDefect(group, member) != null).toList();
+        members.streamMembers().filter(member -> findDefect(member) != null).toList();
     Membership target = members;
     for (ReplicaModel member : defective) {
       target = target.remove(member);
     }
     if (defective.isEmpty() && members.voters().size() == desiredCount) {
-      target = target.remove(findLeastUsefulVoter(target)); // The voters share a zone.
+      target = target.remove(findLeastUsefulVoter(target)); // The voters lack diversity.
     }
     while (target.voters().size() > desiredCount) {
       target = target.remove(findLeastUsefulVoter(target));
     }
+    allocator.prepareAffinities(group, 0);
     Predicate<NodeModel> isCandidate =
         node ->
             !Membership.includesNode(members.voters(), node)
                 && !Membership.includesNode(defective, node);
     while (target.voters().size() < desiredCount
-        && selector.selectVoter(group, target.voters(), isCandidate, _ -> true) != null) {
+        && allocator.selectVoter(group, target.voters(), isCandidate, _ -> true) != null) {
       NodeModel node =
-          selector.selectVoter(
+          allocator.selectVoter(
               group,
               target.voters(),
               isCandidate,
-              budget.createReceiverFilter(CopyPriority.REPAIR));
+              candidate -> budget.canReceive(Priority.REPAIR, candidate));
       if (node == null) {
         return false;
       }
       target = target.addVoter(node.getOrCreateReplica(group.id));
     }
     for (ReplicaModel voter : members.voters()) {
-      Defect defect = findDefect(group, voter);
+      Defect defect = findDefect(voter);
       if (target.voters().size() < desiredCount
           && !target.includes(voter.node)
-          && (defect == null || !canLeaveUnreplaced(defect, members))) {
+          && (defect == null || !canLeaveUnreplaced(defect, voter, members))) {
         target = target.addVoter(voter);
       }
     }
     if (!target.hasLiveMajority() || target.hasSameMembers(members)) {
       return false;
     }
-    Defect firstDefect = defective.isEmpty() ? null : findDefect(group, defective.getFirst());
+    Defect firstDefect = defective.isEmpty() ? null : findDefect(defective.getFirst());
     String cause =
         firstDefect == null
             ? ""
             : "%s %s. ".formatted(defective.getFirst().node.address, firstDefect.description);
     String reason =
-        String.format(
-            Locale.ROOT,
-            "%sThe group goes from %d voters in %d zones to %d in %d.",
-            cause,
-            members.voters().size(),
-            countZones(members.voters()),
-            target.voters().size(),
-            countZones(target.voters()));
+        "%sThe group goes from %s to %s."
+            .formatted(cause, describeVoters(members.voters()), describeVoters(target.voters()));
     EventKind kind =
         firstDefect == null || firstDefect == Defect.DRAINING ? EventKind.MOVE : EventKind.REPAIR;
-    tracker.reconfigure(group, target, null, kind, CopyPriority.REPAIR, reason);
+    tracker.reconfigure(group, target, null, kind, Priority.REPAIR, reason);
     return true;
   }
 
   /**
-   * Prefers a voter that is not serving, then one in the most crowded zone, then the fullest node.
+   * Prefers a voter that is not serving, then one in the most crowded zone or machine, then the
+   * fullest node.
    */
   private static ReplicaModel findLeastUsefulVoter(Membership members) {
     return Collections.max(
         members.voters(),
         Comparator.<ReplicaModel, Boolean>comparing(voter -> !voter.isServing())
-            .thenComparingInt(voter -> NodeSelector.countInZone(members.voters(), voter.node))
+            .thenComparingInt(voter -> Allocator.countConflicts(members.voters(), voter.node))
             .thenComparingDouble(voter -> voter.node.cellWeight + voter.node.shardCount));
   }
 }

@@ -8,22 +8,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Predicate;
 
 /** Merges small cells with little load into a neighbor, and retires cells that own no leaf. */
 final class MergePolicy {
-  /** The relative size below which a cell is merged: a quarter of the size at which it splits. */
-  private static final double MAX_DONOR_SIZE = 0.25;
-
   /** The largest relative size that a merge may produce. */
   private static final double MAX_MERGED_SIZE = 0.7;
-
-  /**
-   * The largest demand that a merge may produce, as a share of the cores of the recipient's voters.
-   */
-  private static final double MAX_MERGED_UTILIZATION = 0.2;
-
-  private static final double MAX_MERGED_WRITE_RATE = 0.6 * SplitPolicy.MAX_WRITE_RATE;
 
   /**
    * Finding the neighbors of a cell reads the whole tree, so the searches per round are limited.
@@ -35,7 +24,6 @@ final class MergePolicy {
   private final CopyBudget budget;
   private final LeafOwners leafOwners;
   private long lastLeaflessCheckNanos;
-  private long lastMergeNanos = ClusterModel.NEVER;
 
   MergePolicy(
       ClusterModel model, OperationTracker tracker, CopyBudget budget, LeafOwners leafOwners) {
@@ -43,11 +31,6 @@ final class MergePolicy {
     this.tracker = tracker;
     this.budget = budget;
     this.leafOwners = leafOwners;
-  }
-
-  /** Returns whether merges are under way, which would make moves for storage balance futile. */
-  boolean isShrinking() {
-    return model.nowNanos - lastMergeNanos < 2 * model.options.retryIntervalNanos();
   }
 
   void plan(RoutingTree tree) {
@@ -58,9 +41,8 @@ final class MergePolicy {
     List<GroupModel> donors = new ArrayList<>();
     for (GroupModel cell : model.cells) {
       boolean isSmallAndCold =
-          model.getRelativeSize(cell) < MAX_DONOR_SIZE
-              && cell.members.learners().isEmpty()
-              && cell.writeRate < MAX_MERGED_WRITE_RATE;
+          model.getRelativeSize(cell) < ClusterModel.SMALL_CELL_SIZE
+              && cell.members.learners().isEmpty();
       if (cell.mergeTimer.update(isSmallAndCold, model.nowNanos, model.options.settleTimeNanos())
           && !model.isRecentlySplit(cell)
           && cell.mergeBackoff.isElapsed(model.nowNanos)) {
@@ -71,9 +53,7 @@ final class MergePolicy {
     int remainingSearches =
         Math.max(1, MAX_TREE_NODES_READ_PER_ROUND / Math.max(1, tree.getNodeCount()));
     for (GroupModel donor : donors) {
-      if (remainingSearches > 0
-          && donor.isReadyAndHealthy()
-          && budget.canSend(CopyPriority.BACKGROUND, donor)) {
+      if (remainingSearches > 0 && donor.isReadyAndHealthy() && budget.canStartOptionalCopy()) {
         remainingSearches--;
         planMerge(donor, tree);
       }
@@ -101,7 +81,7 @@ final class MergePolicy {
             donor,
             new Merge(donor.id, recipient.id),
             recipient,
-            CopyPriority.BACKGROUND,
+            Priority.OPTIONAL,
             listener,
             model.nowNanos),
         EventKind.MERGE,
@@ -137,7 +117,6 @@ final class MergePolicy {
       donor.mergeBackoff.reset(model.nowNanos + model.options.retryIntervalNanos() / 2);
       return;
     }
-    lastMergeNanos = model.nowNanos;
     startMerge(
         donor,
         recipient,
@@ -151,18 +130,15 @@ final class MergePolicy {
 
   private boolean isSuitable(GroupModel donor, GroupModel recipient) {
     return model.getRelativeSize(donor) + recipient.weight <= MAX_MERGED_SIZE
-        && donor.demand.getCores() + recipient.demand.getCores()
-            <= MAX_MERGED_UTILIZATION * recipient.members.sumVoterCapacities()
-        && donor.writeRate + recipient.writeRate <= MAX_MERGED_WRITE_RATE
-        && recipient.members.learners().isEmpty()
+        && model.canCombine(List.of(donor, recipient), recipient)
         && recipient.members.hasLiveMajority()
         && recipient.getPlannedCellCount() == 1;
   }
 
   private boolean canReceive(GroupModel recipient) {
-    Predicate<NodeModel> hasBudget = budget.createReceiverFilter(CopyPriority.BACKGROUND);
     return recipient.isReadyAndHealthy()
-        && recipient.members.voters().stream().allMatch(voter -> hasBudget.test(voter.node));
+        && recipient.members.voters().stream()
+            .allMatch(voter -> budget.canReceive(Priority.OPTIONAL, voter.node));
   }
 
   /**
@@ -175,11 +151,11 @@ final class MergePolicy {
           !cell.isReceiving() && cell.leafCount == 0 && !leafOwners.ownsLeaf(cell, tree);
       if (cell.leaflessTimer.update(isLeafless, model.nowNanos, model.options.settleTimeNanos())
           && cell.isReady()
-          && cell.mergeBackoff.isElapsed(model.nowNanos)
           && tracker.ensureLeader(cell)) {
+        cell.leaflessTimer.reset();
         model.cells.stream()
             .filter(recipient -> recipient.isReady() && leafOwners.ownsLeaf(recipient, tree))
-            .min(Comparator.comparingDouble(recipient -> recipient.demand.getCores()))
+            .min(Comparator.comparingDouble(recipient -> recipient.scanCores))
             .ifPresent(recipient -> startMerge(cell, recipient, "The cell owns no leaf."));
       }
     }

@@ -2,184 +2,235 @@ package dev.coppice.server.balancer;
 
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.PriorityQueue;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Moves voters from full nodes to empty ones, and off the nodes that are dedicated to the
- * directory. Cells are balanced by size and ID shards by count. Every move narrows the difference
- * between its two nodes by a margin, so moves end; no voter returns within the cooldown to a node
- * that it left.
+ * Moves a voter, or a leadership, where that raises the score by {@link Allocator#MIN_GAIN}. Load
+ * only caps a destination: read replicas follow it faster than moves could. No voter returns within
+ * the cooldown to a node that it left.
  */
 final class MovePolicy {
-  /** The least difference between two nodes that causes a cell to move, as a share of the mean. */
-  private static final double MIN_RELATIVE_DIFFERENCE = 0.15;
-
-  /** The same in units of maxCellSize, for nodes that hold few cells. */
-  private static final double MIN_ABSOLUTE_DIFFERENCE = 0.9;
-
-  /** A moved replica weighs at most this share of the difference between the two nodes. */
-  private static final double MAX_MOVED_SHARE = 0.6;
-
-  private static final int MAX_GROUPS_TRIED_PER_NODE = 6;
-
-  /** One of the two quantities that are balanced. */
-  private enum Resource {
-    SHARDS,
-    CELLS;
-
-    double getAmount(NodeModel node) {
-      return this == CELLS ? node.cellWeight : node.shardCount;
-    }
-
-    double getWeight(GroupModel group) {
-      return this == CELLS ? group.weight : 1;
-    }
-
-    boolean includes(GroupModel group) {
-      return this == CELLS ? group.isCell() : Ids.isShard(group.id);
-    }
-  }
+  /** A move of one voter. {@code storageGain} is the part of {@code gain} that balance gives. */
+  private record Move(
+      GroupModel group,
+      ReplicaModel source,
+      NodeModel destination,
+      double gain,
+      double storageGain) {}
 
   private final ClusterModel model;
   private final OperationTracker tracker;
   private final CopyBudget budget;
-  private final NodeSelector selector;
-  private int remainingSelections;
+  private final Allocator allocator;
+  private int nextGroupIndex;
+  private long nextLocalitySearchNanos;
 
-  MovePolicy(
-      ClusterModel model, OperationTracker tracker, CopyBudget budget, NodeSelector selector) {
+  MovePolicy(ClusterModel model, OperationTracker tracker, CopyBudget budget, Allocator allocator) {
     this.model = model;
     this.tracker = tracker;
     this.budget = budget;
-    this.selector = selector;
+    this.allocator = allocator;
   }
 
-  void planShardMoves() {
-    balance(Resource.SHARDS, 2);
-  }
-
-  void planCellMoves() {
-    balance(
-        Resource.CELLS,
-        Math.max(MIN_ABSOLUTE_DIFFERENCE, MIN_RELATIVE_DIFFERENCE * model.meanCellWeight));
-  }
-
-  private void balance(Resource resource, double minDifference) {
-    remainingSelections = Math.min(selector.getSelectionLimit(), 256);
-    Predicate<NodeModel> hasBudget =
-        budget
-            .createReceiverFilter(CopyPriority.BACKGROUND)
-            .and(node -> model.nowNanos >= node.suspectUntilNanos);
-    double minAmount =
-        model.eligibleNodes.stream()
-            .filter(hasBudget)
-            .mapToDouble(resource::getAmount)
-            .min()
-            .orElse(Double.POSITIVE_INFINITY);
-    Predicate<NodeModel> isSource =
-        node ->
-            node.isLive
-                && (node.isDedicatedToDirectory
-                    || resource.getAmount(node) - minAmount >= minDifference);
-    // The random part keeps nodes that cannot shed anything from using up every round.
-    PriorityQueue<Source> sources =
-        new PriorityQueue<>(Comparator.comparingDouble(source -> -source.rank()));
-    Consumer<NodeModel> enqueue =
-        node ->
-            sources.add(
-                new Source(
-                    node, resource.getAmount(node) + minDifference * model.random.nextDouble()));
-    model.nodes.stream().filter(isSource).forEach(enqueue);
-    while (!sources.isEmpty()
-        && remainingSelections > 0
-        && budget.hasClusterCapacity(CopyPriority.BACKGROUND)) {
-      NodeModel node = sources.remove().node();
-      if (tryMoveFrom(node, resource, minDifference, hasBudget) && isSource.test(node)) {
-        enqueue.accept(node);
+  /** Examines the groups in rotation, and starts the best of the moves that it finds. */
+  void planMoves() {
+    if (!tracker.isSettled()) {
+      tracker.addWaitingOperation();
+    }
+    if (!budget.canStartOptionalCopy()) {
+      return;
+    }
+    boolean seeksLocality =
+        model.settings.isBalancerEnabled()
+            && budget.canOptimize()
+            && model.nowNanos >= nextLocalitySearchNanos;
+    NodeModel fewestCells =
+        Collections.min(model.eligibleNodes, Comparator.comparingDouble(node -> node.cellWeight));
+    NodeModel fewestShards =
+        Collections.min(model.eligibleNodes, Comparator.comparingInt(node -> node.shardCount));
+    List<Move> moves = new ArrayList<>();
+    int remainingSelections = allocator.getSelectionLimit();
+    for (int count = 0; count < model.groups.size() && remainingSelections > 0; count++) {
+      nextGroupIndex = (nextGroupIndex + 1) % model.groups.size();
+      GroupModel group = model.groups.get(nextGroupIndex);
+      if (isMovable(group)
+          && ((seeksLocality && !group.coVisits.getShares().isEmpty())
+              || isUnbalanced(group, group.isCell() ? fewestCells : fewestShards))) {
+        remainingSelections--;
+        findBestMove(group).ifPresent(moves::add);
+      }
+    }
+    if (seeksLocality && moves.isEmpty()) {
+      nextLocalitySearchNanos = model.nowNanos + model.options.retryIntervalNanos();
+    }
+    moves.sort(Comparator.comparingDouble(move -> -move.gain()));
+    for (Move move : moves) {
+      if (budget.canStartOptionalCopy()) {
+        findBestMove(move.group()).ifPresent(this::startMove); // Earlier moves change the scores.
       }
     }
   }
 
-  private record Source(NodeModel node, double rank) {}
-
-  private boolean tryMoveFrom(
-      NodeModel source, Resource resource, double minDifference, Predicate<NodeModel> hasBudget) {
-    List<GroupModel> groups = source.votedGroups;
-    int firstIndex = model.random.nextInt(Math.max(1, groups.size()));
-    int triedCount = 0;
-    for (int offset = 0;
-        offset < groups.size() && triedCount < MAX_GROUPS_TRIED_PER_NODE;
-        offset++) {
-      GroupModel group = groups.get((firstIndex + offset) % groups.size());
-      if (resource.includes(group) && isMovable(group)) {
-        triedCount++;
-        remainingSelections--;
-        double requiredDifference =
-            Math.max(minDifference, resource.getWeight(group) / MAX_MOVED_SHARE);
-        double maxAmount =
-            source.isDedicatedToDirectory
-                ? Double.POSITIVE_INFINITY
-                : resource.getAmount(source) - requiredDifference;
-        if (tryMove(
-            group,
-            source,
-            resource,
-            hasBudget.and(node -> resource.getAmount(node) <= maxAmount))) {
-          return true;
+  /** Evens out the number of cells, and separately of ID shards, that each node leads. */
+  void planLeaderTransfers() {
+    // A transfer delays the group's writes briefly, so a node takes part in one per round.
+    Set<NodeModel> involvedNodes = new HashSet<>();
+    for (GroupModel group : model.groups) {
+      NodeModel leader = group.leader;
+      if (leader == null || !isChangeable(group) || involvedNodes.contains(leader)) {
+        continue;
+      }
+      NodeModel best = leader;
+      for (ReplicaModel voter : group.members.voters()) {
+        if (voter.node.getLeaderCount(group) < best.getLeaderCount(group)
+            && isDestination(voter.node)
+            && !involvedNodes.contains(voter.node)) {
+          best = voter.node;
         }
+      }
+      double mean = group.isCell() ? model.meanCellLeaderCount : model.meanShardLeaderCount;
+      double gain =
+          Allocator.computePressure(leader.getLeaderCount(group) - 0.5, mean)
+              - Allocator.computePressure(best.getLeaderCount(group) + 0.5, mean);
+      if (gain >= Allocator.MIN_GAIN) {
+        involvedNodes.addAll(List.of(leader, best));
+        transferLeadership(group, leader, best);
+      }
+    }
+  }
+
+  /** A cell with read replicas stays as it is, so that it can react to its load at any time. */
+  private boolean isChangeable(GroupModel group) {
+    return group.id != Ids.DIRECTORY
+        && group.isReadyAndHealthy()
+        && group.members.learners().isEmpty()
+        && group.reconfigureBackoff.isElapsed(model.nowNanos);
+  }
+
+  /** Splits and merges change the nodes' storage by themselves, and hotspots need the CPU. */
+  private boolean isMovable(GroupModel group) {
+    return isChangeable(group) && (!group.isCell() || tracker.isSettled());
+  }
+
+  private boolean isDestination(NodeModel node) {
+    return node.isEligible() && model.nowNanos >= node.suspectUntilNanos;
+  }
+
+  private boolean isUnbalanced(GroupModel group, NodeModel emptiestNode) {
+    for (ReplicaModel voter : group.members.voters()) {
+      if (computeStorageGain(group, voter.node, emptiestNode) >= Allocator.MIN_GAIN) {
+        return true;
       }
     }
     return false;
   }
 
-  /** A cell with read replicas stays where it is, so that it can react to its load at any time. */
-  private boolean isMovable(GroupModel group) {
-    return group.isReadyAndHealthy()
-        && (group.members.learners().isEmpty() || !group.isCell())
-        && group.reconfigureBackoff.isElapsed(model.nowNanos)
-        && budget.canSend(CopyPriority.BACKGROUND, group);
+  private double computeStorageGain(GroupModel group, NodeModel source, NodeModel destination) {
+    return (source.isDedicatedToDirectory
+            ? Integer.MAX_VALUE
+            : allocator.computeStoragePressure(group, source, true))
+        - allocator.computeStoragePressure(group, destination, false);
   }
 
-  private boolean tryMove(
-      GroupModel group, NodeModel source, Resource resource, Predicate<NodeModel> isAcceptable) {
-    Membership remaining = group.members.remove(source.getOrCreateReplica(group.id));
-    Predicate<NodeModel> isCandidate =
-        isAcceptable.and(
-            node -> node.id != source.id && !group.departureNanosByNodeId.containsKey(node.id));
-    NodeModel destination = selector.selectVoter(group, remaining.voters(), isCandidate, _ -> true);
-    if (destination == null
-        || NodeSelector.countInZone(remaining.voters(), destination)
-            > NodeSelector.countInZone(remaining.voters(), source)) {
-      return false;
+  private Optional<Move> findBestMove(GroupModel group) {
+    allocator.prepareAffinities(group, 0);
+    Move best = null;
+    for (ReplicaModel source : group.members.voters()) {
+      List<ReplicaModel> others = Membership.removeReplica(group.members.voters(), source);
+      int maxConflictCount = Allocator.countConflicts(others, source.node);
+      NodeModel destination =
+          allocator.selectVoter(
+              group,
+              others,
+              node ->
+                  node.id != source.node.id
+                      && isDestination(node)
+                      && !group.departureNanosByNodeId.containsKey(node.id),
+              node -> budget.canReceive(Priority.OPTIONAL, node));
+      if (destination == null || Allocator.countConflicts(others, destination) > maxConflictCount) {
+        continue;
+      }
+      double storageGain = computeStorageGain(group, source.node, destination);
+      double gain =
+          storageGain
+              + allocator.computeScore(group, destination)
+              + allocator.computeStoragePressure(group, destination, false)
+              - allocator.getAffinity(source.node);
+      if (gain >= (best == null ? Allocator.MIN_GAIN : best.gain())) {
+        best = new Move(group, source, destination, gain, storageGain);
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  private void startMove(Move move) {
+    GroupModel group = move.group();
+    if (move.storageGain() < Allocator.MIN_GAIN) {
+      if (!model.settings.isBalancerEnabled() || !budget.canOptimize()) {
+        return;
+      }
+      budget.chargeOptimization();
     }
     tracker.reconfigure(
         group,
-        remaining.addVoter(destination.getOrCreateReplica(group.id)),
+        group
+            .members
+            .remove(move.source())
+            .addVoter(move.destination().getOrCreateReplica(group.id)),
         null,
         EventKind.MOVE,
-        CopyPriority.BACKGROUND,
-        describeMove(source, destination, resource));
-    return true;
+        Priority.OPTIONAL,
+        describeMove(move));
   }
 
-  private String describeMove(NodeModel source, NodeModel destination, Resource resource) {
+  private String describeMove(Move move) {
+    NodeModel source = move.source().node;
+    NodeModel destination = move.destination();
     if (source.isDedicatedToDirectory) {
       return "%s is dedicated to the directory; %s takes over."
           .formatted(source.address, destination.address);
     }
-    double unit = resource == Resource.CELLS ? model.settings.maxCellSize() : 1;
+    if (move.storageGain() < Allocator.MIN_GAIN) {
+      return String.format(
+          Locale.ROOT,
+          "%s holds %.0f%% of what the cell's queries also need, and %s holds %.0f%%.",
+          source.address,
+          100 * allocator.getAffinity(source),
+          destination.address,
+          100 * allocator.getAffinity(destination));
+    }
+    boolean isCell = move.group().isCell();
+    ToDoubleFunction<NodeModel> getAmount =
+        node -> isCell ? node.cellWeight * model.settings.maxCellSize() : node.shardCount;
     return String.format(
         Locale.ROOT,
         "%s holds %.0f %s and %s holds %.0f.",
         source.address,
-        unit * resource.getAmount(source),
-        resource == Resource.CELLS ? "points" : "ID shards",
+        getAmount.applyAsDouble(source),
+        isCell ? "points" : "ID shards",
         destination.address,
-        unit * resource.getAmount(destination));
+        getAmount.applyAsDouble(destination));
+  }
+
+  private void transferLeadership(GroupModel group, NodeModel leader, NodeModel successor) {
+    String reason =
+        String.format(
+            Locale.ROOT,
+            "%s leads %d %s and %s leads %d.",
+            leader.address,
+            leader.getLeaderCount(group),
+            group.isCell() ? "cells" : "ID shards",
+            successor.address,
+            successor.getLeaderCount(group));
+    tracker.reconfigure(
+        group, group.members, successor, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, reason);
   }
 }

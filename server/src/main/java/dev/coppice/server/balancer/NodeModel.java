@@ -5,13 +5,13 @@ import dev.coppice.protocol.status.NodeLoad;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the planner knows about one node. Times are on the clock of {@link ClusterModel}. */
 final class NodeModel {
-  private static final double SATURATED_UTILIZATION = 0.9;
-
   final long id;
 
   /** The position in {@link ClusterModel#nodes}, which never changes. */
@@ -19,14 +19,13 @@ final class NodeModel {
 
   String address = "an unknown node";
   int zoneIndex;
+  int machineIndex;
   NodeState state = NodeState.DOWN;
   @Nullable NodeLoad load;
   long lastReportNanos = ClusterModel.NEVER;
   boolean hasCompleteReport;
 
-  /**
-   * The time of the first report after a gap. The node's replicas get time to recover from then.
-   */
+  /** The time of the first report after a gap. Its replicas get time to recover from then. */
   long reportingSinceNanos;
 
   /** Whether the node is reporting and the directory considers it up or draining. */
@@ -37,7 +36,7 @@ final class NodeModel {
   /** Until this time the node is a destination of last resort, because it has just failed. */
   long suspectUntilNanos = ClusterModel.NEVER;
 
-  /** Whether the node is a directory voter in a cluster that can spare it for that alone. */
+  /** Whether the node is a directory voter that holds nothing else. */
   boolean isDedicatedToDirectory;
 
   // Totals for the current round. They count operations in flight as complete.
@@ -47,29 +46,19 @@ final class NodeModel {
   int cellLeaderCount;
   int shardLeaderCount;
 
-  /** The cores that the scans offered to this node need, by its last report. */
-  double scanCores;
+  /** The node's even share of the smoothed demand of the cells that it is a voter of. */
+  double steadyCores;
 
-  /** The cores that the node spends on work other than scans. */
-  double backgroundCores;
+  /** The cores that the scans and writes offered to the node need, by its last reports. */
+  double offeredCores;
 
-  /** The utilization that {@link LoadModel} predicts. */
-  double utilization;
+  /** {@link #offeredCores} once callers use the read replicas that this round has examined. */
+  double plannedCores;
 
-  /** The utilization that the node's last report implies, shed scans included. */
-  double reportedUtilization;
+  final ConditionTimer overloadTimer = new ConditionTimer();
+  boolean isOverloadSustained;
 
-  /** {@link #reportedUtilization}, averaged over about one second. */
-  double smoothedUtilization;
-
-  /** Whether a major part of the load is that of a cell which {@link LoadModel#isEqualized}. */
-  boolean hasEqualizedCell;
-
-  /** How fast the node scans, relative to the mean; see {@link SpeedEstimator}. */
-  double speed = 1;
-
-  /** The smoothed difference between the reported and the predicted utilization. */
-  double predictionError;
+  final Map<Priority, Double> inboundCopyCounts = new EnumMap<>(Priority.class);
 
   private final Long2ObjectMap<ReplicaModel> replicasByGroupId = new Long2ObjectOpenHashMap<>();
 
@@ -81,24 +70,6 @@ final class NodeModel {
 
   double getCores() {
     return load == null ? 1 : load.capacityCores();
-  }
-
-  /** Returns the cores that the process used in its last report interval. */
-  double getCpuCores() {
-    return load == null ? 0 : load.cpuUtilization() * load.coreCount();
-  }
-
-  boolean isSaturated() {
-    return isShedding() || getCpuCores() > SATURATED_UTILIZATION * getCores();
-  }
-
-  boolean isShedding() {
-    return load != null && load.shedRate() > 0;
-  }
-
-  /** Returns the node's capacity in cores of average speed, the unit of all demand. */
-  double getCapacity() {
-    return getCores() * speed;
   }
 
   /** Returns whether the node may receive new replicas. */
@@ -119,9 +90,7 @@ final class NodeModel {
     return replica;
   }
 
-  /**
-   * Forgets all replica reports, and the replicas that no group included in round {@code round}.
-   */
+  /** Forgets all replica reports, and the replicas that no group included in {@code round}. */
   void clearReplicaReports(long round) {
     replicasByGroupId.values().removeIf(replica -> replica.lastMemberRound < round);
     replicasByGroupId.values().forEach(replica -> replica.report = null);
@@ -133,6 +102,7 @@ final class NodeModel {
     shardCount = 0;
     cellLeaderCount = 0;
     shardLeaderCount = 0;
-    scanCores = 0;
+    steadyCores = 0;
+    offeredCores = 0;
   }
 }

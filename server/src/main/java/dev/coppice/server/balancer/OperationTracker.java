@@ -14,13 +14,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends operations and follows them to their end. Operations can be lost, declined or forgotten, so
  * every outcome is read from placements, reports and the tree. A group is locked while an operation
- * involves it, which keeps the policies from racing on one group.
+ * involves it, except against a repair or new read replicas.
  */
 final class OperationTracker {
   /** A leader that reports nothing for this many retry intervals has declined or lost a handoff. */
   private static final int DECLINE_RETRY_INTERVALS = 2;
-
-  private static final int LEADER_TRANSFER_RETRY_INTERVALS = 5;
 
   private final ClusterModel model;
   private final PlannerOptions options;
@@ -29,6 +27,7 @@ final class OperationTracker {
   private final Set<PendingOperation> operations = new LinkedHashSet<>();
   private List<Decision> decisions = new ArrayList<>();
   private int waitingCount;
+  private long lastUnsettledNanos = ClusterModel.NEVER;
 
   OperationTracker(ClusterModel model, CopyBudget budget, LeafOwners leafOwners) {
     this.model = model;
@@ -47,7 +46,19 @@ final class OperationTracker {
       }
     }
     budget.clear();
-    operations.forEach(operation -> operation.chargeCopies(budget));
+    for (PendingOperation operation : operations) {
+      operation.chargeCopies(budget);
+      if (operation.priority == Priority.RELIEF
+          || (operation instanceof PendingHandoff handoff && handoff.recipient != null)) {
+        lastUnsettledNanos = model.nowNanos;
+      }
+    }
+  }
+
+  /** Returns whether no split, merge or hotspot copy has run lately. */
+  boolean isSettled() {
+    return model.nowNanos - lastUnsettledNanos
+        >= DECLINE_RETRY_INTERVALS * options.retryIntervalNanos();
   }
 
   List<Decision> takeDecisions() {
@@ -88,13 +99,11 @@ final class OperationTracker {
       Membership target,
       @Nullable NodeModel newLeader,
       EventKind kind,
-      CopyPriority priority,
+      Priority priority,
       String reason) {
     PendingReconfiguration operation =
         startReconfiguration(group, target, newLeader, kind, priority);
-    if (priority != CopyPriority.QUERY_LOAD) {
-      operation.chargeCopies(budget); // Read replicas are charged one by one, as they are chosen.
-    }
+    operation.chargeCopies(budget);
     send(group, operation.message, kind, reason);
   }
 
@@ -114,7 +123,7 @@ final class OperationTracker {
       Membership target,
       @Nullable NodeModel newLeader,
       EventKind kind,
-      CopyPriority priority) {
+      Priority priority) {
     if (group.reconfiguration != null) {
       operations.remove(group.reconfiguration);
     }
@@ -140,17 +149,23 @@ final class OperationTracker {
     GroupModel group = operation.group;
     long timeoutNanos =
         operation.kind == EventKind.TRANSFER_LEADER
-            ? LEADER_TRANSFER_RETRY_INTERVALS * options.retryIntervalNanos()
-            : model.getCopyTimeoutNanos(group);
+            ? options.settleTimeNanos() / 4 + options.retryIntervalNanos()
+            : options.operationTimeoutNanos();
+    List<ReplicaModel> failedMembers =
+        operation.addedMembers.stream().filter(member -> hasFailed(operation, member)).toList();
     if (operation.isComplete() || group.lastPlacedRound < model.round) {
+      if (operation.priority == Priority.REPAIR) {
+        group.repairBackoff.reset(model.nowNanos);
+      }
       group.reconfigureBackoff.reset(model.nowNanos);
       end(operation);
-    } else if (operation.kind == EventKind.ADD_READ_REPLICA
-        && operation.hasFailedDestination()
+    } else if (!failedMembers.isEmpty()
+        && group.target.learners().containsAll(failedMembers)
         && group.members.hasLiveMajority()) {
-      dropFailedDestinations(operation);
-    } else if (operation.hasFailedDestination()
-        || model.nowNanos - operation.startNanos > timeoutNanos) {
+      dropFailedDestinations(operation, failedMembers);
+    } else if (!failedMembers.isEmpty()
+        || operation.wouldRemoveRecoveredVoter()
+        || model.nowNanos - operation.getLastProgressNanos() > timeoutNanos) {
       cancel(operation);
     } else if (model.nowNanos - operation.lastSendNanos >= options.retryIntervalNanos()
         && group.members.hasLiveMajority()) {
@@ -159,14 +174,24 @@ final class OperationTracker {
     }
   }
 
+  /** A live node that has not even created its replica is cut off from the group's leader. */
+  private boolean hasFailed(PendingReconfiguration operation, ReplicaModel member) {
+    NodeModel node = member.node;
+    return !node.isLive
+        || (member.report == null
+            && operation.group.members.includes(node)
+            && node.lastReportNanos - Math.max(operation.startNanos, member.lastHealthyNanos)
+                > options.repairDelayNanos());
+  }
+
   /** The other copies go on: a hotspot cannot wait for them to start again. */
-  private void dropFailedDestinations(PendingReconfiguration operation) {
+  private void dropFailedDestinations(
+      PendingReconfiguration operation, List<ReplicaModel> failedMembers) {
     GroupModel group = operation.group;
     Membership target = group.target;
-    for (ReplicaModel member : operation.addedMembers) {
-      if (!member.node.isLive && target.learners().contains(member)) {
-        target = target.remove(member);
-      }
+    for (ReplicaModel member : failedMembers) {
+      member.node.suspectUntilNanos = model.nowNanos + options.operationTimeoutNanos();
+      target = target.remove(member);
     }
     send(
         group,
@@ -181,6 +206,10 @@ final class OperationTracker {
     end(operation);
     group.reconfigureBackoff.recordFailure(
         model.nowNanos, options.retryIntervalNanos(), options.operationTimeoutNanos());
+    if (operation.priority == Priority.REPAIR) {
+      group.repairBackoff.recordFailure(
+          model.nowNanos, options.retryIntervalNanos(), options.repairDelayNanos());
+    }
     if (operation.addedMembers.isEmpty() || !group.members.hasLiveMajority()) {
       return;
     }
@@ -196,8 +225,7 @@ final class OperationTracker {
     } else {
       send(
           group,
-          startReconfiguration(group, rollback, null, EventKind.REPAIR, CopyPriority.REPAIR)
-              .message,
+          startReconfiguration(group, rollback, null, EventKind.REPAIR, Priority.OPTIONAL).message,
           null,
           reason);
     }
@@ -211,7 +239,8 @@ final class OperationTracker {
         isDonorRetired
             || handoff.updateIdleTime(model.nowNanos)
                 >= DECLINE_RETRY_INTERVALS * options.retryIntervalNanos()
-            || model.nowNanos - handoff.startNanos > model.getCopyTimeoutNanos(donor);
+            || model.nowNanos - handoff.startNanos
+                > options.operationTimeoutNanos() * (1 + model.getRelativeSize(donor));
     boolean isSuccess =
         (handoff.message instanceof Split && recipient != null)
             ? (isOver || handoff.areReportsCurrent()) && leafOwners.ownsLeaf(recipient, tree)

@@ -32,7 +32,7 @@ final class PendingHandoff extends PendingOperation {
       GroupModel donor,
       Operation message,
       @Nullable GroupModel recipient,
-      CopyPriority priority,
+      Priority priority,
       Listener listener,
       long nowNanos) {
     super(donor, priority, nowNanos);

@@ -3,10 +3,10 @@ package dev.coppice.server.balancer;
 /** An operation that has been sent and whose outcome the planner has not seen yet. */
 abstract sealed class PendingOperation permits PendingReconfiguration, PendingHandoff {
   final GroupModel group;
-  final CopyPriority priority;
+  final Priority priority;
   final long startNanos;
 
-  PendingOperation(GroupModel group, CopyPriority priority, long startNanos) {
+  PendingOperation(GroupModel group, Priority priority, long startNanos) {
     this.group = group;
     this.priority = priority;
     this.startNanos = startNanos;

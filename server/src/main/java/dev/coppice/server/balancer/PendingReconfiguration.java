@@ -1,5 +1,6 @@
 package dev.coppice.server.balancer;
 
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.message.Operation.Reconfigure;
 import java.util.List;
@@ -16,7 +17,7 @@ final class PendingReconfiguration extends PendingOperation {
   final List<ReplicaModel> addedMembers;
 
   PendingReconfiguration(
-      GroupModel group, Reconfigure message, EventKind kind, CopyPriority priority, long nowNanos) {
+      GroupModel group, Reconfigure message, EventKind kind, Priority priority, long nowNanos) {
     super(group, priority, nowNanos);
     this.message = message;
     this.kind = kind;
@@ -39,11 +40,19 @@ final class PendingReconfiguration extends PendingOperation {
             || (group.leader != null && group.leader.id == message.leaderNodeId()));
   }
 
-  /** Returns whether the operation waits for a node that has failed. */
-  boolean hasFailedDestination() {
-    NodeModel newLeader = group.targetLeader;
-    return addedMembers.stream().anyMatch(member -> !member.node.isLive)
-        || (message.leaderNodeId() != 0 && newLeader != null && !newLeader.isLive);
+  /** Returns whether a repair would leave too few voters, although all of them serve again. */
+  boolean wouldRemoveRecoveredVoter() {
+    List<ReplicaModel> voters = group.members.voters();
+    return group.target.voters().size() < Math.min(voters.size(), group.getDesiredVoterCount())
+        && voters.stream().allMatch(voter -> voter.isServing() && voter.node.state == NodeState.UP);
+  }
+
+  /** Returns when the operation started, or when a new member last received data. */
+  long getLastProgressNanos() {
+    return addedMembers.stream()
+        .filter(member -> !member.isServing())
+        .mapToLong(member -> member.lastHealthyNanos)
+        .reduce(startNanos, Math::max);
   }
 
   /** Returns the current members without the learners whose copy has not finished. */

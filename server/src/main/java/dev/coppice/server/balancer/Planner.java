@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides every structural change of the cluster from the nodes' reports. {@code
- * docs/rebalancing.md} describes the policies and their constants.
+ * docs/rebalancing.md} describes the policies.
  *
  * <p>The planner is deterministic and holds only soft state: the directory leader creates one when
  * it is elected and calls it through a {@link PlannerRunner}, from one thread at a time. It decides
@@ -27,41 +27,39 @@ public final class Planner {
   private static final long MIN_ROUND_INTERVAL_NANOS_PER_GROUP = 20_000;
 
   private final ClusterModel model;
-  private final LoadModel loadModel;
   private final OperationTracker tracker;
   private final MembershipPolicy membershipPolicy;
   private final ReadReplicaPolicy readReplicaPolicy;
-  private final ReadReplicaRetention readReplicaRetention;
   private final SplitPolicy splitPolicy;
   private final MergePolicy mergePolicy;
   private final MovePolicy movePolicy;
-  private final LeaderPolicy leaderPolicy;
-  private final FanOutPolicy fanOutPolicy;
-  private final RebuildPolicy rebuildPolicy;
-  private final UnusedBallPolicy unusedBallPolicy;
+  private final TreePolicy treePolicy;
   private final ChurnPolicy churnPolicy;
   private @Nullable Long originNanos;
   private boolean isWarm;
+  private boolean isPaused;
+
+  /** Whether a node has reported more demand than it can serve since the last round. */
+  private boolean isRoundUrgent;
 
   public Planner(ClusterSettings settings, PlannerOptions options, RandomGenerator random) {
     model = new ClusterModel(settings, options, random);
-    loadModel = new LoadModel(model);
     CopyBudget budget = new CopyBudget(model);
     LeafOwners leafOwners = new LeafOwners(model);
-    NodeSelector selector = new NodeSelector(model);
+    Allocator allocator = new Allocator(model);
     tracker = new OperationTracker(model, budget, leafOwners);
-    membershipPolicy = new MembershipPolicy(model, tracker, budget, selector);
-    readReplicaPolicy = new ReadReplicaPolicy(model, loadModel, tracker, budget, selector);
-    readReplicaRetention = new ReadReplicaRetention(model, loadModel, tracker);
-    splitPolicy = new SplitPolicy(model, loadModel, tracker, budget, selector);
+    membershipPolicy = new MembershipPolicy(model, tracker, budget, allocator);
+    readReplicaPolicy = new ReadReplicaPolicy(model, tracker, budget, allocator);
+    splitPolicy = new SplitPolicy(model, tracker, budget, allocator);
     mergePolicy = new MergePolicy(model, tracker, budget, leafOwners);
-    movePolicy = new MovePolicy(model, tracker, budget, selector);
-    leaderPolicy = new LeaderPolicy(model, tracker);
-    fanOutPolicy = new FanOutPolicy(model, tracker, budget);
-    rebuildPolicy = new RebuildPolicy(model, tracker, budget);
-    unusedBallPolicy = new UnusedBallPolicy(model, tracker);
-    churnPolicy =
-        new ChurnPolicy(model, tracker, splitPolicy, mergePolicy, rebuildPolicy, unusedBallPolicy);
+    movePolicy = new MovePolicy(model, tracker, budget, allocator);
+    treePolicy = new TreePolicy(model, tracker, budget);
+    churnPolicy = new ChurnPolicy(model, tracker, splitPolicy, mergePolicy, treePolicy);
+  }
+
+  /** While paused, the planner takes reports but starts and repeats no operation. */
+  public void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
   }
 
   /**
@@ -75,20 +73,24 @@ public final class Planner {
   public void recordReport(
       long nodeId, NodeLoad load, List<ReplicaReport> replicas, boolean isComplete, long nowNanos) {
     model.recordReport(nodeId, load, replicas, isComplete, toModelTime(nowNanos));
+    isRoundUrgent |=
+        replicas.stream().mapToDouble(ReplicaReport::scanCores).sum() > load.capacityCores();
   }
 
-  /** Returns the operations to send now. Call it every 200 ms. */
+  /** Returns the operations to send now. Call it every 100 ms. */
   public List<Decision> plan(ClusterView view, long nowNanos) {
     long modelNanos = toModelTime(nowNanos);
-    if (modelNanos - model.nowNanos < MIN_ROUND_INTERVAL_NANOS_PER_GROUP * model.groups.size()) {
+    long intervalNanos = MIN_ROUND_INTERVAL_NANOS_PER_GROUP * model.groups.size();
+    if (modelNanos - model.nowNanos < (isRoundUrgent ? intervalNanos / 4 : intervalNanos)) {
       return List.of();
     }
+    isRoundUrgent = false;
     model.refresh(view, modelNanos);
     isWarm =
         isWarm
             || model.hasAllReports()
             || modelNanos >= WARM_UP_RETRY_INTERVALS * model.options.retryIntervalNanos();
-    if (isWarm) {
+    if (isWarm && !isPaused) {
       runPolicies(view);
     }
     return tracker.takeDecisions();
@@ -106,7 +108,7 @@ public final class Planner {
   public List<Operation> findUrgentOrders(long nodeId) {
     NodeModel node = model.findNode(nodeId);
     var orders = new ArrayList<Operation>();
-    for (GroupModel group : node == null ? List.<GroupModel>of() : node.votedGroups) {
+    for (GroupModel group : node == null || isPaused ? List.<GroupModel>of() : node.votedGroups) {
       PendingReconfiguration pending = group.reconfiguration;
       if (pending != null
           && group.isAddingReadReplicas()
@@ -131,33 +133,25 @@ public final class Planner {
     return group == null ? GroupLoad.UNKNOWN : group.toGroupLoad();
   }
 
-  /** Runs the policies, the most urgent first: the first one to choose a group locks it. */
+  /**
+   * Runs the policies, in the order of {@link Priority}: the first one to choose a group locks it.
+   */
   private void runPolicies(ClusterView view) {
     tracker.startRound(view.getTree());
     model.removeReleasedCells();
-    if (model.settings.isBalancerEnabled()) {
-      loadModel.update();
-    }
     membershipPolicy.plan();
     if (model.settings.isBalancerEnabled()) {
-      readReplicaPolicy.plan();
+      readReplicaPolicy.planAdditions();
     }
     splitPolicy.plan(view);
     if (model.isMassFailure()) {
       return;
     }
-    readReplicaRetention.plan();
-    movePolicy.planShardMoves();
+    readReplicaPolicy.planRemovals();
     mergePolicy.plan(view.getTree());
-    if (!splitPolicy.isGrowing()
-        && !mergePolicy.isShrinking()
-        && !readReplicaPolicy.isRelievingHotspot()) {
-      movePolicy.planCellMoves();
-    }
-    leaderPolicy.plan();
-    unusedBallPolicy.plan();
-    rebuildPolicy.plan(view.getTree());
-    fanOutPolicy.plan(view.getTree());
+    treePolicy.plan(view.getTree());
+    movePolicy.planMoves();
+    movePolicy.planLeaderTransfers();
     churnPolicy.plan(view);
   }
 

@@ -1,154 +1,90 @@
 package dev.coppice.server.balancer;
 
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * Adds read replicas to the cells of overloaded nodes.
+ * Gives the cells of an overloaded node all the read replicas that their demand needs, in one step,
+ * and drops them a cooldown after that demand has halved.
  *
- * <p>Each replica is first added to the predicted water-filling, and is kept only if it relieves
- * the node there. Each serving replica feeds up to three copies, so a cell's replica count grows
- * fourfold per copy time.
+ * <p>A node is overloaded two load margins above the mean, and replicas are added until the demand
+ * fits within one margin. The difference is the hysteresis.
  */
 final class ReadReplicaPolicy {
-  /** Bounds the replication and lease traffic of one leader. */
-  private static final int MAX_REPLICA_COUNT = 128;
-
-  /**
-   * Bounds the written points per second that one leader sends to all replicas together. Beyond it
-   * they fall behind and lose their leases (journal/scale.md).
-   */
-  private static final double MAX_REPLICATED_WRITE_RATE = 200_000;
-
-  /** The limit that no write rate lowers. */
-  private static final int MIN_REPLICA_COUNT_LIMIT = 40;
-
-  /**
-   * The least load, as a share of the overloaded node, that a replica must be able to take off it.
-   */
-  private static final double MIN_MOVABLE_UTILIZATION = 0.01;
-
-  /** What one write per second costs each replica. A replica must serve more than it repeats. */
-  private static final double CORES_PER_WRITE = 25e-6;
-
-  private static final double MIN_UTILIZATION_GAIN = 0.002;
-
-  /** A cell that needs this many nodes is a hotspot. */
-  private static final double HOTSPOT_DEMAND = 1.5;
-
-  private static final int MAX_CELLS_TRIED_PER_NODE = 3;
-
-  /** Among equally utilized nodes, this weight prefers those whose other load can flow away. */
-  private static final double EVEN_UTILIZATION_WEIGHT = 0.25;
-
-  /** The replicas chosen for one cell in this round, and the node that they first relieved. */
-  private record Expansion(Membership target, NodeModel relievedNode) {}
-
   private final ClusterModel model;
-  private final LoadModel loadModel;
   private final OperationTracker tracker;
   private final CopyBudget budget;
-  private final NodeSelector selector;
-  private final Map<GroupModel, Expansion> expansions = new LinkedHashMap<>();
-  private final OverloadDetector detector;
-  private long lastHotspotCopyNanos = ClusterModel.NEVER;
+  private final Allocator allocator;
 
   ReadReplicaPolicy(
-      ClusterModel model,
-      LoadModel loadModel,
-      OperationTracker tracker,
-      CopyBudget budget,
-      NodeSelector selector) {
+      ClusterModel model, OperationTracker tracker, CopyBudget budget, Allocator allocator) {
     this.model = model;
-    this.loadModel = loadModel;
     this.tracker = tracker;
     this.budget = budget;
-    this.selector = selector;
-    detector = new OverloadDetector(model, loadModel);
+    this.allocator = allocator;
   }
 
-  /** Returns whether a hotspot has just been given replicas. Optional copies should wait then. */
-  boolean isRelievingHotspot() {
-    return model.nowNanos - lastHotspotCopyNanos < model.options.settleTimeNanos() / 4;
-  }
-
-  void plan() {
-    WaterFilling prediction = loadModel.getPrediction();
-    List<NodeModel> overloadedNodes = detector.findOverloadedNodes();
-    for (int step = 2 * selector.getSelectionLimit();
-        step > 0 && !overloadedNodes.isEmpty();
-        step--) {
-      NodeModel node =
-          Collections.max(overloadedNodes, Comparator.comparingDouble(prediction::getUtilization));
-      if (prediction.getUtilization(node) <= loadModel.getThresholds(node).target()
-          || !tryRelieve(node)) {
-        overloadedNodes.remove(node);
+  void planAdditions() {
+    for (NodeModel node : model.nodes) {
+      node.plannedCores = node.offeredCores;
+      node.isOverloadSustained =
+          node.overloadTimer.update(
+              isOverloaded(node), model.nowNanos, 2 * model.options.retryIntervalNanos());
+    }
+    // Copies in flight come first, because they have a claim on their destinations' room.
+    List<GroupModel> candidates =
+        model.cells.stream()
+            .filter(this::isExpandable)
+            .filter(cell -> cell.isAddingReadReplicas() || hasOverloadedNode(cell))
+            .sorted(
+                Comparator.<GroupModel, Boolean>comparing(cell -> !cell.isAddingReadReplicas())
+                    .thenComparingDouble(cell -> -cell.scanCores))
+            .limit(allocator.getSelectionLimit())
+            .toList();
+    Set<GroupModel> examinedCells = new HashSet<>();
+    for (GroupModel cell : candidates) {
+      if (!examinedCells.contains(cell)) {
+        var set =
+            new HotSet(model, cell, other -> isExpandable(other) && !examinedCells.contains(other));
+        if (cell.isAddingReadReplicas() || isDue(set)) {
+          examinedCells.addAll(set.cells);
+          expand(set);
+        }
       }
     }
-    expansions.forEach(this::sendExpansion);
-    expansions.clear();
   }
 
-  private static double getMaxReplicaCount(GroupModel cell) {
-    return Math.clamp(
-        MAX_REPLICATED_WRITE_RATE / Math.max(1, cell.writeRate),
-        MIN_REPLICA_COUNT_LIMIT,
-        MAX_REPLICA_COUNT);
+  void planRemovals() {
+    for (GroupModel cell : model.cells) {
+      if (cell.target.learners().isEmpty()) {
+        cell.provisionedCores = 0;
+        cell.surplusTimer.reset();
+      } else {
+        planRemoval(cell);
+      }
+    }
   }
 
-  /**
-   * Chooses one replica that relieves {@code node}. Returns false if there is none in this round.
-   */
-  private boolean tryRelieve(NodeModel node) {
-    WaterFilling prediction = loadModel.getPrediction();
-    double utilization = prediction.getUtilization(node);
-    List<WaterFilling.Flow> flows =
-        prediction.getFlows(node).stream()
-            .filter(
-                flow ->
-                    prediction.getMovableCores(flow, node)
-                        >= MIN_MOVABLE_UTILIZATION * node.getCapacity())
-            .sorted(Comparator.comparingDouble(flow -> -prediction.getMovableCores(flow, node)))
-            .limit(MAX_CELLS_TRIED_PER_NODE)
-            .toList();
-    for (WaterFilling.Flow flow : flows) {
-      GroupModel cell = flow.cell;
-      Expansion expansion = expansions.getOrDefault(cell, new Expansion(cell.target, node));
-      boolean isDominant = prediction.isDominant(flow, node);
-      if (utilization <= loadModel.getThresholds().target()
-          && !(isDominant && loadModel.isEqualized(cell, expansion.target().getSize()))) {
-        continue;
-      }
-      if (!isExpandable(cell, expansion.target()) || (!isDominant && areMinorCellsDeferred())) {
-        continue;
-      }
-      if (!canCopyNow(cell, expansion.target())) {
-        if (isDominant) {
-          return false; // The node waits for the copies of this cell.
-        }
-        continue;
-      }
-      NodeModel destination = selectDestination(expansion.target());
-      if (destination != null
-          && hasHeadroom(destination, node)
-          && prediction.tryAddReplica(
-              flow, node, destination, utilization - MIN_UTILIZATION_GAIN)) {
-        expansions.put(
-            cell,
-            new Expansion(
-                expansion.target().addLearner(destination.getOrCreateReplica(cell.id)),
-                expansion.relievedNode()));
-        budget.charge(CopyPriority.QUERY_LOAD, cell, destination);
-        if (loadModel.getDemandCores(cell) >= HOTSPOT_DEMAND * node.getCapacity()) {
-          lastHotspotCopyNanos = model.nowNanos;
-        }
+  private boolean isOverloaded(NodeModel node) {
+    return node.plannedCores > model.getLimitUtilization() * node.getCores();
+  }
+
+  private boolean isExpandable(GroupModel cell) {
+    return cell.scanCores >= ClusterModel.MIN_USEFUL_CORES
+        && cell.lastPlacedRound == model.round
+        && cell.members.hasLiveMajority()
+        && cell.reconfigureBackoff.isElapsed(model.nowNanos);
+  }
+
+  private boolean hasOverloadedNode(GroupModel cell) {
+    for (int index = 0; index < cell.members.getSize(); index++) {
+      if (isOverloaded(cell.members.getMember(index).node)) {
         return true;
       }
     }
@@ -156,81 +92,114 @@ final class ReadReplicaPolicy {
   }
 
   /**
-   * The copies for a hotspot, and the queues that it left, raise every node's load for some
-   * seconds. Copies of minor cells would add to that, and cannot help a cluster that is overloaded
-   * as a whole.
+   * An overload that the set dominates, or of twice the limit, is a hotspot. A smaller excess over
+   * many cells can be noise or the cost of a copy, and has to last.
    */
-  private boolean areMinorCellsDeferred() {
-    return isRelievingHotspot() || loadModel.getMeanUtilization() > 1;
+  private boolean isDue(HotSet set) {
+    return set.cells
+        .getFirst()
+        .members
+        .streamMembers()
+        .map(member -> member.node)
+        .anyMatch(
+            node ->
+                isOverloaded(node)
+                    && (node.isOverloadSustained
+                        || 2 * set.getOfferedCores(node) >= node.offeredCores
+                        || node.offeredCores > 2 * model.getLimitUtilization() * node.getCores()));
   }
 
-  private boolean isExpandable(GroupModel cell, Membership target) {
-    return target.getSize() < Math.min(getMaxReplicaCount(cell), model.eligibleNodes.size())
-        && cell.members.hasLiveMajority()
-        && !model.isFarOversized(cell)
-        && loadModel.getDemandCores(cell)
-            >= (target.getSize() + 1) * CORES_PER_WRITE * cell.writeRate
-        && cell.reconfigureBackoff.isElapsed(model.nowNanos);
-  }
-
-  private boolean canCopyNow(GroupModel cell, Membership target) {
-    boolean isUnlocked =
-        cell.isReady()
-            || cell.isAddingReadReplicas()
-            || (cell.isSplitting() && cell.reconfiguration == null);
-    long copyCount =
-        target.streamMembers().filter(member -> member.node.isLive && !member.isServing()).count();
-    return isUnlocked
-        && copyCount < CopyPriority.QUERY_LOAD.maxCopiesPerNode * cell.servingCount
-        && budget.canSend(CopyPriority.QUERY_LOAD, cell);
-  }
-
-  private boolean hasHeadroom(NodeModel destination, NodeModel source) {
-    WaterFilling prediction = loadModel.getPrediction();
-    LoadThresholds thresholds = loadModel.getThresholds(source);
-    double minDifference = thresholds.trigger() - thresholds.release();
-    return prediction.getUtilization(source) - prediction.getUtilization(destination)
-        >= minDifference;
-  }
-
-  private @Nullable NodeModel selectDestination(Membership target) {
-    WaterFilling prediction = loadModel.getPrediction();
-    Predicate<NodeModel> hasBudget = budget.createReceiverFilter(CopyPriority.QUERY_LOAD);
-    NodeModel best = null;
-    double bestCost = Double.POSITIVE_INFINITY;
-    for (NodeModel node : model.eligibleNodes) {
-      double cost =
-          prediction.getUtilization(node)
-              + EVEN_UTILIZATION_WEIGHT * prediction.getEvenUtilization(node)
-              + (model.nowNanos < node.suspectUntilNanos ? 1 : 0);
-      if (cost < bestCost && hasBudget.test(node) && !target.includes(node)) {
-        best = node;
-        bestCost = cost;
+  private void expand(HotSet set) {
+    set.withdrawDemand();
+    double utilization = model.getTargetUtilization();
+    if (!set.fits(model.getLimitUtilization())) {
+      Map<GroupModel, Membership> targets = new LinkedHashMap<>();
+      for (NodeModel node : rankDestinations(set, utilization)) {
+        if (set.fits(utilization)) {
+          break;
+        }
+        for (GroupModel cell : set.addNode(node)) {
+          Membership target = targets.getOrDefault(cell, cell.target);
+          targets.put(cell, target.addLearner(node.getOrCreateReplica(cell.id)));
+        }
       }
+      targets.forEach((cell, target) -> addReplicas(set, cell, target));
     }
-    return best;
+    set.assignDemand(utilization);
   }
 
-  private void sendExpansion(GroupModel cell, Expansion expansion) {
-    double demandCores = loadModel.getDemandCores(cell);
-    cell.readReplicaHistory.recordAddition(demandCores);
+  /** A replica must serve more than it spends on repeating the writes. */
+  private List<NodeModel> rankDestinations(HotSet set, double utilization) {
+    record Destination(NodeModel node, double roomCores) {}
+    double minRoomCores = Math.max(ClusterModel.MIN_USEFUL_CORES, set.getWriteCores() / 2);
+    return model.eligibleNodes.stream()
+        .filter(node -> budget.canReceive(Priority.RELIEF, node) && !set.isHeldBy(node))
+        .map(node -> new Destination(node, set.computeRoomAfterAdding(node, utilization)))
+        .filter(destination -> destination.roomCores() >= minRoomCores)
+        .sorted(
+            Comparator.<Destination, Boolean>comparing(
+                    destination -> model.nowNanos < destination.node().suspectUntilNanos)
+                .thenComparingDouble(destination -> -destination.roomCores()))
+        .map(Destination::node)
+        .toList();
+  }
+
+  private void addReplicas(HotSet set, GroupModel cell, Membership target) {
+    cell.provisionedCores = Math.max(cell.provisionedCores, cell.scanCores);
+    cell.surplusTimer.reset();
     String reason =
         String.format(
             Locale.ROOT,
-            "%s is offered %.0f%% CPU against a mean of %.0f%%. The cell needs %.2f cores and goes"
-                + " from %d to %d replicas.",
-            expansion.relievedNode().address,
-            100 * expansion.relievedNode().utilization,
-            100 * loadModel.getMeanUtilization(),
-            demandCores,
+            "The cell needs %.2f cores, and %.2f with the %d that share its queries, at a mean load"
+                + " of %.0f%%. It goes from %d to %d replicas.",
+            cell.scanCores,
+            set.getDemandCores(),
+            set.cells.size() - 1,
+            100 * model.meanUtilization,
             cell.target.getSize(),
-            expansion.target().getSize());
+            target.getSize());
     tracker.reconfigure(
         cell,
-        expansion.target(),
+        target,
         null,
         EventKind.ADD_READ_REPLICA,
-        CopyPriority.QUERY_LOAD,
+        cell.isRepairing() ? Priority.REPAIR : Priority.RELIEF,
+        reason);
+  }
+
+  private void planRemoval(GroupModel cell) {
+    cell.provisionedCores = Math.max(cell.provisionedCores, cell.steadyCores);
+    int size = cell.members.getSize();
+    boolean isSurplus =
+        cell.hasLostDemand() || cell.scanCores < size * ClusterModel.MIN_USEFUL_CORES / 4;
+    if (!cell.surplusTimer.update(isSurplus, model.nowNanos, model.options.cooldownNanos())
+        || !cell.isReady()) {
+      return;
+    }
+    // The demand that is left gets its part of the replicas, and at least a margin of each.
+    double demandCores = Math.max(cell.scanCores, cell.steadyCores);
+    double coresPerReplica = Math.max(cell.provisionedCores / size, model.loadMargin);
+    int keptCount =
+        Math.clamp(
+            (long) Math.ceil(demandCores / coresPerReplica) - cell.members.voters().size(),
+            0,
+            Math.max(0, cell.members.learners().size() - 1));
+    String reason =
+        String.format(
+            Locale.ROOT,
+            "The cell needs %.2f cores, down from %.2f, and keeps %d of %d read" + " replicas.",
+            demandCores,
+            cell.provisionedCores,
+            keptCount,
+            cell.members.learners().size());
+    cell.provisionedCores = demandCores;
+    cell.surplusTimer.reset();
+    tracker.reconfigure(
+        cell,
+        new Membership(cell.members.voters(), cell.members.learners().subList(0, keptCount)),
+        null,
+        EventKind.DROP_READ_REPLICA,
+        Priority.OPTIONAL,
         reason);
   }
 }

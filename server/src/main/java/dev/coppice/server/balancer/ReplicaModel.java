@@ -9,11 +9,13 @@ final class ReplicaModel {
   @Nullable ReplicaReport report;
   long lastMemberRound = -1;
 
-  /** The last time at which the replica was serving, or had no opportunity to. */
+  /** The last time at which the replica was serving, was receiving data, or could do neither. */
   long lastHealthyNanos;
 
   /** Whether the replica has served since it became a member. */
   boolean hasServed;
+
+  private long lastByteCount;
 
   ReplicaModel(NodeModel node) {
     this.node = node;
@@ -23,8 +25,16 @@ final class ReplicaModel {
     return node.isLive && report != null && report.isServing();
   }
 
-  boolean hasMostScansOfNode() {
-    return report != null && 2 * report.scanCores() > node.scanCores;
+  double getScanCores() {
+    return report != null && isServing() ? report.scanCores() : 0;
+  }
+
+  void recordReport(ReplicaReport newReport, long nowNanos) {
+    report = newReport;
+    if (newReport.byteCount() != lastByteCount) {
+      lastByteCount = newReport.byteCount();
+      lastHealthyNanos = nowNanos;
+    }
   }
 
   /** Notes that a group includes this replica, in its placement or in an operation's target. */

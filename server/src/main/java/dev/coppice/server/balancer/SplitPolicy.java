@@ -7,82 +7,51 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Splits cells that a bulk import planned, that are too large, or that carry too much load. */
+/** Splits cells that a bulk import planned, that are too large, or that take too many writes. */
 final class SplitPolicy {
-  /** The writes per second from which a cell is split, if its leader is short of CPU. */
-  static final double MAX_WRITE_RATE = 10_000;
-
-  private static final double BUSY_LEADER_UTILIZATION = 0.7;
-
-  /** The relative sizes below which load does not split a cell. They end any split loop. */
-  private static final double MIN_WRITE_SPLIT_SIZE = 0.25;
-
-  private static final double MIN_QUERY_SPLIT_SIZE = 0.5;
-
-  /** Planning a split takes a busy leader a second or two, and most are declined. */
-  private static final double MIN_QUERY_SPLIT_NODE_COUNT = 2;
-
-  /** The growth after which a cell that had no predicate is tried again. */
-  private static final double UNSPLITTABLE_GROWTH = 1.25;
-
-  /** A split that moves less than this relative size counts as a failure, and backs off. */
-  private static final double MIN_USEFUL_SPLIT_SIZE = 1.0 / 64;
+  /** The most that writes may cost a leader, whose event loop has one core. */
+  static final double MAX_WRITE_CORES = 0.5;
 
   /** After this many failures in a row, a split no longer counts as pending. */
   private static final int MAX_PENDING_FAILURE_COUNT = 3;
 
   private final ClusterModel model;
-  private final LoadModel loadModel;
   private final OperationTracker tracker;
   private final CopyBudget budget;
-  private final NodeSelector selector;
+  private final Allocator allocator;
   private int remainingSelections;
-  private boolean isGrowing;
+
+  /** The eligible nodes by zone and machine, or empty until this round needs them. */
+  private List<NodeModel> sortedNodes = List.of();
 
   SplitPolicy(
-      ClusterModel model,
-      LoadModel loadModel,
-      OperationTracker tracker,
-      CopyBudget budget,
-      NodeSelector selector) {
+      ClusterModel model, OperationTracker tracker, CopyBudget budget, Allocator allocator) {
     this.model = model;
-    this.loadModel = loadModel;
     this.tracker = tracker;
     this.budget = budget;
-    this.selector = selector;
-  }
-
-  /** Returns whether cells are splitting for size, which fills the emptiest nodes without moves. */
-  boolean isGrowing() {
-    return isGrowing;
+    this.allocator = allocator;
   }
 
   void plan(ClusterView view) {
-    remainingSelections = selector.getSelectionLimit();
-    isGrowing = false;
-    List<GroupModel> dueCells = new ArrayList<>();
-    for (GroupModel cell : model.cells) {
-      if (cell.handoff != null && cell.handoff.priority == CopyPriority.GROWTH) {
-        isGrowing = true;
-      } else if (cell.getPlannedCellCount() > 1 || isOversized(cell)) {
-        dueCells.add(cell);
-      } else if (model.settings.isBalancerEnabled()) {
-        planLoadSplit(cell, view);
-      }
-    }
-    dueCells.sort(
-        Comparator.comparingInt(GroupModel::getPlannedCellCount)
-            .thenComparingLong(cell -> cell.pointCount)
-            .reversed());
+    remainingSelections = allocator.getSelectionLimit();
+    sortedNodes = List.of();
+    List<GroupModel> dueCells =
+        model.cells.stream()
+            .filter(
+                cell -> cell.getPlannedCellCount() > 1 || isOversized(cell) || isWriteBound(cell))
+            .filter(cell -> cell.canStartHandoff() && cell.members.hasLiveMajority())
+            .sorted(
+                Comparator.comparingInt(GroupModel::getPlannedCellCount)
+                    .thenComparingLong(cell -> cell.pointCount)
+                    .reversed())
+            .toList();
     for (GroupModel cell : dueCells) {
-      if (!(cell.isIdle() || isOnlyAddingReadReplicas(cell)) || !cell.members.hasLiveMajority()) {
-        continue;
-      }
-      boolean isStarted = cell.splitBackoff.isElapsed(model.nowNanos) && trySizeSplit(cell, view);
-      isGrowing |= isStarted;
+      boolean isStarted =
+          cell.splitBackoff.isElapsed(model.nowNanos)
+              && trySplit(cell, Priority.SPLIT, view, describeSplit(cell));
       if (!isStarted && cell.splitBackoff.getFailureCount() < MAX_PENDING_FAILURE_COUNT) {
         tracker.addWaitingOperation();
       }
@@ -90,37 +59,37 @@ final class SplitPolicy {
   }
 
   /** Starts a split if the cell, the budget and the labels allow it. Returns whether it did. */
-  boolean trySplit(
-      GroupModel cell,
-      SplitCause cause,
-      CopyPriority priority,
-      ClusterView view,
-      Consumer<GroupModel> onSuccess,
-      Runnable onFailure,
-      String reason) {
-    // The planned splits of a bulk import precede its points, and copy nearly nothing.
-    boolean isBudgeted = cause != SplitCause.PLANNED || model.getRelativeSize(cell) > 1;
+  boolean trySplit(GroupModel cell, Priority priority, ClusterView view, String reason) {
     if (remainingSelections == 0
-        || !(cell.isReady() || (isOnlyAddingReadReplicas(cell) && cell.members.hasLiveMajority()))
-        || !tracker.ensureLeader(cell)
-        || (isBudgeted && !budget.canSend(priority, cell))) {
+        || (cell.isLeaderBusy() && !cell.isAddingReadReplicas())
+        || !tracker.ensureLeader(cell)) {
       return false;
     }
     remainingSelections--;
+    boolean isPlanned = cell.getPlannedCellCount() > 1;
+    if (isPlanned && model.cells.size() == 1) {
+      cell.planPosition = new PlanPosition(0, cell.getPlannedCellCount());
+    }
+    PlanPosition position =
+        isPlanned && cell.planPosition != null
+            ? cell.planPosition.getSecondHalf(cell.getPlannedCellCount())
+            : null;
     double oldWeight = cell.weight;
     double newWeight = model.computeWeight(cell, model.getRelativeSize(cell) / 2);
     cell.setTarget(cell.target, cell.leader, newWeight);
+    // The planned splits of a bulk import precede its points, and copy nearly nothing.
+    boolean isFree = isPlanned && model.getRelativeSize(cell) <= 1;
     List<NodeModel> nodes =
-        selectNodes(cell, isBudgeted ? budget.createReceiverFilter(priority) : _ -> true);
+        selectNodes(cell, position, node -> isFree || budget.canReceive(priority, node));
     long label = nodes.isEmpty() ? 0 : view.allocateLabel();
     if (label == 0) {
       cell.setTarget(cell.target, cell.leader, oldWeight);
       return false;
     }
     GroupModel newCell = model.addGroup(label);
-    newCell.isPlanned = cause == SplitCause.PLANNED;
+    newCell.isPlanned = isPlanned;
+    newCell.planPosition = position;
     List<ReplicaModel> voters = nodes.stream().map(node -> node.getOrCreateReplica(label)).toList();
-
     List<ReplicaModel> learners =
         selectLearners(cell, nodes).stream().map(node -> node.getOrCreateReplica(label)).toList();
     newCell.setTarget(new Membership(voters, learners), nodes.getFirst(), newWeight);
@@ -128,20 +97,14 @@ final class SplitPolicy {
         .target
         .streamMembers()
         .forEach(member -> member.markMember(model.round, model.nowNanos));
-    PendingHandoff.Listener listener =
-        isSuccess -> {
-          if (isSuccess) {
-            cell.lastSplitNanos = model.nowNanos;
-            cell.peakPointCount = cell.pointCount;
-            newCell.readReplicaHistory.inherit(cell.readReplicaHistory);
-            onSuccess.accept(newCell);
-          } else {
-            onFailure.run();
-          }
-        };
-    Split split =
+    var split =
         new Split(
-            cell.id, cause, label, Membership.getNodeIds(voters), Membership.getNodeIds(learners));
+            cell.id,
+            isPlanned ? SplitCause.PLANNED : SplitCause.SIZE,
+            label,
+            Membership.getNodeIds(voters),
+            Membership.getNodeIds(learners));
+    PendingHandoff.Listener listener = isSuccess -> recordOutcome(cell, newCell, isSuccess);
     tracker.handOff(
         new PendingHandoff(cell, split, newCell, priority, listener, model.nowNanos),
         EventKind.SPLIT,
@@ -149,22 +112,67 @@ final class SplitPolicy {
     return true;
   }
 
+  /** A split that moves next to nothing counts as a failure, and backs off. */
+  private void recordOutcome(GroupModel donor, GroupModel newCell, boolean isSuccess) {
+    donor.writeLoadTimer.reset();
+    if (isSuccess) {
+      donor.lastSplitNanos = model.nowNanos;
+      donor.peakPointCount = donor.pointCount;
+      newCell.provisionedCores = donor.provisionedCores / 2;
+    }
+    if (isSuccess
+        && (newCell.isPlanned
+            || model.getRelativeSize(newCell) >= ClusterModel.MIN_CELL_WEIGHT / 4)) {
+      donor.splitBackoff.reset(model.nowNanos);
+    } else {
+      donor.unsplittableTimer.reset();
+      donor.splitBackoff.recordFailure(
+          model.nowNanos, model.options.retryIntervalNanos() / 2, model.options.cooldownNanos());
+    }
+  }
+
   private boolean isOversized(GroupModel cell) {
-    double size = model.getRelativeSize(cell);
-    if (size <= 1) {
+    if (model.getRelativeSize(cell) <= 1) {
       return false;
     }
-    // Overwrites can make a cell splittable without growth, so it is also tried once per cooldown.
+    // A cell that had no predicate is tried again after it has grown by a small cell. Overwrites
+    // can make it splittable without growth, so it is also tried once per cooldown.
+    long failedPointCount =
+        cell.leaderReport == null ? 0 : cell.leaderReport.unsplittablePointCount();
     boolean isUnsplittable =
-        cell.leaderReport != null
-            && cell.pointCount < UNSPLITTABLE_GROWTH * cell.leaderReport.unsplittablePointCount();
+        cell.pointCount < (1 + ClusterModel.SMALL_CELL_SIZE) * failedPointCount;
     return cell.unsplittableTimer.update(
             isUnsplittable, model.nowNanos, model.options.cooldownNanos())
         || !isUnsplittable;
   }
 
-  private static boolean isOnlyAddingReadReplicas(GroupModel cell) {
-    return cell.handoff == null && cell.isAddingReadReplicas();
+  private boolean isWriteBound(GroupModel cell) {
+    return cell.writeLoadTimer.update(
+        model.settings.isBalancerEnabled()
+            && cell.leaderWriteCores >= MAX_WRITE_CORES
+            && model.getRelativeSize(cell) >= ClusterModel.SMALL_CELL_SIZE
+            && !model.isBeingImported(cell),
+        model.nowNanos,
+        model.options.settleTimeNanos());
+  }
+
+  private String describeSplit(GroupModel cell) {
+    if (cell.getPlannedCellCount() > 1) {
+      return "A bulk import or a rebuild planned "
+          + cell.getPlannedCellCount()
+          + " cells for this region.";
+    }
+    return model.getRelativeSize(cell) > 1
+        ? "The cell holds "
+            + cell.pointCount
+            + " points; the limit is "
+            + model.settings.maxCellSize()
+            + "."
+        : String.format(
+            Locale.ROOT,
+            "The cell's %.0f writes/s cost its leader %.2f cores.",
+            cell.writeRate,
+            cell.leaderWriteCores);
   }
 
   /**
@@ -172,125 +180,53 @@ final class SplitPolicy {
    * the donor's nodes: their load stays as it was, and one node can answer a whole query.
    */
   private List<NodeModel> selectLearners(GroupModel donor, List<NodeModel> voterNodes) {
-    boolean isNeeded =
-        !donor.target.learners().isEmpty()
-            && !model.isFarOversized(donor)
-            && (model.options.churnIntervalNanos() > 0 || !canAbsorbHalfOfDemand(donor));
+    if (donor.target.learners().isEmpty() || donor.hasLostDemand()) {
+      return List.of();
+    }
     return donor
         .target
         .streamMembers()
         .map(member -> member.node)
-        .filter(node -> isNeeded && node.isEligible() && !voterNodes.contains(node))
+        .filter(node -> node.isEligible() && !voterNodes.contains(node))
         .toList();
   }
 
-  private boolean trySizeSplit(GroupModel cell, ClusterView view) {
-    boolean isPlanned = cell.getPlannedCellCount() > 1;
-    String reason =
-        isPlanned
-            ? String.format(
-                Locale.ROOT,
-                "A bulk import or a rebuild planned %d cells for this region.",
-                cell.getPlannedCellCount())
-            : String.format(
-                Locale.ROOT,
-                "The cell holds %d points; the limit is %d.",
-                cell.pointCount,
-                model.settings.maxCellSize());
-    Runnable onFailure =
-        () -> {
-          cell.unsplittableTimer.reset();
-          cell.splitBackoff.recordFailure(
-              model.nowNanos,
-              model.options.retryIntervalNanos() / 2,
-              model.options.cooldownNanos());
-        };
-    Consumer<GroupModel> onSuccess =
-        newCell -> {
-          if (isPlanned || model.getRelativeSize(newCell) >= MIN_USEFUL_SPLIT_SIZE) {
-            cell.splitBackoff.reset(model.nowNanos);
-          } else {
-            onFailure.run();
-          }
-        };
-    return trySplit(
-        cell,
-        isPlanned ? SplitCause.PLANNED : SplitCause.SIZE,
-        CopyPriority.GROWTH,
-        view,
-        onSuccess,
-        onFailure,
-        reason);
-  }
-
-  private void planLoadSplit(GroupModel cell, ClusterView view) {
-    long settleNanos = model.options.settleTimeNanos();
-    double size = model.getRelativeSize(cell);
-    boolean hasWriteLoad =
-        cell.writeRate >= MAX_WRITE_RATE
-            && cell.leader != null
-            && cell.leader.getCpuCores() >= BUSY_LEADER_UTILIZATION * cell.leader.getCores();
-    boolean hasQueryLoad =
-        !cell.members.learners().isEmpty()
-            && loadModel.getDemandCores(cell)
-                >= MIN_QUERY_SPLIT_NODE_COUNT * cell.members.voters().getFirst().node.getCapacity()
-            && canAbsorbHalfOfDemand(cell);
-    boolean isWriteSplitDue =
-        cell.writeLoadTimer.update(hasWriteLoad, model.nowNanos, settleNanos / 2)
-            && size >= MIN_WRITE_SPLIT_SIZE;
-    boolean isQuerySplitDue =
-        cell.queryLoadTimer.update(hasQueryLoad, model.nowNanos, settleNanos)
-            && size >= MIN_QUERY_SPLIT_SIZE;
-    if (!(isWriteSplitDue || isQuerySplitDue)
-        || !cell.loadSplitBackoff.isElapsed(model.nowNanos)
-        || !cell.isReadyAndHealthy()) {
-      return;
-    }
-    String reason =
-        isWriteSplitDue
-            ? String.format(
-                Locale.ROOT, "The cell takes %.0f writes/s and its leader is busy.", cell.writeRate)
-            : String.format(
-                Locale.ROOT,
-                "The cell's queries need %.2f cores on %d replicas.",
-                loadModel.getDemandCores(cell),
-                cell.members.getSize());
-    long cooldownNanos = model.options.cooldownNanos();
-    trySplit(
-        cell,
-        isWriteSplitDue ? SplitCause.SIZE : SplitCause.QUERY_LOAD,
-        CopyPriority.BACKGROUND,
-        view,
-        _ -> cell.loadSplitBackoff.reset(model.nowNanos + settleNanos),
-        () ->
-            cell.loadSplitBackoff.recordFailure(
-                model.nowNanos, 2 * cooldownNanos, 16 * cooldownNanos),
-        reason);
-  }
-
-  /** Returns whether average nodes, as the voters of a new cell, would stay below the trigger. */
-  private boolean canAbsorbHalfOfDemand(GroupModel cell) {
-    double spareUtilization = loadModel.getThresholds().trigger() - loadModel.getMeanUtilization();
-
-    return loadModel.getDemandCores(cell) / 2
-        <= Math.max(spareUtilization, 0.1) * cell.members.sumVoterCapacities();
-  }
-
   /** Returns the new cell's nodes, its leader first, or an empty list if some are out of budget. */
-  private List<NodeModel> selectNodes(GroupModel donor, Predicate<NodeModel> hasBudget) {
+  private List<NodeModel> selectNodes(
+      GroupModel donor, @Nullable PlanPosition position, Predicate<NodeModel> hasBudget) {
+    allocator.prepareAffinities(donor, 1);
     List<ReplicaModel> voters = new ArrayList<>();
     // A node that is down counts: a cell founded on two voters would not survive one lost disk.
     int nodeCount = model.eligibleNodes.size() + model.downNodeCount;
     while (voters.size() < Math.min(donor.getDesiredVoterCount(), nodeCount)) {
-      NodeModel node = selector.selectVoter(donor, voters, _ -> true, hasBudget);
+      NodeModel node = allocator.selectVoter(donor, voters, _ -> true, hasBudget);
       if (node == null) {
         return List.of();
       }
-      voters.add(new ReplicaModel(node));
+      NodeModel planned =
+          position == null ? node : position.findNode(getSortedNodes(), voters.size());
+      boolean isUsable =
+          !Membership.includesNode(voters, planned)
+              && model.nowNanos >= planned.suspectUntilNanos
+              && Allocator.countConflicts(voters, planned)
+                  <= Allocator.countConflicts(voters, node);
+      voters.add(new ReplicaModel(isUsable ? planned : node));
     }
     return voters.stream()
         .map(voter -> voter.node)
         .sorted(Comparator.comparingInt(node -> node.cellLeaderCount))
         .toList();
+  }
+
+  private List<NodeModel> getSortedNodes() {
+    if (sortedNodes.isEmpty()) {
+      sortedNodes =
+          model.eligibleNodes.stream()
+              .sorted(
+                  Comparator.<NodeModel>comparingInt(node -> node.zoneIndex)
+                      .thenComparingInt(node -> node.machineIndex))
+              .toList();
+    }
+    return sortedNodes;
   }
 }

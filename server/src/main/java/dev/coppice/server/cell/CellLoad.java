@@ -10,7 +10,7 @@ import java.util.List;
 public final class CellLoad {
   private static final int SAMPLE_CAPACITY = CellSample.MAX_QUERY_COUNT;
   private static final int SAMPLE_INTERVAL = 4;
-  private static final double MIN_REPORTED_VAIN_SHARE = 0.3;
+  private static final double MIN_REPORTED_EMPTY_SCAN_RATIO = 0.3;
   private static final double COST_SMOOTHING = 0.05;
   private static final double INITIAL_SCAN_NANOS = 100_000;
 
@@ -23,6 +23,9 @@ public final class CellLoad {
   private final Deque<QueryBall> querySample = new ArrayDeque<>();
   private double meanScanNanos = INITIAL_SCAN_NANOS;
   private long completedScanCount;
+  private double intervalScanNanos;
+  private int intervalScanCount;
+  private int unexaminedQueryCount;
   private long offeredScanCount;
   private long writeCount;
   private long reportedTerm;
@@ -36,12 +39,15 @@ public final class CellLoad {
       double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
     meanScanNanos +=
         COST_SMOOTHING * (Math.min(scanNanos, MAX_COST_RATIO * meanScanNanos) - meanScanNanos);
+    intervalScanNanos += scanNanos;
+    intervalScanCount++;
     if ((querySample.size() < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
         && Double.isFinite(squaredRadius)) {
       if (querySample.size() == SAMPLE_CAPACITY) {
         querySample.remove();
       }
       querySample.add(new QueryBall(query, Math.sqrt(squaredRadius), isUseful));
+      unexaminedQueryCount++;
     }
   }
 
@@ -52,6 +58,7 @@ public final class CellLoad {
   /** Forgets the sampled queries, which say nothing about a cell whose leaves have changed. */
   void clearSample() {
     querySample.clear();
+    unexaminedQueryCount = 0;
     reportedTerm = 0;
   }
 
@@ -61,7 +68,7 @@ public final class CellLoad {
    * fan-out repairs, may see no query itself.
    */
   public boolean tryReportSample(long term) {
-    if (term == reportedTerm || getVainScanShare() < MIN_REPORTED_VAIN_SHARE) {
+    if (term == reportedTerm || getEmptyScanRatio() < MIN_REPORTED_EMPTY_SCAN_RATIO) {
       return false;
     }
     reportedTerm = term;
@@ -77,6 +84,26 @@ public final class CellLoad {
     return meanScanNanos;
   }
 
+  /** Returns the mean time of the scans since the previous call, or of earlier ones if none ran. */
+  public double takeIntervalMeanScanNanos() {
+    double nanos = intervalScanCount == 0 ? meanScanNanos : intervalScanNanos / intervalScanCount;
+    intervalScanNanos = 0;
+    intervalScanCount = 0;
+    return nanos;
+  }
+
+  /** Returns the number of queries that were sampled since {@link #takeUnexaminedQueries}. */
+  public int getUnexaminedQueryCount() {
+    return unexaminedQueryCount;
+  }
+
+  /** Returns the newest of those queries. */
+  public List<QueryBall> takeUnexaminedQueries(int maxCount) {
+    int count = Math.min(unexaminedQueryCount, maxCount);
+    unexaminedQueryCount = 0;
+    return querySample.reversed().stream().limit(count).toList();
+  }
+
   public long getOfferedScanCount() {
     return offeredScanCount;
   }
@@ -90,7 +117,7 @@ public final class CellLoad {
   }
 
   /** Returns the share of the sampled scans that found no neighbor; 0 until the sample is full. */
-  public double getVainScanShare() {
+  public double getEmptyScanRatio() {
     return querySample.size() < SAMPLE_CAPACITY
         ? 0
         : querySample.stream().filter(ball -> !ball.isUseful()).count() / (double) SAMPLE_CAPACITY;

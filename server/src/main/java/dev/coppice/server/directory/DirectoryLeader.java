@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DirectoryLeader implements LeaderRole {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryLeader.class);
-  private static final long PLAN_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long PLAN_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final int LABEL_BLOCK_SIZE = 1024;
 
   private final NodeContext context;

@@ -20,9 +20,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** Reports the node's load to the directory, and merges the map delta in the reply. */
+/**
+ * Reports the node's load to the directory, and merges the map delta in the reply. A surge of scans
+ * is measured and reported within two checks, without waiting for the node's tick.
+ */
 public final class LoadReporter {
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Ordinary rates over a shorter interval are too noisy for the planner. */
+  private static final long MIN_SAMPLE_NANOS = MILLISECONDS.toNanos(400);
+
+  private static final long SURGE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final NodeContext context;
   private final NodeRecord self;
@@ -31,6 +39,8 @@ public final class LoadReporter {
   private boolean isScheduled;
   private boolean isInFlight;
   private boolean hasReported;
+  private boolean isReportWaiting;
+  private boolean isCheckingSurges;
 
   public LoadReporter(
       NodeContext context,
@@ -75,9 +85,42 @@ public final class LoadReporter {
     }
   }
 
+  /** A surge starts within an interval, so only the next one measures its full rate. */
+  private void scheduleSurgeCheck(boolean wasSurge) {
+    isCheckingSurges = sampler.hasScans();
+    if (!isCheckingSurges) {
+      return;
+    }
+    context
+        .scheduler()
+        .schedule(
+            SURGE_CHECK_INTERVAL_NANOS,
+            () -> {
+              boolean isSurge = sampler.checkSurge();
+              if (isSurge || wasSurge) {
+                sampler.takeSample(wasSurge);
+              }
+              if (wasSurge) {
+                sendReport();
+              }
+              scheduleSurgeCheck(isSurge);
+            });
+  }
+
   private void report() {
     isScheduled = false;
-    sampler.takeSample();
+    if (sampler.getIntervalNanos() >= MIN_SAMPLE_NANOS) {
+      sampler.takeSample(false);
+    }
+    if (!isCheckingSurges) {
+      sampler.checkSurge();
+      scheduleSurgeCheck(false);
+    }
+    sendReport();
+  }
+
+  private void sendReport() {
+    isReportWaiting = isInFlight;
     if (isInFlight) {
       return;
     }
@@ -98,6 +141,7 @@ public final class LoadReporter {
             map.getVersion(),
             facts);
     isInFlight = true;
+    sampler.onReportSent();
     context
         .caller()
         .callLeader(
@@ -116,6 +160,9 @@ public final class LoadReporter {
               }
               if (!(outcome.reply() instanceof ReportReply reply) || reply.needsCompleteReport()) {
                 filter.requireCompleteReport();
+              }
+              if (isReportWaiting) {
+                scheduleReport();
               }
             });
   }

@@ -1,39 +1,74 @@
 package dev.coppice.server.membership;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.handoff.CellLeader;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.message.NodeMessage.QuerySampleUpdate;
 import dev.coppice.server.message.ReplicaReport;
+import dev.coppice.server.message.ReplicaReport.LeaderReport;
 import dev.coppice.server.persistence.NodeStore;
-import dev.coppice.server.query.LoadMeter;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
-import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Measures the load of a node and of its replicas, over the interval between two samples. */
+/**
+ * Measures the load of a node and of its replicas, over the interval between two samples.
+ *
+ * <p>A scan costs its measured time plus an equal part of the event loop's other CPU time, which is
+ * mostly spent on its messages. That part differs tenfold between networks, so it is measured too.
+ */
 final class LoadSampler {
-  /** Rates over a shorter interval are too noisy for the planner. */
-  private static final long MIN_MEASUREMENT_NANOS = MILLISECONDS.toNanos(400);
+  /** What one written point costs a replica, its segment builds included. */
+  private static final double WRITE_NANOS = 25_000;
+
+  /** What sending it to one more member costs the leader. */
+  private static final double REPLICATION_NANOS = 2_000;
+
+  /** Bounds the work that is attributed to the few scans of a node that does something else. */
+  private static final double MAX_MESSAGE_NANOS = 1_000_000;
+
+  /** A scan rate of this many times the last sample's is a surge. */
+  private static final double SURGE_RATIO = 1.5;
+
+  /** Fewer scans than this above that rate are noise. */
+  private static final int MIN_SURGE_SCAN_COUNT = 16;
+
+  /** The busiest cells whose queries are examined during a surge. */
+  private static final int SURGE_CELL_COUNT = 4;
+
+  /** The rates of one replica in the last interval. */
+  private record Rates(double scanRate, double meanScanNanos, double writeRate, double writeCores) {
+    static final Rates ZERO = new Rates(0, 0, 0, 0);
+  }
 
   private final NodeContext context;
   private final NodeStore store;
   private final ReplicaSet replicas;
   private final QueryCoordinator coordinator;
   private final double capacityCores;
+  private final CoVisitSampler coVisitSampler;
   private final RateTable rates = new RateTable();
+  private final Long2ObjectMap<Rates> ratesByGroupId = new Long2ObjectOpenHashMap<>();
   private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1);
-  private long lastMeasurementNanos;
+  private double scanRate;
+  private double messageNanos;
+  private long lastSampleNanos;
+  private long lastCheckNanos;
+  private long scanCountAtCheck;
 
   LoadSampler(
       NodeContext context,
@@ -46,11 +81,20 @@ final class LoadSampler {
     this.replicas = replicas;
     this.coordinator = coordinator;
     capacityCores = Math.min(cpuCapacity, context.workers().getCoreCount());
-    lastMeasurementNanos = context.nanoTime();
+    coVisitSampler = new CoVisitSampler(context.map());
+    lastSampleNanos = context.nanoTime();
   }
 
   NodeLoad getLoad() {
     return load;
+  }
+
+  long getIntervalNanos() {
+    return context.nanoTime() - lastSampleNanos;
+  }
+
+  boolean hasScans() {
+    return scanRate > 0;
   }
 
   /** Returns the current state of each replica, with the rates of the last interval. */
@@ -58,26 +102,38 @@ final class LoadSampler {
     return replicas.getAll().stream().map(this::describeReplica).toList();
   }
 
-  /** Ends the interval, unless it is too short. */
-  void takeSample() {
-    if (context.nanoTime() - lastMeasurementNanos < MIN_MEASUREMENT_NANOS) {
-      return;
-    }
-    double seconds = (context.nanoTime() - lastMeasurementNanos) / 1e9;
-    lastMeasurementNanos = context.nanoTime();
-    rates.startInterval(seconds);
-    long pointCount = 0;
-    for (Replica replica : replicas.getAll()) {
-      if (replica.getMachine() instanceof Cell cell) {
-        pointCount += cell.getPoints().getRowCount();
-        rates.update(cell.getLoad(), cell.getLoad().getOfferedScanCount());
-        rates.update(cell, cell.getLoad().getWriteCount());
-        if (replica.getLeaderRole() == null && cell.getLoad().tryReportSample(replica.getTerm())) {
-          sendQuerySample(cell);
-        }
-      } else if (replica.getMachine() instanceof IdShard shard) {
-        rates.update(shard, shard.getLastVersion());
-      }
+  void onReportSent() {
+    coVisitSampler.clearUnreported();
+  }
+
+  /** Returns whether the scans since the previous call far exceed the rate of the last sample. */
+  boolean checkSurge() {
+    long scanCount = streamCells().mapToLong(cell -> cell.getLoad().getOfferedScanCount()).sum();
+    double expectedCount = scanRate * (context.nanoTime() - lastCheckNanos) / 1e9;
+    boolean isSurge =
+        scanCount - scanCountAtCheck > SURGE_RATIO * expectedCount + MIN_SURGE_SCAN_COUNT;
+    scanCountAtCheck = scanCount;
+    lastCheckNanos = context.nanoTime();
+    return isSurge;
+  }
+
+  /** Ends the interval. The planner needs the co-visits of a surge with its first report. */
+  void takeSample(boolean isSurge) {
+    rates.startInterval(Math.max(1, getIntervalNanos()) / 1e9);
+    lastSampleNanos = context.nanoTime();
+    ratesByGroupId.clear();
+    replicas
+        .getAll()
+        .forEach(replica -> ratesByGroupId.put(replica.getGroupId(), measure(replica)));
+    scanRate = ratesByGroupId.values().stream().mapToDouble(Rates::scanRate).sum();
+    measureMessageCost();
+    if (isSurge) {
+      streamCells()
+          .sorted(Comparator.comparingDouble(cell -> -getRates(cell.getLabel()).scanRate()))
+          .limit(SURGE_CELL_COUNT)
+          .forEach(coVisitSampler::examine);
+    } else {
+      coVisitSampler.examineNext(streamCells().toList());
     }
     Counters counters = context.counters();
     int coreCount = context.workers().getCoreCount();
@@ -88,16 +144,71 @@ final class LoadSampler {
             rates.update(context.workers(), context.workers().getProcessCpuNanos())
                 / 1e9
                 / coreCount,
-            rates.update(Counter.QUERIES, counters.get(Counter.QUERIES)),
+            measureRate(Counter.QUERIES),
             rates.update(
                 Counter.QUERIES_SHED,
                 counters.get(Counter.QUERIES_SHED) + counters.get(Counter.SCANS_SHED)),
-            rates.update(Counter.POINTS_WRITTEN, counters.get(Counter.POINTS_WRITTEN)),
+            measureRate(Counter.POINTS_WRITTEN),
             latencies[0],
             latencies[1],
-            pointCount,
+            streamCells().mapToLong(cell -> cell.getPoints().getRowCount()).sum(),
             store.getSegments().getTotalBytes(),
             capacityCores);
+  }
+
+  private Stream<Cell> streamCells() {
+    return replicas.getAll().stream()
+        .map(Replica::getMachine)
+        .filter(Cell.class::isInstance)
+        .map(Cell.class::cast);
+  }
+
+  private Rates getRates(long groupId) {
+    return ratesByGroupId.getOrDefault(groupId, Rates.ZERO);
+  }
+
+  private double measureRate(Counter counter) {
+    return rates.update(counter, context.counters().get(counter));
+  }
+
+  private Rates measure(Replica replica) {
+    double offeredRate = 0;
+    double meanScanNanos = 0;
+    double writeRate = 0;
+    if (replica.getMachine() instanceof Cell cell) {
+      offeredRate = rates.update(cell.getLoad(), cell.getLoad().getOfferedScanCount());
+      meanScanNanos = cell.getLoad().takeIntervalMeanScanNanos();
+      writeRate = rates.update(cell, cell.getLoad().getWriteCount());
+      if (replica.getLeaderRole() == null && cell.getLoad().tryReportSample(replica.getTerm())) {
+        sendQuerySample(cell);
+      }
+    } else if (replica.getMachine() instanceof IdShard shard) {
+      writeRate = rates.update(shard, shard.getLastVersion());
+    }
+    Placement placement = context.map().getPlacement(replica.getGroupId());
+    int recipientCount =
+        placement == null || replica.getLeaderRole() == null
+            ? 0
+            : placement.voterNodeIds().length + placement.learnerNodeIds().length - 1;
+    // Large batches are cheaper per point, so the estimate can exceed what the node has.
+    double writeCores =
+        Math.min(1, writeRate * (WRITE_NANOS + recipientCount * REPLICATION_NANOS) / 1e9);
+    return new Rates(offeredRate, meanScanNanos, writeRate, writeCores);
+  }
+
+  private void measureMessageCost() {
+    double loopNanos = rates.update(context.scheduler(), context.workers().getLoopCpuNanos());
+    double scanNanos = measureRate(Counter.SCAN_NANOS);
+    double writeNanos = 1e9 * ratesByGroupId.values().stream().mapToDouble(Rates::writeCores).sum();
+    double otherNanos =
+        loopNanos - writeNanos - (context.workers().getCoreCount() == 1 ? scanNanos : 0);
+    double measuredNanos =
+        Math.clamp(otherNanos / Math.max(1, measureRate(Counter.SCANS)), 0, MAX_MESSAGE_NANOS);
+    // The cost of a copy must not count as demand, which would cause more copies.
+    boolean isCopying =
+        measureRate(Counter.COPIED_BYTES) + measureRate(Counter.SNAPSHOTS_INSTALLED) > 0
+            || !replicas.getAll().stream().allMatch(Replica::isServing);
+    messageNanos = isCopying ? Math.min(messageNanos, measuredNanos) : measuredNanos;
   }
 
   private void sendQuerySample(Cell cell) {
@@ -109,37 +220,37 @@ final class LoadSampler {
   }
 
   private ReplicaReport describeReplica(Replica replica) {
-    StateMachine machine = replica.getMachine();
-    List<PointStore> stores = machine.getStores();
-    double scanRate = 0;
-    double scanCores = 0;
-    ReplicaReport.LeaderReport leader =
-        replica.getLeaderRole() == null
-            ? null
-            : new ReplicaReport.LeaderReport(
-                replica.getTerm(), replica.isReconfiguring(), 0, 1, 0, 0);
-    if (machine instanceof Cell cell) {
-      scanRate = rates.getRate(cell.getLoad());
-      scanCores = scanRate * (cell.getLoad().getMeanScanNanos() + LoadMeter.OVERHEAD_NANOS) / 1e9;
-      if (replica.getLeaderRole() instanceof CellLeader role) {
-        leader =
-            new ReplicaReport.LeaderReport(
-                replica.getTerm(),
-                role.isBusy() || replica.isReconfiguring(),
-                cell.getRegions().leafIds().length,
-                Math.max(1, cell.getRegions().plannedGroups().size()),
-                cell.getLoad().getVainScanShare(),
-                role.getUnsplittablePointCount());
-      }
-    }
+    List<PointStore> stores = replica.getMachine().getStores();
+    Rates measured = getRates(replica.getGroupId());
+    // A node is full when its one event loop is, however many cores it has.
+    double nanosPerScan =
+        Math.max(measured.meanScanNanos() + messageNanos, capacityCores * messageNanos);
     return new ReplicaReport(
         replica.getGroupId(),
         stores.isEmpty() ? 0 : stores.getFirst().getRowCount(),
         stores.stream().mapToLong(PointStore::getByteCount).sum(),
-        scanRate,
-        scanCores,
-        rates.getRate(machine),
+        measured.scanRate(),
+        measured.scanRate() * nanosPerScan / 1e9,
+        measured.writeRate(),
+        measured.writeCores(),
         replica.isServing(),
-        leader);
+        describeLeader(replica),
+        coVisitSampler.getUnreported(replica.getGroupId()));
+  }
+
+  private static @Nullable LeaderReport describeLeader(Replica replica) {
+    if (replica.getLeaderRole() instanceof CellLeader role
+        && replica.getMachine() instanceof Cell cell) {
+      return new LeaderReport(
+          replica.getTerm(),
+          role.isBusy() || replica.isReconfiguring(),
+          cell.getRegions().leafIds().length,
+          Math.max(1, cell.getRegions().plannedGroups().size()),
+          cell.getLoad().getEmptyScanRatio(),
+          role.getUnsplittablePointCount());
+    }
+    return replica.getLeaderRole() == null
+        ? null
+        : new LeaderReport(replica.getTerm(), replica.isReconfiguring(), 0, 1, 0, 0);
   }
 }

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.message.ReplicaReport;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +18,19 @@ final class ReportFilter {
   private static final long COMPLETE_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   /** A steady node reports on every second tick. */
-  private static final long MAX_SILENCE_NANOS = MILLISECONDS.toNanos(800);
+  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(800);
 
   /** A change of the utilization by more than this is reported on the next tick. */
   private static final double UTILIZATION_MARGIN = 0.15;
+
+  /** A smaller change of a replica's demand waits for the next complete report. */
+  private static final double MIN_REPORTED_CHANGE_CORES = 0.005;
 
   /** The replicas to report: all of them if {@code isComplete}, and otherwise the changed ones. */
   record Selection(List<ReplicaReport> replicas, boolean isComplete) {}
 
   private final int maxCellSize;
-  private Map<Long, ReplicaReport> lastReports = Map.of();
+  private final Map<Long, ReplicaReport> lastReports = new HashMap<>();
   private double lastCpuUtilization;
   private long lastSendNanos;
   private long nextCompleteNanos = Long.MIN_VALUE;
@@ -42,22 +47,22 @@ final class ReportFilter {
   /** Returns what to send now, and records it as sent; or null if the planner needs no report. */
   @Nullable Selection selectReport(
       NodeLoad load, List<ReplicaReport> replicas, boolean hasUnpublishedFacts, long nowNanos) {
-    Map<Long, ReplicaReport> reports =
-        replicas.stream().collect(Collectors.toMap(ReplicaReport::groupId, report -> report));
+    Set<Long> groupIds = replicas.stream().map(ReplicaReport::groupId).collect(Collectors.toSet());
     // Only a complete report shows that a replica has gone.
     boolean isComplete =
-        nowNanos >= nextCompleteNanos || !reports.keySet().containsAll(lastReports.keySet());
+        nowNanos >= nextCompleteNanos || !groupIds.containsAll(lastReports.keySet());
     if (!isComplete
         && !hasUnpublishedFacts
-        && nowNanos - lastSendNanos < MAX_SILENCE_NANOS
+        && nowNanos - lastSendNanos < MAX_INTERVAL_NANOS
         && !hasMaterialChange(load, replicas)) {
       return null;
     }
     List<ReplicaReport> selected =
         replicas.stream()
-            .filter(report -> isComplete || !report.equals(lastReports.get(report.groupId())))
+            .filter(report -> isComplete || hasChanged(lastReports.get(report.groupId()), report))
             .toList();
-    lastReports = reports;
+    lastReports.keySet().retainAll(groupIds);
+    selected.forEach(report -> lastReports.put(report.groupId(), report));
     lastCpuUtilization = load.cpuUtilization();
     lastSendNanos = nowNanos;
     if (isComplete) {
@@ -73,6 +78,15 @@ final class ReportFilter {
         || replicas.stream()
             .anyMatch(
                 report -> isMaterialChange(lastReports.get(report.groupId()), report, marginCores));
+  }
+
+  private boolean hasChanged(@Nullable ReplicaReport previous, ReplicaReport current) {
+    return previous == null
+        || isMaterialChange(previous, current, MIN_REPORTED_CHANGE_CORES)
+        || previous.pointCount() != current.pointCount()
+        || previous.byteCount() != current.byteCount()
+        || previous.writeRate() != current.writeRate()
+        || current.coVisits() != null;
   }
 
   private boolean isMaterialChange(

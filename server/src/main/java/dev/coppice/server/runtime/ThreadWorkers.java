@@ -2,6 +2,7 @@ package dev.coppice.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.coppice.protocol.net.EventLoop;
+import dev.coppice.server.runtime.Workers.Lane;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -121,6 +122,11 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public long getProcessCpuNanos() {
     return operatingSystem.getProcessCpuTime();
+  }
+
+  @Override
+  public long getLoopCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   @Override

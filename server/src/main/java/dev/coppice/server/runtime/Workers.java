@@ -28,6 +28,11 @@ public interface Workers {
   /** Returns the CPU time that the process has used. */
   long getProcessCpuNanos();
 
+  /** Returns the CPU time of the owner thread, which must be the caller. */
+  default long getLoopCpuNanos() {
+    return getProcessCpuNanos();
+  }
+
   /**
    * Returns a clock for measuring work from within a task. The simulator charges {@code
    * vectorCount} scanned vectors to it; a real node ignores the argument.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.server.message.Operation;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,13 +168,76 @@ final class MembershipTest {
                     == 3);
   }
 
+  @Test
+  void spreadsVotersOverMachines() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(9, 12, 30);
+    cluster.nodes.values().forEach(node -> node.setMachineId("machine" + (node.id - 1) / 4));
+    cluster.getCells().getFirst().pointCount *= 8;
+    cluster.runUntilIdle(90);
+    for (SimulatedGroup group : cluster.groups.values()) {
+      assertThat(group.getNodes(true).stream().map(node -> node.record.machineId()).distinct())
+          .hasSize(3);
+    }
+  }
+
+  @Test
+  void repairsCellInTheMiddleOfItsSplit() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, 8, 6);
+    SimulatedGroup cell = cluster.getCells().get(2);
+    cell.pointCount = 30 * SimulatedCluster.MAX_CELL_SIZE;
+    while (cell.handoff == null) {
+      cluster.runFor(0.1);
+    }
+    Operation split = cell.handoff;
+    destroyFollower(cell);
+    cluster.runFor(4);
+    assertThat(cell.handoff).isSameAs(split);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isOne();
+  }
+
+  @Test
+  void replacesStalledMoveByRepair() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(6, 8, 24);
+    cluster.addNodes(1, "");
+    SimulatedNode stalledNode = cluster.nodes.get(9L);
+    stalledNode.isStalled = true;
+    cluster.runFor(5);
+    SimulatedGroup group = stalledNode.groups.iterator().next();
+    destroyFollower(group);
+    cluster.runFor(4);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isOne();
+  }
+
+  @Test
+  void keepsVoterThatCannotCatchUpWhileNoNodeCanReplaceIt() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, 3, 6);
+    SimulatedGroup cell = cluster.getCells().get(2);
+    findFollower(cell).copyEndNanos = Long.MAX_VALUE;
+    cluster.runFor(200);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isZero();
+  }
+
+  @Test
+  void sendsNothingWhilePaused() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, 8, 6);
+    cluster.planner.setPaused(true);
+    destroyFollower(cluster.getCells().get(2));
+    cluster.runFor(30);
+    assertThat(cluster.events).isEmpty();
+    cluster.planner.setPaused(false);
+    cluster.runFor(1);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isOne();
+  }
+
   private static void destroyFollower(SimulatedGroup group) {
-    SimulatedGroup.Replica follower =
-        group.replicas.stream()
-            .filter(replica -> replica.node != group.leader)
-            .findFirst()
-            .orElseThrow();
-    follower.isDestroyed = true;
+    findFollower(group).isDestroyed = true;
+  }
+
+  private static SimulatedGroup.Replica findFollower(SimulatedGroup group) {
+    return group.replicas.stream()
+        .filter(replica -> replica.node != group.leader)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void assertFullyReplicated(SimulatedCluster cluster) {

@@ -58,7 +58,16 @@ final class PlannerRunnerTest {
             new Region(TreeNode.createLeaf(TreeNode.ROOT_ID, Ids.FIRST_LABEL))));
     var oversized =
         new ReplicaReport(
-            Ids.FIRST_LABEL, 2000, 0, 0, 0, 0, true, new LeaderReport(1, false, 1, 1, 0, 0));
+            Ids.FIRST_LABEL,
+            2000,
+            0,
+            0,
+            0,
+            0,
+            0,
+            true,
+            new LeaderReport(1, false, 1, 1, 0, 0),
+            null);
     var load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1);
     runner.runBetweenRounds(planner -> planner.recordReport(1, load, List.of(oversized), true, 0));
 

@@ -13,7 +13,10 @@ import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.balancer.SimulatedGroup.Replica;
 import dev.coppice.server.message.ReplicaReport;
+import dev.coppice.server.message.ReplicaReport.CoVisit;
 import dev.coppice.server.message.ReplicaReport.LeaderReport;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -33,7 +36,7 @@ final class SimulatedCluster implements ClusterView {
 
   private static final long STEP_NANOS = SECOND / 10;
   private static final double SCANS_PER_CORE = 2000;
-  private static final double LOST_OPERATION_SHARE = 0.05;
+  static final double WRITES_PER_CORE = 20_000;
 
   /** A decision that is not a repeat. */
   record Event(long timeNanos, Decision decision) {}
@@ -47,6 +50,7 @@ final class SimulatedCluster implements ClusterView {
   final RoutingTree tree = new RoutingTree(1);
   final SimulatedLeaders leaders = new SimulatedLeaders(this);
   final List<Event> events = new ArrayList<>();
+  final LongList roundNanos = new LongArrayList();
   Planner planner;
   long nowNanos;
 
@@ -58,8 +62,7 @@ final class SimulatedCluster implements ClusterView {
   /** The difference in utilization that routers can barely detect. */
   double routerResolution = 0.03;
 
-  /** The share of a scan's CPU time that nodes attribute to it in their reports. */
-  double reportedCostShare = 0.85;
+  double lostOperationShare = 0.05;
 
   /** Runs before every step. */
   Runnable stepListener = () -> {};
@@ -100,6 +103,17 @@ final class SimulatedCluster implements ClusterView {
     cluster.runUntilIdle(60);
     cluster.clearHistory();
     return cluster;
+  }
+
+  /** Makes {@code share} of the queries of each cell need each other cell. */
+  static void shareQueries(List<SimulatedGroup> cells, float share) {
+    for (SimulatedGroup cell : cells) {
+      cell.coVisits =
+          cells.stream()
+              .filter(other -> other != cell)
+              .map(other -> new CoVisit(other.id, share))
+              .toList();
+    }
   }
 
   void clearHistory() {
@@ -228,11 +242,14 @@ final class SimulatedCluster implements ClusterView {
     }
     reportsInTransit.removeIf(report -> report.arrivalNanos() <= nowNanos);
     if (nowNanos % (2 * STEP_NANOS) == 0) {
-      for (Decision decision : planner.plan(this, nowNanos)) {
+      long startNanos = System.nanoTime();
+      List<Decision> decisions = planner.plan(this, nowNanos);
+      roundNanos.add(System.nanoTime() - startNanos);
+      for (Decision decision : decisions) {
         if (decision.kind() != null) {
           events.add(new Event(nowNanos, decision));
         }
-        if (random.nextDouble() >= LOST_OPERATION_SHARE) {
+        if (random.nextDouble() >= lostOperationShare) {
           leaders.deliver(decision);
         }
       }
@@ -327,7 +344,7 @@ final class SimulatedCluster implements ClusterView {
                   group.handoff != null || group.reconfiguration != null,
                   group.leafIds.size(),
                   group.plannedCellCount,
-                  group.vainScanShare,
+                  group.emptyScanRatio,
                   group.unsplittablePointCount)
               : null;
       long pointCount = (long) group.pointCount;
@@ -337,12 +354,15 @@ final class SimulatedCluster implements ClusterView {
               pointCount,
               264 * pointCount,
               scanRate,
-              reportedCostShare * scanRate / SCANS_PER_CORE / node.speed,
+              scanRate / SCANS_PER_CORE / node.speed,
               group.writeRate,
+              group.writeRate / WRITES_PER_CORE,
               replica.isServing(nowNanos),
-              leaderReport));
+              leaderReport,
+              scanRate > 0 && random.nextInt(4) == 0 ? group.coVisits : null));
     }
-    double cpuUtilization = Math.min(1, scanCores + writeRate / 20_000 + random.nextDouble(0.02));
+    double cpuUtilization =
+        Math.min(1, scanCores + writeRate / WRITES_PER_CORE + random.nextDouble(0.02));
     NodeLoad load =
         new NodeLoad(
             1,

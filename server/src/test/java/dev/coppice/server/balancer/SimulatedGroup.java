@@ -3,6 +3,7 @@ package dev.coppice.server.balancer;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.message.Operation;
+import dev.coppice.server.message.ReplicaReport.CoVisit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,7 +38,11 @@ final class SimulatedGroup {
   int plannedCellCount = 1;
   long unsplittablePointCount;
   boolean hasIdenticalPoints;
-  double vainScanShare;
+  double emptyScanRatio;
+
+  /** The other cells that the queries of this one need. */
+  List<CoVisit> coVisits = List.of();
+
   double writeRate;
 
   /** The cell's shares of the ordinary queries and of the hotspot's queries, not normalized. */

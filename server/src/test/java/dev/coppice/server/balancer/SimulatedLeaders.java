@@ -30,9 +30,6 @@ final class SimulatedLeaders {
   /** The share of splits that are aborted after the new cell has been created. */
   double splitAbortShare;
 
-  /** Whether sampled queries can be divided; they cannot if one query is repeated. */
-  boolean isQueryLoadDivisible;
-
   double copiedPointCount;
 
   SimulatedLeaders(SimulatedCluster cluster) {
@@ -110,9 +107,6 @@ final class SimulatedLeaders {
     if (operation instanceof Split split) {
       if (group.hasIdenticalPoints) {
         group.unsplittablePointCount = (long) group.pointCount;
-      }
-      if (group.hasIdenticalPoints
-          || (split.cause() == SplitCause.QUERY_LOAD && !isQueryLoadDivisible)) {
         return;
       }
       cluster.addGroup(

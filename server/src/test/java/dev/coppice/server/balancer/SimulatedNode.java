@@ -36,6 +36,19 @@ final class SimulatedNode {
     record = new NodeRecord(id, 1, "node" + id, "", zone, NodeState.UP);
   }
 
+  void setMachineId(String machineId) {
+    record =
+        new NodeRecord(
+            id,
+            record.version() + 1,
+            record.address(),
+            "",
+            record.zone(),
+            record.state(),
+            machineId,
+            0);
+  }
+
   double countCellPoints() {
     return groups.stream()
         .filter(SimulatedGroup::isCell)

@@ -40,6 +40,16 @@ final class ReportFilterTest {
         .isEqualTo(new Selection(List.of(FIRST, changed), true));
   }
 
+  @Test
+  void omitsTinyChangesOfDemandUntilTheyAddUp() {
+    ReplicaReport drifted = createReport(2, 100, 0.107, false);
+
+    assertThat(select(1000, LOAD, FIRST, createReport(2, 100, 0.104, false)))
+        .isEqualTo(new Selection(List.of(), false));
+    assertThat(select(2000, LOAD, FIRST, drifted))
+        .isEqualTo(new Selection(List.of(drifted), false));
+  }
+
   static Stream<ReplicaReport> listMaterialChanges() {
     return Stream.of(
         createReport(2, MAX_CELL_SIZE + 1, 0.1, false),
@@ -82,6 +92,15 @@ final class ReportFilterTest {
   private static ReplicaReport createReport(
       long groupId, long pointCount, double scanCores, boolean isBusy) {
     return new ReplicaReport(
-        groupId, pointCount, 0, 0, scanCores, 0, true, new LeaderReport(1, isBusy, 1, 1, 0, 0));
+        groupId,
+        pointCount,
+        0,
+        0,
+        scanCores,
+        0,
+        0,
+        true,
+        new LeaderReport(1, isBusy, 1, 1, 0, 0),
+        null);
   }
 }

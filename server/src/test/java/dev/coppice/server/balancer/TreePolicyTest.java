@@ -10,10 +10,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** When the planner orders subtree rebuilds and checks for unused balls. */
-final class RebuildPolicyTest {
+final class TreePolicyTest {
   @Test
   void ordersRebuildsOnlyAfterWrites() {
-    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 6, 6);
+    SimulatedCluster cluster = createQueried(6);
     cluster.runFor(60);
     assertThat(cluster.countEvents(EventKind.REBUILD)).isZero();
 
@@ -30,8 +30,8 @@ final class RebuildPolicyTest {
 
   @Test
   void doesNotCollectMoreWritesThanOneCellBears() {
-    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 6, 2);
-    setWriteRate(cluster, 0.45 * SplitPolicy.MAX_WRITE_RATE);
+    SimulatedCluster cluster = createQueried(2);
+    setWriteRate(cluster, 4500);
     cluster.runFor(60);
     assertThat(countOrders(cluster, RebuildSubtree.class)).isZero();
 
@@ -46,6 +46,22 @@ final class RebuildPolicyTest {
     LongStream.range(1000, 1010).forEach(cluster.getCells().getFirst().leafIds::add);
     cluster.runFor(600);
     assertThat(countOrders(cluster, DropUnusedBalls.class)).isEqualTo(3);
+  }
+
+  @Test
+  void doesNotCollectCellsWhoseQueriesRarelyNeedEachOther() {
+    SimulatedCluster cluster = createQueried(6);
+    SimulatedCluster.shareQueries(cluster.getCells(), 0.02f);
+    setWriteRate(cluster, 500);
+    cluster.runFor(200);
+    assertThat(countOrders(cluster, RebuildSubtree.class)).isZero();
+  }
+
+  private static SimulatedCluster createQueried(int cellCount) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 6, cellCount);
+    cluster.demandCores = 0.3;
+    SimulatedCluster.shareQueries(cluster.getCells(), 0.8f);
+    return cluster;
   }
 
   private static void setWriteRate(SimulatedCluster cluster, double writeRate) {

@@ -1,0 +1,72 @@
+package dev.coppice.server.membership;
+
+import dev.coppice.geometry.partition.QueryBall;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.message.ReplicaReport.CoVisit;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Routes recent queries of the local cells, to find the other cells that those queries need. */
+final class CoVisitSampler {
+  /** Routing these takes about 1 ms. */
+  private static final int QUERY_COUNT = 32;
+
+  private static final int MAX_REPORTED_CELL_COUNT = 24;
+
+  private final ClusterMap map;
+  private final Long2ObjectMap<List<CoVisit>> unreportedByLabel = new Long2ObjectOpenHashMap<>();
+
+  CoVisitSampler(ClusterMap map) {
+    this.map = map;
+  }
+
+  /** Examines the cell that has gathered the most queries since it was last examined. */
+  void examineNext(List<Cell> cells) {
+    cells.stream()
+        .max(Comparator.comparingInt(cell -> cell.getLoad().getUnexaminedQueryCount()))
+        .filter(cell -> cell.getLoad().getUnexaminedQueryCount() >= QUERY_COUNT)
+        .ifPresent(this::examine);
+  }
+
+  void examine(Cell cell) {
+    List<QueryBall> queries = cell.getLoad().takeUnexaminedQueries(QUERY_COUNT);
+    if (queries.isEmpty()) {
+      return;
+    }
+    var countsByLabel = new Long2IntLinkedOpenHashMap();
+    var labels = new LongLinkedOpenHashSet();
+    for (QueryBall query : queries) {
+      labels.clear();
+      map.getTree()
+          .findLeaves(
+              query.center(),
+              query.radius() * query.radius(),
+              (leaf, _) -> labels.add(leaf.owner()));
+      labels.forEach((long label) -> countsByLabel.addTo(label, 1));
+    }
+    countsByLabel.remove(cell.getLabel());
+    unreportedByLabel.put(
+        cell.getLabel(),
+        countsByLabel.long2IntEntrySet().stream()
+            .map(
+                entry ->
+                    new CoVisit(entry.getLongKey(), (float) entry.getIntValue() / queries.size()))
+            .sorted(Comparator.comparingDouble(visit -> -visit.share()))
+            .limit(MAX_REPORTED_CELL_COUNT)
+            .toList());
+  }
+
+  @Nullable List<CoVisit> getUnreported(long label) {
+    return unreportedByLabel.get(label);
+  }
+
+  void clearUnreported() {
+    unreportedByLabel.clear();
+  }
+}
