@@ -132,6 +132,9 @@ final class RecoverCommand implements Callable<Integer> {
     if (group.action() == Action.TRUST_DISKS) {
       return "release it";
     }
+    if (group.action() == Action.WAIT) {
+      return "wait for it; check its disks, links and load";
+    }
     if (Ids.isCell(group.groupId())) {
       return "rebuild it from the ID shards";
     }

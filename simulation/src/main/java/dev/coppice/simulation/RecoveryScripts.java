@@ -59,6 +59,7 @@ final class RecoveryScripts {
   private final Map<SimulatedMachine, InMemoryDisk> erasedDisks = new LinkedHashMap<>();
   private long returnNanos;
   private int remainingFaultCount;
+  private boolean trustsDisks;
   private boolean isDataAtRisk;
   private boolean isShardRebuilt;
 
@@ -70,6 +71,7 @@ final class RecoveryScripts {
     workload = simulation.workload;
     coverage = simulation.environment.coverage();
     remainingFaultCount = random.nextInt(4);
+    trustsDisks = random.nextInt(4) == 0;
     for (int count = 0; count < 3; count++) {
       simulation.operator.sendOrder(Order.SPLIT);
       events.runFor(events.draw(ORDER_INTERVAL));
@@ -190,7 +192,7 @@ final class RecoveryScripts {
 
   private void stopMachine(SimulatedMachine machine) {
     victims.add(machine);
-    long durationNanos = MILLISECONDS.toNanos(random.nextInt(7_000, 20_000));
+    long durationNanos = MILLISECONDS.toNanos(random.nextInt(7_000, 45_000));
     int kind = random.nextInt(3);
     // An emptied node would wait for the only seed, or become it.
     if (kind == 0 && cluster.getSeeds().indexOf(machine.getAddress()) != 0) {
@@ -290,7 +292,7 @@ final class RecoveryScripts {
     SimulatedMachine coordinator = events.choose(candidates);
     long runId = random.nextLong();
     simulation.environment.trace("recover address=" + coordinator.getAddress());
-    Message request = new RecoverRequest(runId, false, true, isDataAtRisk);
+    Message request = new RecoverRequest(runId, false, trustsDisks, isDataAtRisk);
     long deadlineNanos = events.getNowNanos() + RUN_TIMEOUT_NANOS;
     watchRecovery(coordinator);
     while (events.getNowNanos() < deadlineNanos) {
@@ -312,7 +314,8 @@ final class RecoveryScripts {
     for (UnavailableGroup group : report.groups()) {
       boolean isRebuilt = group.action() == Action.REBUILD;
       isShardRebuilt |= isRebuilt && Ids.isShard(group.groupId());
-      if (report.state() == State.SUCCEEDED) {
+      trustsDisks |= group.action() == Action.TRUST_DISKS;
+      if (report.state() == State.SUCCEEDED && group.action() != Action.WAIT) {
         String kind =
             Ids.isCell(group.groupId())
                 ? "cells"

@@ -32,7 +32,9 @@ public record RecoveryReport(
     /** Replaces the group, from the state of the other groups. */
     REBUILD,
     /** Lets a majority that has restarted go on without the other voters. */
-    TRUST_DISKS
+    TRUST_DISKS,
+    /** Waits for a group that has its voters, and fails if it still cannot commit. */
+    WAIT
   }
 
   /** A group that cannot commit, and why. */

@@ -14,8 +14,13 @@ public sealed interface RecoveryResult {
   record NodeInspection(NodeRecord node, MapDelta map, List<ReplicaState> replicas)
       implements RecoveryResult {}
 
-  /** A replica. {@code appliedIndex} is 0 if it has not received its group's state. */
-  record ReplicaState(long groupId, long appliedIndex, boolean isHalted) {}
+  /**
+   * A replica.
+   *
+   * @param appliedIndex 0 if it has not received its group's state
+   * @param isWaiting a majority would elect it, but the restart rule needs more voters
+   */
+  record ReplicaState(long groupId, long appliedIndex, boolean isHalted, boolean isWaiting) {}
 
   /**
    * The reply to {@link RecoveryCall.InspectCell}.

@@ -126,7 +126,8 @@ final class RecoveryParticipant {
                     new ReplicaState(
                         replica.getGroupId(),
                         GroupReplacer.getAppliedIndex(replica),
-                        replica.isHalted()))
+                        replica.isHalted(),
+                        replica.getAwaitedNodeIds().length > 0))
             .toList();
     return new NodeInspection(self, context.map().createDelta(inspect.mapVersion()), states);
   }

@@ -34,7 +34,10 @@ final class RecoveryRun {
   }
 
   void start() {
-    var _ = Survey.take(caller).thenCompose(this::execute).whenComplete((_, cause) -> end(cause));
+    var _ =
+        Survey.take(caller, request.trustsDisks())
+            .thenCompose(this::execute)
+            .whenComplete((_, cause) -> end(cause));
   }
 
   RecoveryReport getReport() {
@@ -69,6 +72,10 @@ final class RecoveryRun {
               + " --accept-data-loss. Nothing was changed");
     }
     return releaseGroups(survey, waitingIds)
+        .thenCompose(
+            _ ->
+                caller.forEach(
+                    LongArrayList.wrap(survey.getGroupIds(Action.WAIT)), caller::waitForQuorum))
         .thenCompose(
             _ ->
                 survey.getGroupIds(Action.REBUILD).length == 0

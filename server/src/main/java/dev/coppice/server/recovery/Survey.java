@@ -57,12 +57,12 @@ final class Survey {
     map = caller.context.map();
   }
 
-  static CompletableFuture<Survey> take(RecoveryCaller caller) {
+  static CompletableFuture<Survey> take(RecoveryCaller caller, boolean trustsDisks) {
     var survey = new Survey(caller);
     return Futures.repeat(caller.scheduler, survey::findNodes)
         .thenCompose(_ -> caller.forEach(survey.map.getActivePlacements(), survey::probeGroup))
         .thenCompose(_ -> survey.findReplicas())
-        .thenApply(_ -> survey.classifyGroups());
+        .thenApply(_ -> survey.classifyGroups(trustsDisks));
   }
 
   Collection<NodeRecord> getPresentNodes() {
@@ -174,12 +174,17 @@ final class Survey {
     }
   }
 
-  private Survey classifyGroups() {
-    groups = unavailableGroupIds.stream().map(this::classifyGroup).toList();
+  /** A waiting group that can be rebuilt without loss needs no trust in its disks. */
+  private Survey classifyGroups(boolean trustsDisks) {
+    boolean isLossless =
+        unavailableGroupIds.stream().noneMatch(Ids::isCell)
+            || unavailableGroupIds.stream().noneMatch(Ids::isShard);
+    Action waitingAction = isLossless && !trustsDisks ? Action.REBUILD : Action.TRUST_DISKS;
+    groups = unavailableGroupIds.stream().map(id -> classifyGroup(id, waitingAction)).toList();
     return this;
   }
 
-  private UnavailableGroup classifyGroup(long groupId) {
+  private UnavailableGroup classifyGroup(long groupId, Action waitingAction) {
     List<Holder> holders = getHolders(groupId);
     if (recovery.isRebuilding(groupId)) {
       return new UnavailableGroup(groupId, Action.REBUILD, "an earlier recovery has not finished");
@@ -194,9 +199,12 @@ final class Survey {
             .filter(holder -> voterIds.contains(holder.node().nodeId()))
             .count();
     String reason = "%d of %d voters are present with data".formatted(intactCount, voterIds.size());
-    return 2 * intactCount > voterIds.size()
-        ? new UnavailableGroup(groupId, Action.TRUST_DISKS, reason + ", but cannot commit")
-        : new UnavailableGroup(groupId, Action.REBUILD, reason);
+    if (2 * intactCount <= voterIds.size()) {
+      return new UnavailableGroup(groupId, Action.REBUILD, reason);
+    }
+    return holders.stream().anyMatch(holder -> holder.replica().isWaiting())
+        ? new UnavailableGroup(groupId, waitingAction, reason + ", too few after a restart")
+        : new UnavailableGroup(groupId, Action.WAIT, reason + ", but do not commit");
   }
 
   private Placement getPlacement(long groupId) {

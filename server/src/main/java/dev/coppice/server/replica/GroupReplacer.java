@@ -6,6 +6,7 @@ import dev.coppice.raft.Configuration;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftMessage;
+import dev.coppice.raft.RaftNode;
 import java.util.Arrays;
 import java.util.List;
 
@@ -46,20 +47,30 @@ public final class GroupReplacer {
     long groupId = placement.groupId();
     long memberId = Ids.createMemberId(replicas.context.nodeId(), placement.version());
     Replica existing = replicas.find(groupId);
-    if (existing != null) {
-      if (existing.getRaft().getMemberId() >= memberId) {
-        return;
-      }
+    if (existing != null && existing.getRaft().getMemberId() < memberId) {
       replicas.remove(existing);
+      existing = null;
     }
     replicas.context.map().learn(List.of(placement));
-    if (placement.hasNode(replicas.context.nodeId())
-        && !replicas.store.isRemoved(groupId, memberId)) {
-      PersistentState state = createFirstState(placement, firstCommand);
-      Replica replica = replicas.startReplica(groupId, memberId, state, new byte[0], List.of());
-      replica.checkpoint();
-      replica.probeLeader();
+    if (!placement.hasNode(replicas.context.nodeId())
+        || replicas.store.isRemoved(groupId, memberId)) {
+      return;
     }
+    PersistentState state = createFirstState(placement, firstCommand);
+    if (existing != null) {
+      // Another voter's first message has created an empty replica. The first election needs
+      // every voter to have the first state, so it is replaced unless an election has begun.
+      RaftNode raft = existing.getRaft();
+      if (raft.getMemberId() != memberId
+          || raft.getConfiguration().version() > 0
+          || raft.getTerm() > state.hardState().term()) {
+        return;
+      }
+      existing.close();
+    }
+    Replica replica = replicas.startReplica(groupId, memberId, state, new byte[0], List.of());
+    replica.checkpoint();
+    replica.probeLeader();
   }
 
   private static PersistentState createFirstState(Placement placement, byte[] firstCommand) {
