@@ -26,6 +26,7 @@ public final class Measurement {
   }
 
   List<Window> windows = new ArrayList<>();
+  Histogram answerLatencyMicros = createHistogram();
   Histogram writeLatencyMicros = createHistogram();
   Histogram cellsVisited = new Histogram(3);
   Histogram nodesVisited = new Histogram(3);
@@ -42,6 +43,7 @@ public final class Measurement {
   public synchronized void recordAnswer(
       int second, long latencyNanos, boolean isWithinPeriod, SearchResult.Stats stats) {
     getWindow(second).latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(latencyNanos));
+    answerLatencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(latencyNanos));
     cellsVisited.recordValue(stats.cellsVisited());
     nodesVisited.recordValue(stats.nodesVisited());
     vectorsScanned += stats.vectorsScanned();
@@ -73,6 +75,7 @@ public final class Measurement {
         sum.getWindow(second).latencyMicros.add(part.windows.get(second).latencyMicros);
         sum.getWindow(second).errorCount += part.windows.get(second).errorCount;
       }
+      sum.answerLatencyMicros.add(part.answerLatencyMicros);
       sum.writeLatencyMicros.add(part.writeLatencyMicros);
       sum.cellsVisited.add(part.cellsVisited);
       sum.nodesVisited.add(part.nodesVisited);

@@ -17,6 +17,7 @@ final class ScenarioBuilder {
 
   private static final double HOT_DATA_FRACTION = 0.005;
   private static final int MAX_REGION_COUNT = 8;
+  private static final double FAR_OFFSET = 1e6;
   private static final int RAMP_STEP_COUNT = 8;
   private static final double ALTERNATION_SECONDS = 10;
 
@@ -65,6 +66,14 @@ final class ScenarioBuilder {
       }
       case HOTSPOT_RAMP -> addRampPhases();
       case HOTSPOT_ALTERNATING -> addAlternatingPhases();
+      case HOTSPOT_ARRIVING -> {
+        addMixedPhase("uniform", seconds, uniformQueries);
+        Rows region = findRegion(MAX_REGION_COUNT + 1);
+        double offset = 2 * computeDistance(region, region.count() - 1, region);
+        addHotPhase(
+            "arriving", seconds, createHotspot(shiftRows(region, offset), spec.hotQueryShare()));
+      }
+      case FAR_QUERIES -> addMixedPhase("far", seconds, shiftRows(uniformQueries, FAR_OFFSET));
       case REPEATED_QUERY -> {
         addMixedPhase("uniform", seconds, uniformQueries);
         addMixedPhase(
@@ -294,6 +303,18 @@ final class ScenarioBuilder {
 
   private static double computeDistance(Rows rows, long row, Rows region) {
     return Math.sqrt(Distance.computeSquaredDistance(rows.readRow(row), region.readRow(0)));
+  }
+
+  /** Adds {@code offset} to the first component, which moves the rows to where no data lies. */
+  private static Rows shiftRows(Rows rows, double offset) {
+    return new Rows(
+        rows.dimension(),
+        rows.count(),
+        row -> {
+          float[] vector = rows.readRow(row).clone();
+          vector[0] += (float) offset;
+          return vector;
+        });
   }
 
   private Hotspot createHotspot(Rows region, double share) {
