@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      InitCommand.class,
       ImportCommand.class,
       ExportCommand.class,
       QueryCommand.class,

@@ -22,10 +22,12 @@ import picocli.CommandLine.Option;
     description = {
       "Run one node in the foreground.",
       "The first seed creates the cluster, with its own settings, once every other seed has"
-          + " answered that it has none. Other nodes take the settings from the cluster. On SIGTERM"
-          + " the node transfers its leaderships and exits."
+          + " answered that it has none; with fewer than three seeds, only after 'coppice init'."
+          + " Other nodes take the settings from the cluster. On SIGTERM the node transfers its"
+          + " leaderships and exits."
     },
     footer = {
+      "  coppice init --data-dir data",
       "  coppice node --data-dir data --listen 127.0.0.1:7400 --seeds 127.0.0.1:7400",
       "  coppice node --data-dir /var/lib/coppice --listen 0.0.0.0:7400 --advertise db1:7400 \\",
       "      --seeds db1:7400,db2:7400,db3:7400 --zone a --credentials /etc/coppice"
@@ -68,7 +70,9 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--zone",
       paramLabel = "NAME",
-      description = "The failure domain. The voters of a cell go to distinct zones.")
+      description =
+          "The failure domain. The voters of a cell go to distinct zones, and to distinct"
+              + " machines.")
   private String zone = "";
 
   @Option(

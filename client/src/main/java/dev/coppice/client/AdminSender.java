@@ -38,11 +38,15 @@ final class AdminSender {
   /** One page of an export, with the node that holds the cursor for the next one. */
   record ExportPage(ExportReply reply, String address) {}
 
+  /** Far less than the restart of a node takes. */
+  private static final long REFRESH_INTERVAL_PER_NODE_NANOS = MILLISECONDS.toNanos(300);
+
   private final Rpc rpc;
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final GroupCaller caller;
   private final long timeoutNanos;
+  private long lastRefreshNanos;
 
   AdminSender(
       Rpc rpc,
@@ -55,6 +59,7 @@ final class AdminSender {
     this.synchronizer = synchronizer;
     this.caller = caller;
     this.timeoutNanos = timeoutNanos;
+    lastRefreshNanos = rpc.getScheduler().nanoTime();
   }
 
   CompletableFuture<ClusterStatus> getStatus() {
@@ -100,6 +105,18 @@ final class AdminSender {
     var future = new CompletableFuture<@Nullable Void>();
     synchronizer.sync(synchronizer.chooseAnyAddress(), () -> future.complete(null));
     return future;
+  }
+
+  /**
+   * Refreshes the map several times within one rolling restart. Otherwise a client whose requests
+   * all succeed would learn of no new address until the last one that it knows has gone.
+   */
+  void refreshMapIfDue() {
+    long nowNanos = rpc.getScheduler().nanoTime();
+    if (nowNanos - lastRefreshNanos > map.getNodes().size() * REFRESH_INTERVAL_PER_NODE_NANOS) {
+      lastRefreshNanos = nowNanos;
+      synchronizer.refresh(null);
+    }
   }
 
   /** Returns whether the cached tree is a single leaf, which a bulk import can still divide. */

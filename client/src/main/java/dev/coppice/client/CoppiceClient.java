@@ -320,6 +320,10 @@ public final class CoppiceClient implements AutoCloseable {
         () -> {
           try {
             var _ = start.get().whenComplete(complete);
+            // It is null while the constructor connects.
+            if (core != null) {
+              core.getAdmin().refreshMapIfDue();
+            }
           } catch (RuntimeException e) {
             complete.accept(null, e);
           }

@@ -2,8 +2,10 @@ package dev.coppice.server.directory;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
@@ -31,6 +33,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -170,12 +173,24 @@ public final class DirectoryLeader implements LeaderRole {
         .toList();
   }
 
-  /** Returns whether a node that is down has no replica, and is drained or has lost its address. */
+  /**
+   * Returns whether a node that is down is drained or has lost its address, and is not needed. In a
+   * cluster too small to move its replicas, it stays in their groups until it is removed.
+   */
   private boolean isRemoved(NodeRecord node) {
-    return (drainingNodeIds.contains(node.nodeId())
+    long nodeId = node.nodeId();
+    return (drainingNodeIds.contains(nodeId)
             || findNodes(node.address()).getFirst().state() != NodeState.DOWN)
         && directory.map.getActivePlacements().stream()
-            .noneMatch(placement -> placement.hasNode(node.nodeId()));
+            .filter(placement -> placement.hasNode(nodeId))
+            .allMatch(placement -> countLiveVoters(placement) >= ClusterSettings.CELL_VOTER_COUNT);
+  }
+
+  private long countLiveVoters(Placement placement) {
+    return Arrays.stream(placement.voterNodeIds())
+        .mapToObj(nodes::get)
+        .filter(voter -> voter != null && voter.state() == NodeState.UP)
+        .count();
   }
 
   /** Finds a new node that was not admitted here, because its groups needed it before that. */

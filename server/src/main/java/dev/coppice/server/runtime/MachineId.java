@@ -8,7 +8,7 @@ import java.nio.file.Path;
 public final class MachineId {
   /**
    * Containers share it with their host, and machines that boot from one image do not. The host
-   * name and /etc/machine-id get both cases wrong.
+   * name and /etc/machine-id can be wrong in both cases.
    */
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 

@@ -58,6 +58,24 @@ class CredentialsTest {
   }
 
   @Test
+  void nodesThatTrustBothAuthoritiesAdmitEachOther() throws Exception {
+    Path oldDirectory = directory.resolve("old");
+    Path newDirectory = directory.resolve("new");
+    Credentials.create(oldDirectory, List.of());
+    Credentials.create(newDirectory, List.of());
+    String authorities =
+        Files.readString(newDirectory.resolve("ca.pem"))
+            + Files.readString(oldDirectory.resolve("ca.pem"));
+    Files.writeString(oldDirectory.resolve("ca.pem"), authorities);
+    Files.writeString(newDirectory.resolve("ca.pem"), authorities);
+    var oldNode = TransportSecurity.forNode(oldDirectory);
+    var newNode = TransportSecurity.forNode(newDirectory);
+
+    assertThat(connect(oldNode, newNode)).isEqualTo(Role.NODE);
+    assertThat(connect(newNode, oldNode)).isEqualTo(Role.NODE);
+  }
+
+  @Test
   void admitsOnlyTheClustersCredentials() throws Exception {
     Credentials.create(directory, List.of("db1.example"));
     Credentials.create(directory.resolve("other"), List.of());

@@ -1,0 +1,37 @@
+package dev.coppice.cli;
+
+import dev.coppice.server.NodeProcess;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "init",
+    description = {
+      "Let the first seed create a new cluster. Only a cluster with one or two seeds needs this.",
+      "Run it once, as the node's user, before or after the node starts. Never run it for a"
+          + " replaced disk, or from a start script. It has no effect if any seed has a cluster."
+    },
+    footer = "  coppice init --data-dir /var/lib/coppice")
+final class InitCommand implements Runnable {
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The data directory of the first seed.")
+  private Path dataDirectory;
+
+  @Override
+  public void run() {
+    NodeProcess.permitFounding(dataDirectory);
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "The node of %s creates a cluster once all seeds run, unless one has a cluster.%n",
+            dataDirectory);
+  }
+}

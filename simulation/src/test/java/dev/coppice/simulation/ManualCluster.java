@@ -1,0 +1,147 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.Node;
+import dev.coppice.server.NodeConfig;
+import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.membership.ClusterJoiner;
+import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.server.storage.InMemoryDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Simulated nodes whose addresses, seeds and disks a test chooses at each start. */
+final class ManualCluster {
+  private static final ClusterSettings SETTINGS = new ClusterSettings(1, 1, 1000, true, true);
+
+  final EventQueue events;
+  final SimulatedNetwork network;
+
+  private final Environment environment;
+  private final SimulatedProcess clientProcess;
+  private int clientCount;
+
+  /** One run of a node. */
+  final class Server {
+    final String address;
+    final InMemoryDisk disk;
+    final SimulatedProcess process = new SimulatedProcess(environment);
+    Node node;
+
+    private Server(String address, InMemoryDisk disk) {
+      this.address = address;
+      this.disk = disk;
+    }
+
+    long getNodeId() {
+      return node.getContext().nodeId();
+    }
+
+    void kill() {
+      process.kill();
+      network.closeConnections(address);
+    }
+  }
+
+  ManualCluster(long seed) {
+    events = new EventQueue(seed);
+    network = new SimulatedNetwork(events);
+    RunParameters parameters = RunParameters.draw(Scenario.STEADY_STATE, events.getRandom());
+    environment = new Environment(parameters, events, network, new Coverage(), _ -> {});
+    clientProcess = new SimulatedProcess(environment);
+  }
+
+  static InMemoryDisk createFoundingDisk() {
+    var disk = new InMemoryDisk();
+    disk.create(ClusterJoiner.FOUNDING_MARKER).close();
+    return disk;
+  }
+
+  /**
+   * Founds a cluster whose first {@code seedCount} nodes are its seeds, and waits until it is idle.
+   */
+  List<Server> found(List<String> addresses, int seedCount) {
+    var servers = new ArrayList<Server>();
+    for (String address : addresses) {
+      InMemoryDisk disk = servers.isEmpty() ? createFoundingDisk() : new InMemoryDisk();
+      servers.add(start(address, addresses.subList(0, seedCount), disk));
+    }
+    waitUntilRecovered(servers);
+    runSeconds(20);
+    return servers;
+  }
+
+  Server start(String address, List<String> seeds, InMemoryDisk disk) {
+    return start(address, seeds, disk, "");
+  }
+
+  Server start(String address, List<String> seeds, InMemoryDisk disk, String machineId) {
+    var server = new Server(address, disk);
+    var config =
+        new NodeConfig(
+            address,
+            "",
+            "",
+            seeds,
+            SETTINGS,
+            NodeTuning.createDefault(),
+            PlannerOptions.createDefault(),
+            1,
+            machineId);
+    Transport transport = network.createTransport(address, server.process, Role.NODE);
+    var workers = new SimulatedWorkers(environment, server.process);
+    server.process.execute(
+        () -> server.node = new Node(config, server.process, transport, workers, disk, () -> {}));
+    waitUntil(() -> server.node != null);
+    return server;
+  }
+
+  ClientCore connect(List<String> seeds) {
+    Transport transport = createClientTransport();
+    return await(() -> ClientCore.connect(clientProcess, transport, seeds, Duration.ofSeconds(30)));
+  }
+
+  /** Sends {@code request} to one node, without retries. */
+  CompletableFuture<Message> call(String address, Message request) {
+    var reply = new CompletableFuture<Message>();
+    var rpc = new Rpc(clientProcess, createClientTransport(), null);
+    clientProcess.execute(() -> rpc.call(address, request, SECONDS.toNanos(8), 8, reply::complete));
+    return reply;
+  }
+
+  /** Starts a request on the clients' thread, and returns its result. */
+  <T> T await(Supplier<CompletableFuture<T>> startRequest) {
+    var results = new ArrayList<CompletableFuture<T>>();
+    clientProcess.execute(() -> results.add(startRequest.get()));
+    waitUntil(() -> !results.isEmpty() && results.getFirst().isDone());
+    return results.getFirst().join();
+  }
+
+  void waitUntilRecovered(List<Server> servers) {
+    waitUntil(() -> servers.stream().allMatch(server -> server.node.isRecovered()));
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(events.runUntil(condition, SECONDS.toNanos(90))).as("met within 90 s").isTrue();
+  }
+
+  void runSeconds(int seconds) {
+    events.runFor(SECONDS.toNanos(seconds));
+  }
+
+  private Transport createClientTransport() {
+    return network.createTransport("client" + clientCount++, clientProcess, Role.NODE);
+  }
+}

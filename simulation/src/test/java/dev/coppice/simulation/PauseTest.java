@@ -1,0 +1,111 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that leads neither the cell nor the ID shard is paused while a point is overwritten. */
+final class PauseTest {
+  private static final List<String> SEEDS = List.of("server0:1", "server1:1", "server2:1");
+  private static final long POINT_ID = 7;
+  private static final long PAUSE_NANOS = SECONDS.toNanos(6);
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers = cluster.found(SEEDS, SEEDS.size());
+  private final Server leader = findLeader(Ids.getShardGroupId(0));
+  private final Server follower =
+      servers.stream()
+          .filter(server -> server != leader && server != findLeader(Ids.FIRST_LABEL))
+          .findFirst()
+          .orElseThrow();
+  private final ClientCore client = cluster.connect(SEEDS);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseThatTheMonotonicClockMissesCausesNoStaleRead(boolean isWallClockCorrected) {
+    writePoint(1);
+    acquireLease();
+    cluster.network.addRule(
+        (source, destination, _) ->
+            source.startsWith("server") && destination.equals(follower.address) ? Rule.DROP : 0,
+        2 * PAUSE_NANOS);
+    follower.process.pause(PAUSE_NANOS);
+    follower.process.advanceMonotonicClock(-PAUSE_NANOS);
+    follower.process.shiftWallClock(isWallClockCorrected ? 0 : -PAUSE_NANOS);
+    long resumeNanos = cluster.events.getNowNanos() + PAUSE_NANOS;
+    writePoint(2);
+    assertThat(cluster.events.getNowNanos()).isLessThan(resumeNanos);
+
+    assertThat(readFromFollower())
+        .satisfiesAnyOf(
+            reply -> assertThat(reply).isNotInstanceOf(SearchReply.class),
+            reply -> assertThat(((SearchReply) reply).squaredDistances()).containsExactly(4));
+  }
+
+  @Test
+  void senderWithAFastClockSuspendsLeasesOnlyOnce() {
+    writePoint(1);
+    follower.process.shiftWallClock(-SECONDS.toNanos(30));
+    cluster.runSeconds(5);
+    for (int round = 0; round < 300; round++) {
+      cluster.await(() -> client.get(POINT_ID));
+    }
+    assertThat(follower.node.getContext().rpc().getPauseDetector().mayHaveHiddenPause()).isFalse();
+  }
+
+  @Test
+  void writeThatWaitedInAPausedRelayDoesNotOverwriteALaterOne() {
+    follower.process.pause(PAUSE_NANOS);
+    var write = new WriteRequest(0, "other", 1, 1, new long[] {POINT_ID}, new float[] {1}, 1000);
+    var _ = cluster.call(follower.address, new RelayedWrite(leader.getNodeId(), write));
+    cluster.runSeconds(2);
+    writePoint(2);
+    cluster.runSeconds(10);
+
+    assertThat(cluster.await(() -> client.get(POINT_ID)).orElseThrow()).containsExactly(2);
+  }
+
+  private void acquireLease() {
+    for (int round = 0; round < 10; round++) {
+      readFromFollower();
+      cluster.events.runFor(MILLISECONDS.toNanos(20));
+    }
+    assertThat(follower.node.getContext().counters().get(Counter.LEASE_READS)).isPositive();
+  }
+
+  private Message readFromFollower() {
+    return cluster.await(
+        () -> cluster.call(follower.address, new SearchRequest(new float[] {0}, 1, false, 1000)));
+  }
+
+  private void writePoint(float value) {
+    cluster.await(() -> client.upsert(new long[] {POINT_ID}, new float[] {value}, null));
+  }
+
+  private Server findLeader(long groupId) {
+    return servers.stream()
+        .filter(
+            server ->
+                server.node.getReplicas().stream()
+                    .anyMatch(
+                        replica ->
+                            replica.getGroupId() == groupId && replica.getLeaderRole() != null))
+        .findFirst()
+        .orElseThrow();
+  }
+}
