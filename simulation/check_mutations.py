@@ -15,6 +15,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 SIMULATION_DIRECTORY = Path(__file__).resolve().parent
+# The first runs the schedules that random faults reach too rarely, on one Raft group.
+RUNNERS = ("dev.coppice.raft.RecoveryScript", "dev.coppice.simulation.SimulationRunner")
 FAILURE_PATTERN = re.compile(r"^FAILED seed=(\d+) scenario=(\w+) (.*)", re.MULTILINE)
 
 
@@ -51,11 +53,11 @@ def write_mutated_sources(edits: list[Edit], output_directory: Path) -> None:
         path.write_text(edit.new.join(parts))
 
 
-def run_seeds(classpath: str, first_seed: int, seed_count: int, arguments: argparse.Namespace) -> Failure | None:
+def run_seeds(runner: str, classpath: str, seeds: range, arguments: argparse.Namespace) -> Failure | None:
     """Returns the lowest seed that fails, or None if all pass."""
     java = [arguments.java_home / "bin/java", *arguments.java_options.split(), "-cp", classpath]
-    runner = ["dev.coppice.simulation.SimulationRunner", str(first_seed), str(seed_count), "--stop-at-failure"]
-    run = subprocess.run([*java, *runner], capture_output=True, text=True, check=False)
+    command = [*java, runner, str(seeds.start), str(len(seeds)), "--stop-at-failure"]
+    run = subprocess.run(command, capture_output=True, text=True, check=False)
     failures = [Failure(int(seed), *texts) for seed, *texts in FAILURE_PATTERN.findall(run.stdout)]
     if run.returncode != 0 and not failures:
         raise ValueError(f"the simulator ended with returncode={run.returncode}:\n{run.stderr}")
@@ -75,10 +77,14 @@ def run_mutant(edits: list[Edit], arguments: argparse.Namespace) -> Failure | No
         )
         if compilation.returncode != 0:
             raise ValueError(f"the mutant does not compile:\n{compilation.stderr}")
-        failure = run_seeds(f"{directory}:{arguments.classpath}", 0, arguments.max_seeds, arguments)
-    if failure is not None and run_seeds(arguments.classpath, failure.seed, 1, arguments) is not None:
-        raise ValueError(f"seed={failure.seed} also fails without the mutation")
-    return failure
+        for runner in RUNNERS:
+            failure = run_seeds(runner, f"{directory}:{arguments.classpath}", range(arguments.max_seeds), arguments)
+            if failure is None:
+                continue
+            if run_seeds(runner, arguments.classpath, range(failure.seed, failure.seed + 1), arguments) is not None:
+                raise ValueError(f"seed={failure.seed} also fails without the mutation")
+            return failure
+    return None
 
 
 def main() -> int:

@@ -36,7 +36,8 @@ final class StatusCommand implements Runnable {
   @Option(
       names = "--limit",
       paramLabel = "N",
-      description = "The number of cells and decisions to show (default: ${DEFAULT-VALUE}).")
+      description =
+          "The number of outages, cells and decisions to show (default: ${DEFAULT-VALUE}).")
   private int rowLimit = 10;
 
   @Option(names = "--json", description = "Print the whole status as JSON.")
@@ -55,6 +56,10 @@ final class StatusCommand implements Runnable {
       return;
     }
     printSummary(status, output);
+    if (!status.outages().isEmpty()) {
+      output.printf("%nOutages%n");
+      status.outages().stream().limit(rowLimit).forEach(outage -> output.println(outage + "."));
+    }
     output.printf("%nNodes%n%s", formatNodes(status.nodes()));
     output.printf("%nHottest cells%n%s", formatCells(status.cells()));
     if (!status.events().isEmpty()) {

@@ -61,6 +61,19 @@ final class Ballot {
             .toArray();
   }
 
+  /**
+   * Returns the state in which an erased voter counts. An empty one is kept out of an election by
+   * all voters only because a second disk might be old. In a new group that needs no guard: the
+   * first commit needed every voter, so a majority that knows of none has nothing to lose.
+   */
+  RecoveryState getErasedState() {
+    long[] voters = replica.getConfiguration().voters();
+    return replica.getCommitIndex() == PersistentState.BOOTSTRAP_INDEX
+            && 2 * Arrays.stream(voters).filter(replica::isErased).count() < voters.length
+        ? RecoveryState.RECOVERING
+        : RecoveryState.EMPTY;
+  }
+
   /** See {@link RaftNode#getAwaitedVoters}. */
   long[] getAwaitedVoters(long nowNanos) {
     if (Quorum.isReached(replica, id -> withErasedVoter(id, findPresentState(id, nowNanos)))
@@ -94,6 +107,6 @@ final class Ballot {
   }
 
   private @Nullable RecoveryState withErasedVoter(long voterId, @Nullable RecoveryState state) {
-    return state == null && replica.isErased(voterId) ? RecoveryState.EMPTY : state;
+    return state == null && replica.isErased(voterId) ? getErasedState() : state;
   }
 }

@@ -34,7 +34,7 @@ final class Leader {
 
   Leader(Replica replica, ReadTracker localReads, Ballot ballot, long nowNanos) {
     this.replica = replica;
-    replication = new Replication(replica, ballot.getRequiredErasedVoters());
+    replication = new Replication(replica, ballot);
     leases = new LeaseTable(replica);
     readConfirmer = new ReadConfirmer(replica, replication, leases, localReads);
     removalNotifier = new RemovalNotifier(replica);

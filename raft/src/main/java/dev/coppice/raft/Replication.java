@@ -30,9 +30,12 @@ final class Replication {
   /** See {@link RaftHost#isErased}. Empty once the other voters hold an entry of this term. */
   private long[] erasedVoters;
 
-  Replication(Replica replica, long[] erasedVoters) {
+  private final RecoveryState erasedState;
+
+  Replication(Replica replica, Ballot ballot) {
     this.replica = replica;
-    this.erasedVoters = erasedVoters;
+    erasedVoters = ballot.getRequiredErasedVoters();
+    erasedState = ballot.getErasedState();
   }
 
   /**
@@ -141,7 +144,7 @@ final class Replication {
             return replica.getStatus().state();
           }
           if (isErased(memberId)) {
-            return RecoveryState.EMPTY;
+            return erasedState;
           }
           return progress.isResponsive(nowNanos) ? progress.getState() : null;
         });
@@ -208,7 +211,7 @@ final class Replication {
                 if (getValue.applyAsLong(progress) >= value && isCounted.holds(progress, value)) {
                   return progress.getState();
                 }
-                return countsErased && isErased(memberId) ? RecoveryState.EMPTY : null;
+                return countsErased && isErased(memberId) ? erasedState : null;
               })) {
         result = value;
       }

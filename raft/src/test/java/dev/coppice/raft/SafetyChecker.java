@@ -3,9 +3,11 @@ package dev.coppice.raft;
 import dev.coppice.raft.RaftMessage.AppendRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** The global history of a simulated group, and the safety invariants over it. */
 final class SafetyChecker {
@@ -14,6 +16,7 @@ final class SafetyChecker {
   private record Content(Entry entry, long previousTerm) {}
 
   private final Map<Long, Long> leaderIdByTerm = new HashMap<>();
+  private final Set<Long> wonTerms = new HashSet<>();
   private final Map<Position, Content> contentByPosition = new HashMap<>();
   private final List<Entry> appliedEntries = new ArrayList<>();
   private Configuration committedConfiguration = Configuration.EMPTY;
@@ -35,6 +38,11 @@ final class SafetyChecker {
   void checkSingleLeader(long term, long leaderId) {
     long firstId = leaderIdByTerm.computeIfAbsent(term, _ -> leaderId);
     require(firstId == leaderId, "term=%d has leaders %d and %d", term, firstId, leaderId);
+  }
+
+  /** A member that won a term twice could create two entries with one index and term. */
+  void checkFirstWin(long term) {
+    require(wonTerms.add(term), "term=%d was won twice", term);
   }
 
   /** An index and a term determine an entry and its predecessor, hence the whole prefix. */

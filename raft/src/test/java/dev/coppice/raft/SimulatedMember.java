@@ -227,6 +227,10 @@ final class SimulatedMember implements RaftHost {
     if (leaderId != 0) {
       group.checker.checkSingleLeader(term, leaderId);
     }
+    // A sole voter leads before its term is durable, but shows nothing of it until then.
+    if (leaderId == memberId && node.getConfiguration().voters().length > 1) {
+      group.checker.checkFirstWin(term);
+    }
     callbackHook.run();
   }
 

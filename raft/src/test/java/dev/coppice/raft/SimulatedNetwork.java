@@ -3,7 +3,10 @@ package dev.coppice.raft;
 import static dev.coppice.raft.Scheduler.MICROSECOND;
 
 import dev.coppice.raft.RaftMessage.AppendRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
@@ -37,6 +40,7 @@ final class SimulatedNetwork {
   /** A hash of the times and endpoints of all messages, to compare runs. */
   long traceHash;
 
+  private final Map<Filter, List<Runnable>> recordings = new LinkedHashMap<>();
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final Map<Endpoints, Link> links = new HashMap<>();
@@ -58,10 +62,24 @@ final class SimulatedNetwork {
     filter = (_, _, _) -> false;
   }
 
+  /**
+   * Returns a list that receives the delivery of each later message that {@code matcher} would
+   * drop.
+   */
+  List<Runnable> recordDeliveries(Filter matcher) {
+    return recordings.computeIfAbsent(matcher, _ -> new ArrayList<>());
+  }
+
   void send(long fromId, long toId, RaftMessage message, Runnable delivery) {
     long nowNanos = scheduler.getNowNanos();
     messageCount++;
     traceHash = ((traceHash * 31 + nowNanos) * 31 + fromId) * 31 + toId;
+    recordings.forEach(
+        (matcher, deliveries) -> {
+          if (matcher.isDropped(fromId, toId, message)) {
+            deliveries.add(delivery);
+          }
+        });
     Link link = getLink(fromId, toId);
     if (message instanceof AppendRequest request) {
       link.sentEntryCount += request.entries().size();

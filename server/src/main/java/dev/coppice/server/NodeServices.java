@@ -25,6 +25,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.cell.Cell;
@@ -188,13 +189,7 @@ final class NodeServices implements GroupFactory {
       case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));
       case StatusRequest status ->
-          callDirectory(
-              status,
-              reply ->
-                  request.reply(
-                      reply instanceof StatusReply
-                          ? reply
-                          : new StatusReply(StatusBuilder.buildWithoutDirectory(context.map()))));
+          callDirectory(status, reply -> request.reply(completeStatus(reply)));
       case DrainRequest drain -> callDirectory(drain, request::reply);
       case HandoffReadiness readiness ->
           request.reply(
@@ -208,6 +203,15 @@ final class NodeServices implements GroupFactory {
               ErrorCode.INVALID_ARGUMENT,
               request.getMessage().getClass().getSimpleName() + " is not a request");
     }
+  }
+
+  /** Only the nodes of a waiting group know what it waits for. */
+  private StatusReply completeStatus(Message directoryReply) {
+    ClusterStatus status =
+        directoryReply instanceof StatusReply reply
+            ? reply.status()
+            : StatusBuilder.buildWithoutDirectory(context.map());
+    return new StatusReply(status.withOutages(recoveryMonitor.describeOutages()));
   }
 
   private void callDirectory(ClientMessage message, Consumer<Message> onReply) {

@@ -27,6 +27,11 @@ final class DiskLosses {
   /** The machine that last lost data. */
   private @Nullable SimulatedMachine victim;
 
+  /** The victim's node id before the loss. A successor on the same machine is another voter. */
+  private long victimNodeId;
+
+  private boolean isDiskOld;
+
   /** The victim has a damaged segment file, which it may find at any later time. */
   private boolean isDamageLatent;
 
@@ -38,16 +43,21 @@ final class DiskLosses {
 
   boolean mayLoseData(SimulatedMachine target) {
     return environment.parameters().nodeCount() >= 2
-        && (victim == null || victim.equals(target) || (victim.isRecovered() && !isDamageLatent));
+        && target.isReady()
+        && (victim == null
+            || target.getNodeId() == victimNodeId
+            || (victim.isRecovered() && !isDamageLatent));
   }
 
-  void recordLoss(Fault fault, SimulatedMachine target) {
+  void recordLoss(Fault fault, SimulatedMachine target, long nodeId) {
     if (victim == null) {
       releaseWaitingGroups();
     } else {
       environment.coverage().increment("repeated_disk_losses");
     }
     victim = target;
+    victimNodeId = nodeId;
+    isDiskOld = fault == Fault.OLD_DISK;
     isDamageLatent |=
         fault == Fault.CORRUPT_SEGMENT
             || fault == Fault.CORRUPT_OPEN_SEGMENT
@@ -62,7 +72,7 @@ final class DiskLosses {
     }
     for (SimulatedMachine machine : cluster.getReadyMachines()) {
       for (Replica replica : machine.getReplicas()) {
-        if (!machine.equals(victim)
+        if (!(machine.equals(victim) && (isDiskOld || machine.getNodeId() == victimNodeId))
             && replica.isRecovering()
             && Arrays.stream(replica.getAwaitedNodeIds())
                 .anyMatch(nodeId -> hasNoData(nodeId, replica.getGroupId()))) {

@@ -66,6 +66,7 @@ final class FaultInjector {
 
   /** Injects {@code fault}, unless it is impossible now. Returns whether it did. */
   boolean inject(Fault fault, SimulatedMachine target, long durationNanos) {
+    long nodeId = target.isReady() ? target.getNodeId() : 0;
     if (!target.isRunning()
         || (fault.isDestructive() && !diskLosses.mayLoseData(target))
         || !tryInject(fault, target, durationNanos)) {
@@ -73,7 +74,7 @@ final class FaultInjector {
     }
     extendEnd(durationNanos);
     if (fault.isDestructive()) {
-      diskLosses.recordLoss(fault, target);
+      diskLosses.recordLoss(fault, target, nodeId);
     }
     environment.coverage().increment("fault", fault);
     environment.trace(

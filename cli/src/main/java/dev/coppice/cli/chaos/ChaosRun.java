@@ -1,5 +1,7 @@
 package dev.coppice.cli.chaos;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.bench.history.HistoryEvent;
 import dev.coppice.bench.history.HistoryWriter;
 import dev.coppice.cli.chaos.FaultInjector.Repair;
@@ -8,7 +10,11 @@ import dev.coppice.cli.cluster.LocalCluster;
 import dev.coppice.cli.cluster.LocalClusterOptions;
 import dev.coppice.cli.cluster.LocalNode;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.RecoveryOptions;
+import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -16,6 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -27,8 +35,8 @@ public final class ChaosRun {
 
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
 
-  /** The status does not show a replica that was dropped as corrupt, so its repair gets this. */
-  private static final Duration SEGMENT_REPAIR_TIME = Duration.ofSeconds(8);
+  /** After this time, groups that wait for a lost disk are released as an operator would. */
+  private static final Duration OPERATOR_DELAY = Duration.ofSeconds(20);
 
   /** Requests that an outage excuses end within this, so that the next round is checked in full. */
   private static final Duration PAUSE_AFTER_OUTAGE = Duration.ofSeconds(5);
@@ -97,22 +105,32 @@ public final class ChaosRun {
 
   private boolean runRound(List<Step> steps) throws IOException, InterruptedException {
     var startTimes = new ArrayList<Long>();
-    var repairs = new ArrayList<Repair>();
+    var repairs = new LinkedHashMap<Step, Repair>();
+    for (Step step : steps) {
+      if (step.kind() == FaultKind.OLD_DISK) {
+        injector.saveSnapshot(step.nodes().getFirst());
+      }
+    }
     for (Step step : steps) {
       printProgress("%s on node %s".formatted(getName(step), step.nodes()));
       startTimes.add(history.getNowNanos());
-      repairs.add(injector.startFault(step.kind(), step.nodes()));
+      repairs.put(step, injector.startFault(step.kind(), step.nodes()));
       Thread.sleep(step.duration());
     }
-    printProgress("the faults end");
-    for (Repair repair : repairs.reversed()) {
-      repair.run();
+    // A node that has lost data returns first, so that it runs while the others are still impaired.
+    List<Step> endOrder =
+        steps.stream().sorted(Comparator.comparing(step -> !losesData(step))).toList();
+    for (Step step : endOrder) {
+      printProgress("%s on node %s ends".formatted(getName(step), step.nodes()));
+      requireNonNull(repairs.get(step)).run();
+      if (!step.equals(endOrder.getLast())) {
+        Thread.sleep(step.duration());
+      }
+    }
+    if (losesData(endOrder.getFirst())) {
+      releaseWaitingGroups();
     }
     boolean hasRecovered = awaitRecovery();
-    if (hasRecovered && steps.getFirst().kind() == FaultKind.CORRUPT_SEGMENT) {
-      Thread.sleep(SEGMENT_REPAIR_TIME);
-      hasRecovered = awaitRecovery();
-    }
     long endNanos = history.getNowNanos();
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
@@ -123,6 +141,32 @@ public final class ChaosRun {
       Thread.sleep(PAUSE_AFTER_OUTAGE);
     }
     return hasRecovered;
+  }
+
+  /**
+   * A group waits for good if one replica has no data and another has restarted. No rebuild is
+   * allowed, because one lost disk must not need one.
+   */
+  private void releaseWaitingGroups() throws InterruptedException {
+    try {
+      cluster.awaitFullRedundancy(OPERATOR_DELAY);
+    } catch (IOException _) {
+      try (CoppiceClient client = CoppiceClient.connect(cluster.createClientOptions())) {
+        List<UnavailableGroup> groups =
+            client.recover(new RecoveryOptions(true, true, false), _ -> {}).groups();
+        if (!groups.isEmpty()
+            && groups.stream().allMatch(group -> group.action() == Action.TRUST_DISKS)) {
+          printProgress("recover --trust-disks for %d groups".formatted(groups.size()));
+          client.recover(new RecoveryOptions(false, true, false), _ -> {});
+        }
+      } catch (CoppiceException e) {
+        printProgress("recover failed: " + e.getMessage());
+      }
+    }
+  }
+
+  private static boolean losesData(Step step) {
+    return step.kind().getScope() == FaultKind.Scope.DATA;
   }
 
   /** Records each node that has exited by itself and restarts it, so that the run can go on. */

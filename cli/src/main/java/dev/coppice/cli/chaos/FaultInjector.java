@@ -1,22 +1,26 @@
 package dev.coppice.cli.chaos;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.cli.chaos.ProxyNetwork.Link;
 import dev.coppice.cli.cluster.LocalCluster;
 import dev.coppice.cli.cluster.LocalNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 
 /** Starts faults on the processes, disks and links of a cluster. */
 final class FaultInjector {
-  private static final Duration OLD_DISK_AGE = Duration.ofSeconds(2);
+  private static final Duration MIN_SNAPSHOT_AGE = Duration.ofMillis(500);
+  private static final int MAX_SNAPSHOTS_PER_NODE = 3;
 
   /** Ends one fault. */
   interface Repair {
@@ -26,6 +30,11 @@ final class FaultInjector {
   private final LocalCluster cluster;
   private final ProxyNetwork network;
   private final RandomGenerator random;
+
+  /** The copies of each node's files, oldest first. */
+  private final Map<LocalNode, List<Path>> snapshots = new HashMap<>();
+
+  private int snapshotCount;
 
   FaultInjector(ProxiedCluster proxied, RandomGenerator random) {
     cluster = proxied.cluster();
@@ -85,7 +94,7 @@ final class FaultInjector {
         yield restart;
       }
       case OLD_DISK -> {
-        rollBackDisk(node);
+        restoreSnapshot(node);
         yield restart;
       }
       case TORN_WAL -> {
@@ -101,17 +110,33 @@ final class FaultInjector {
     };
   }
 
-  /** Copies the files of the paused node, lets it run on, kills it and restores the copy. */
-  private static void rollBackDisk(LocalNode node) throws IOException, InterruptedException {
+  /**
+   * Copies the files of the paused node, for a later {@link FaultKind#OLD_DISK}. A node reads only
+   * names and contents, so it cannot tell the copy from a block-level snapshot.
+   */
+  void saveSnapshot(int index) throws IOException, InterruptedException {
+    LocalNode node = cluster.getNode(index);
     Path directory = node.getDataDirectory();
-    Path copy = directory.resolveSibling(directory.getFileName() + ".old");
+    Path copy = directory.resolveSibling(directory.getFileName() + ".snapshot-" + snapshotCount++);
     node.pause();
     PathUtils.copyDirectory(directory, copy);
     node.resume();
-    Thread.sleep(OLD_DISK_AGE);
+    List<Path> paths = snapshots.computeIfAbsent(node, _ -> new ArrayList<>());
+    if (paths.size() == MAX_SNAPSHOTS_PER_NODE) {
+      PathUtils.deleteDirectory(paths.remove(random.nextInt(paths.size())));
+    }
+    paths.add(copy);
+    Thread.sleep(MIN_SNAPSHOT_AGE);
+  }
+
+  /** Restores the latest snapshot or any other, which may belong to an earlier node id. */
+  private void restoreSnapshot(LocalNode node) throws IOException, InterruptedException {
+    List<Path> paths = requireNonNull(snapshots.get(node), "the node has no snapshot");
+    Path snapshot =
+        random.nextBoolean() ? paths.getLast() : paths.get(random.nextInt(paths.size()));
     node.kill();
-    PathUtils.deleteDirectory(directory);
-    Files.move(copy, directory);
+    PathUtils.deleteDirectory(node.getDataDirectory());
+    PathUtils.copyDirectory(snapshot, node.getDataDirectory());
   }
 
   private Repair blockLinks(List<Integer> sources, List<Integer> targets, boolean isSymmetric) {

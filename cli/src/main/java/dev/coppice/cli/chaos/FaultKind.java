@@ -20,7 +20,7 @@ public enum FaultKind {
   FULL_DISK(Scope.NODE),
   /** A restart without files. */
   EMPTY_DISK(Scope.DATA),
-  /** A restart from a copy of the files that is some seconds old. */
+  /** A restart from the files as they were at the start of this or of an earlier round. */
   OLD_DISK(Scope.DATA),
   /** A restart after the last bytes of the WAL were replaced with garbage. */
   TORN_WAL(Scope.DATA),

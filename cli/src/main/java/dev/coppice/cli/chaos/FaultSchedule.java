@@ -30,7 +30,7 @@ final class FaultSchedule {
     this.random = random;
   }
 
-  /** Returns faults on distinct nodes that start one after the other and end together. */
+  /** Returns faults on distinct nodes that start one after the other. */
   List<Step> drawRound() {
     if (remainingKinds.isEmpty()) {
       remainingKinds.addAll(kinds);
@@ -49,11 +49,20 @@ final class FaultSchedule {
     steps.add(new Step(kind, nodes.subList(0, impairedCount), drawDuration()));
     List<FaultKind> extraKinds =
         kinds.stream().filter(other -> other.getScope() == Scope.NODE).toList();
-    if (kind.getScope() != Scope.CLUSTER && !extraKinds.isEmpty() && random.nextInt(3) == 0) {
+    int extraThirds =
+        switch (kind.getScope()) {
+          case CLUSTER -> 0;
+          case NODE -> 1;
+          case DATA -> 2;
+        };
+    if (!extraKinds.isEmpty() && random.nextInt(3) < extraThirds) {
       for (int node : nodes.subList(1, random.nextInt(2, 4))) {
         FaultKind extraKind = extraKinds.get(random.nextInt(extraKinds.size()));
         steps.add(new Step(extraKind, List.of(node), drawDuration()));
       }
+    }
+    if (kind.getScope() == Scope.DATA) {
+      Collections.shuffle(steps, random);
     }
     return steps;
   }

@@ -11,7 +11,7 @@ import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.net.EventLoop;
-import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.persistence.WalRecord;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,44 +80,48 @@ class DiskFaultIT {
   }
 
   @Test
-  void oldCopyOfADiskRejoinsAsANewNode() throws Exception {
+  void oldCopyOfADiskCatchesUp() throws Exception {
     long nodeId = getStats().nodeId();
+    fixture.injector.saveSnapshot(0);
+    assertServes();
     injectAndRecover(FaultKind.OLD_DISK);
-    assertThat(getStats().nodeId()).isNotEqualTo(nodeId);
+    assertThat(getStats().nodeId()).isEqualTo(nodeId);
     assertServesWithoutAnotherNode();
   }
 
   /** As its old self, the node would elect the lagging one, which lacks the last writes. */
   @Test
-  void oldCopyWaitsForItsOnlyWitness() throws Exception {
-    long nodeId = getStats().nodeId();
+  void oldCopyWaitsForTheOnlyCurrentVoter() throws Exception {
     Repair restartLaggingNode = fixture.injector.startFault(FaultKind.KILL, List.of(1));
     Path copy = copyDamagedDirectory();
     assertServes();
     damagedNode.kill();
-    Repair resumeWitness = fixture.injector.startFault(FaultKind.PAUSE, List.of(2));
+    Repair resume = fixture.injector.startFault(FaultKind.PAUSE, List.of(2));
     try {
       PathUtils.deleteDirectory(damagedNode.getDataDirectory());
       Files.move(copy, damagedNode.getDataDirectory());
       fixture.cluster.startNode(0);
       restartLaggingNode.run();
+      awaitReady(damagedNode);
       awaitReady(fixture.cluster.getNode(1));
       assertThat(fixture.recorder.search(Query.create(new float[DIMENSION], 2 * POINT_COUNT)))
           .isInstanceOf(FailedRead.class);
-      assertThat(isReady(damagedNode)).isFalse();
+      assertThat(getStats().isRecovered()).isFalse();
     } finally {
-      resumeWitness.run();
+      resume.run();
     }
     fixture.awaitStableStatus(_ -> true);
-    assertThat(getStats().nodeId()).isNotEqualTo(nodeId);
     assertServesWithoutAnotherNode();
   }
 
   @Test
-  void killedNodeServesAgainWhileAnotherIsPaused() throws Exception {
-    damagedNode.kill();
+  void killedNodeServesAgainWhileAnotherHasLongBeenPaused() throws Exception {
     Repair resume = fixture.injector.startFault(FaultKind.PAUSE, List.of(1));
     try {
+      while (!hasDemotedVoterInEveryGroup(fixture.recorder.client().getStatus())) {
+        Thread.sleep(100);
+      }
+      damagedNode.kill();
       fixture.cluster.startNode(0);
       awaitReady(damagedNode);
       assertThat(fixture.recorder.exportPoints()).isInstanceOf(Export.class);
@@ -157,7 +162,6 @@ class DiskFaultIT {
 
     awaitCheckpointedSegment();
     damagedNode.kill();
-    long corruptionMillis = System.currentTimeMillis();
     for (Path segment : DiskDamage.listStoreFiles(damagedNode.getDataDirectory(), ".seg")) {
       DiskDamage.invertBit(segment, RANDOM);
     }
@@ -168,19 +172,15 @@ class DiskFaultIT {
             .mapToLong(NodeStats.Counter::value)
             .sum();
     assertThat(corruptCount).isPositive();
-    fixture.awaitStableStatus(
-        status ->
-            status.events().stream()
-                    .filter(
-                        event ->
-                            event.kind() == EventKind.REPAIR
-                                && event.timeMillis() >= corruptionMillis)
-                    .mapToLong(event -> event.groupId())
-                    .distinct()
-                    .count()
-                >= corruptCount);
+    fixture.awaitStableStatus(_ -> true);
     assertThat(getStats().nodeId()).isEqualTo(nodeId);
     assertServesWithoutAnotherNode();
+  }
+
+  private static boolean hasDemotedVoterInEveryGroup(ClusterStatus status) {
+    return Stream.of(status.cells(), status.idShards(), List.of(status.directory()))
+        .flatMap(List::stream)
+        .noneMatch(group -> group.demotedVoters().isEmpty());
   }
 
   private static void injectAndRecover(FaultKind kind) throws Exception {

@@ -20,10 +20,11 @@ class FaultScheduleTest {
       var leadingKinds = new ArrayList<FaultKind>();
       for (int count = FaultKind.values().length; count > 0; count--) {
         List<Step> steps = schedule.drawRound();
-        leadingKinds.add(steps.getFirst().kind());
+        List<FaultKind> severeKinds =
+            steps.stream().map(Step::kind).filter(kind -> kind.getScope() != Scope.NODE).toList();
+        leadingKinds.add(severeKinds.isEmpty() ? steps.getFirst().kind() : severeKinds.getFirst());
         assertThat(steps.stream().flatMap(step -> step.nodes().stream())).doesNotHaveDuplicates();
-        assertThat(steps.subList(1, steps.size()))
-            .allMatch(step -> step.kind().getScope() == Scope.NODE);
+        assertThat(severeKinds).hasSizeLessThanOrEqualTo(1);
       }
       assertThat(leadingKinds).containsExactlyInAnyOrder(FaultKind.values());
     }

@@ -211,7 +211,7 @@ public final class GroupCaller {
       return rejection;
     }
     return isUnreachable
-        ? createUnavailableError(groupId)
+        ? Outages.createUnavailableError(map, rpc, groupId)
         : new ErrorReply(
             ErrorCode.DEADLINE_EXCEEDED,
             Ids.formatGroup(groupId) + " did not answer before the deadline");

@@ -3,10 +3,13 @@ package dev.coppice.protocol.rpc;
 import static java.util.stream.Collectors.joining;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /** Describes why a group is unavailable, and the remedy. */
 public final class Outages {
@@ -20,6 +23,39 @@ public final class Outages {
              + " lost its data. Start that node with its data directory, or, if no disk of the"
              + " group was restored from a copy or a snapshot, run `coppice recover --trust-disks`")
             .formatted(Ids.formatGroup(groupId), formatNodes(map, awaitedNodeIds)));
+  }
+
+  /**
+   * Returns the error of a group that does not answer, for a caller that cannot know whether it
+   * waits after a restart or has lost its majority.
+   */
+  public static ErrorReply createUnavailableError(ClusterMap map, Rpc rpc, long groupId) {
+    long nowNanos = rpc.getScheduler().nanoTime();
+    return new ErrorReply(
+        ErrorCode.UNAVAILABLE,
+        describeOutage(map, groupId, address -> rpc.getPeer(address).isUnresponsive(nowNanos)));
+  }
+
+  /** Names the voters that the map has as down or replaced, or that {@code isUnresponsive}. */
+  public static String describeOutage(
+      ClusterMap map, long groupId, Predicate<String> isUnresponsive) {
+    Placement placement = map.getPlacement(groupId);
+    long[] absentNodeIds =
+        Arrays.stream(placement == null ? new long[0] : placement.getActiveVoterNodeIds())
+            .filter(nodeId -> isDown(map, nodeId) || isUnresponsive.test(map.getAddress(nodeId)))
+            .toArray();
+    String summary =
+        Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered";
+    return absentNodeIds.length == 0
+        ? summary
+        : "%s, or those that restarted wait for the others. Start %s, or run `coppice recover`"
+            .formatted(summary, formatNodes(map, absentNodeIds));
+  }
+
+  /** Returns whether the node is unknown, down or replaced. */
+  public static boolean isDown(ClusterMap map, long nodeId) {
+    NodeRecord node = map.getNode(nodeId);
+    return node == null || node.state() == NodeState.DOWN || node.state() == NodeState.REPLACED;
   }
 
   private static String formatNodes(ClusterMap map, long[] nodeIds) {

@@ -3,6 +3,7 @@ package dev.coppice.protocol.status;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.NodeState;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     figures
  * @param pendingOperationCount the structural changes that are in progress or due
  * @param events the most recent decisions, oldest first
+ * @param outages why groups are unavailable, and the remedies
  */
 public record ClusterStatus(
     ClusterSettings settings,
@@ -23,7 +25,24 @@ public record ClusterStatus(
     List<GroupStatus> idShards,
     GroupStatus directory,
     List<Event> events,
-    Totals totals) {
+    Totals totals,
+    List<String> outages) {
+
+  /** Returns a copy that lists {@code firstOutages} before its own. */
+  public ClusterStatus withOutages(List<String> firstOutages) {
+    return new ClusterStatus(
+        settings,
+        isDirectoryAvailable,
+        pendingOperationCount,
+        treeNodeCount,
+        nodes,
+        cells,
+        idShards,
+        directory,
+        events,
+        totals,
+        Stream.concat(firstOutages.stream(), outages.stream()).toList());
+  }
 
   /** One node. {@code load} is null until the node has reported. */
   public record NodeStatus(
@@ -40,6 +59,7 @@ public record ClusterStatus(
    * One Raft group. Cells are listed in the depth-first order of the routing tree.
    *
    * @param groupId the label, for a cell
+   * @param demotedVoters the part of {@code voters} that is absent, and counts in no quorum
    * @param scanRate the scans per second offered to all replicas
    * @param scanCores the cores that those scans need
    */
@@ -49,6 +69,7 @@ public record ClusterStatus(
       int leafCount,
       @Nullable String leader,
       List<String> voters,
+      List<String> demotedVoters,
       List<String> readReplicas,
       double scanRate,
       double scanCores,

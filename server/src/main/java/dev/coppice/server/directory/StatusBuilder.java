@@ -7,6 +7,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.server.balancer.GroupLoad;
 import dev.coppice.server.balancer.Planner;
@@ -38,6 +39,7 @@ public final class StatusBuilder {
     var groups = new Long2ObjectLinkedOpenHashMap<ClusterStatus.GroupStatus>();
     var replicaCounts = new Long2IntOpenHashMap();
     var leaderCounts = new Long2IntOpenHashMap();
+    var outages = new ArrayList<String>();
     for (Placement placement : map.getActivePlacements()) {
       GroupLoad load =
           planner == null
@@ -46,6 +48,12 @@ public final class StatusBuilder {
       LongStream.concat(
               Arrays.stream(placement.voterNodeIds()), Arrays.stream(placement.learnerNodeIds()))
           .forEach(id -> replicaCounts.addTo(id, 1));
+      if (planner != null
+          && Outages.isDown(map, load.leaderNodeId())
+          && Arrays.stream(placement.getActiveVoterNodeIds())
+              .anyMatch(id -> Outages.isDown(map, id))) {
+        outages.add(Outages.describeOutage(map, placement.groupId(), _ -> false));
+      }
       leaderCounts.addTo(load.leaderNodeId(), 1);
       groups.put(
           placement.groupId(),
@@ -55,6 +63,7 @@ public final class StatusBuilder {
               load.leafCount(),
               map.getAddress(load.leaderNodeId()),
               getAddresses(map, placement.voterNodeIds()),
+              getAddresses(map, placement.demotedNodeIds()),
               getAddresses(map, placement.learnerNodeIds()),
               load.scanRate(),
               load.scanCores(),
@@ -94,9 +103,10 @@ public final class StatusBuilder {
         groups.getOrDefault(
             Ids.DIRECTORY,
             new ClusterStatus.GroupStatus(
-                Ids.DIRECTORY, 0, 0, null, List.of(), List.of(), 0, 0, 0)),
+                Ids.DIRECTORY, 0, 0, null, List.of(), List.of(), List.of(), 0, 0, 0)),
         events,
-        totals);
+        totals,
+        outages);
   }
 
   /** Returns the owner of each leaf in an order that keeps the leaves of a subtree adjacent. */

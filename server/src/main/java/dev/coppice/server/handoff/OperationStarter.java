@@ -211,7 +211,19 @@ final class OperationStarter {
 
   private void beginToNewCell(CellRegions regions, SplitPlan plan, Split split) {
     var recipient = new Placement(split.newLabel(), 1, split.voterNodeIds(), new long[0]);
-    propose(new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
+    VoterCheck.start(
+        context,
+        split.voterNodeIds(),
+        areRunning -> {
+          if (isClosed.getAsBoolean()) {
+            return;
+          }
+          if (areRunning) {
+            propose(new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
+          } else {
+            end();
+          }
+        });
   }
 
   private void beginToExistingCell(CellRegions regions, SplitPlan plan, long recipientLabel) {

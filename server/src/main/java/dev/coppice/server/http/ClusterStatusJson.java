@@ -31,6 +31,7 @@ public final class ClusterStatusJson {
     json.writeStartObject();
     writeSettings(json, status.settings());
     json.writeBooleanProperty("directory_available", status.isDirectoryAvailable());
+    Json.writeArray(json, "outages", status.outages(), json::writeString);
     json.writeNumberProperty(
         "point_count", status.cells().stream().mapToLong(GroupStatus::pointCount).sum());
     json.writeNumberProperty("pending_operation_count", status.pendingOperationCount());
@@ -57,6 +58,7 @@ public final class ClusterStatusJson {
     json.writeNumberProperty("max_cell_size", settings.maxCellSize());
     json.writeBooleanProperty("balancer_enabled", settings.isBalancerEnabled());
     json.writeBooleanProperty("leases_enabled", settings.isLeaseEnabled());
+    json.writeBooleanProperty("disks_trusted", settings.isDiskTrusted());
     json.writeEndObject();
   }
 
@@ -100,6 +102,7 @@ public final class ClusterStatusJson {
     json.writeNumberProperty("leaf_count", group.leafCount());
     json.writeStringProperty("leader", group.leader());
     writeAddresses(json, "voters", group.voters());
+    writeAddresses(json, "demoted_voters", group.demotedVoters());
     writeAddresses(json, "read_replicas", group.readReplicas());
     json.writeNumberProperty("scan_rate", group.scanRate());
     json.writeNumberProperty("scan_cores", group.scanCores());

@@ -9,7 +9,7 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.CellMonitor.Health;
@@ -142,7 +142,8 @@ public final class ShardLeader implements LeaderRole {
       return Health.UNDECIDED;
     }
     if (write.refusalReason.isEmpty()) {
-      write.refusalReason = GroupCaller.createUnavailableError(label).message();
+      write.refusalReason =
+          Outages.createUnavailableError(context.map(), context.rpc(), label).message();
     }
     return health;
   }

@@ -31,8 +31,9 @@ final class Leadership {
 
   void tick() {
     voterMonitor.demoteAbsentVoter();
-    Reconfigure replacement = reconfigurer == null ? voterMonitor.planReplacement() : null;
-    if (replacement != null) {
+    Reconfigure replacement = voterMonitor.planReplacement();
+    if (replacement != null
+        && (reconfigurer == null || !reconfigurer.hasTargetVoters(replacement.voterNodeIds()))) {
       reconfigure(replacement);
     }
   }

@@ -7,7 +7,9 @@ import dev.coppice.server.message.NodeMessage.ReplacementNotice;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 
@@ -16,7 +18,8 @@ public final class PeerContacts {
   private final NodeContext context;
   private final Long2LongMap lastContactNanos = new Long2LongOpenHashMap();
 
-  private final Long2LongMap successorNodeIds = new Long2LongOpenHashMap();
+  /** The nodes that have answered a message for another node at their address. */
+  private final Map<String, Long> successorIdsByAddress = new HashMap<>();
 
   PeerContacts(NodeContext context) {
     this.context = context;
@@ -24,33 +27,37 @@ public final class PeerContacts {
 
   void recordContact(long nodeId) {
     lastContactNanos.put(nodeId, context.nanoTime());
-    successorNodeIds.remove(nodeId);
+    if (!successorIdsByAddress.isEmpty()) {
+      successorIdsByAddress.computeIfPresent(
+          context.map().getAddress(nodeId),
+          (_, successorId) -> successorId == nodeId ? successorId : null);
+    }
   }
 
   /** Records what the directory may be unable to publish, because it needs the replaced node. */
   public void recordReplacement(ReplacementNotice notice) {
-    if (notice.successor().address().equals(context.map().getAddress(notice.nodeId()))) {
-      successorNodeIds.put(notice.nodeId(), notice.successor().nodeId());
-      context.map().learn(List.of(notice.successor()));
-    }
+    successorIdsByAddress.put(notice.successor().address(), notice.successor().nodeId());
+    context.map().learn(List.of(notice.successor()));
   }
 
   /** Returns the node that has taken over the address of {@code nodeId}. */
   OptionalLong findSuccessor(long nodeId) {
     NodeRecord node = context.map().getNode(nodeId);
-    if (node == null
-        || (node.state() != NodeState.REPLACED && !successorNodeIds.containsKey(nodeId))) {
+    if (node == null) {
       return OptionalLong.empty();
     }
-    return context.map().getNodes().stream()
-        .filter(other -> other.address().equals(node.address()))
-        .filter(
-            other ->
-                node.state() == NodeState.REPLACED
-                    ? other.state() != NodeState.REPLACED
-                    : other.nodeId() == successorNodeIds.get(nodeId))
-        .mapToLong(NodeRecord::nodeId)
-        .findFirst();
+    long successorId = successorIdsByAddress.getOrDefault(node.address(), nodeId);
+    if (successorId != nodeId && node.address().equals(context.map().getAddress(successorId))) {
+      return OptionalLong.of(successorId);
+    }
+    return node.state() != NodeState.REPLACED
+        ? OptionalLong.empty()
+        : context.map().getNodes().stream()
+            .filter(
+                other ->
+                    other.address().equals(node.address()) && other.state() != NodeState.REPLACED)
+            .mapToLong(NodeRecord::nodeId)
+            .findFirst();
   }
 
   /** Returns whether the node is this one, or was heard from within {@code intervalNanos}. */

@@ -64,6 +64,10 @@ final class Reconfigurer {
     scheduler.defer(this::poll);
   }
 
+  boolean hasTargetVoters(long[] nodeIds) {
+    return Arrays.equals(nodeIds, target.voterNodeIds());
+  }
+
   void cancel() {
     isCancelled = true;
   }

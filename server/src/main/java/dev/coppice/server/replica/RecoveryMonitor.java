@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.raft.RaftMessage.VoteRequest;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
@@ -62,16 +61,25 @@ public final class RecoveryMonitor {
     }
     isMapChecked = isMapChecked || (checkMap() && isMapCurrent);
     isRecovered = isMapChecked && all.stream().noneMatch(this::isImpaired);
-    logWaitingGroups(all);
+    logWaitingGroups();
   }
 
-  /** Tells a candidate that the voter which it expects at this address is gone. */
+  /** Describes the local replicas that wait for another node. */
+  public List<String> describeOutages() {
+    return replicas.getAll().stream()
+        .filter(replica -> replica.getAwaitedNodeIds().length > 0)
+        .map(replica -> replica.createUnavailableError().message())
+        .toList();
+  }
+
+  /** Tells the sender if the member that it expects at this address is gone. */
   public void checkRecipients(RaftBatch batch) {
     for (RaftPacket packet : batch.packets()) {
-      long nodeId = Ids.getNodeId(packet.toMemberId());
-      if (nodeId != self.nodeId() && packet.message() instanceof VoteRequest) {
+      if (Ids.getNodeId(packet.toMemberId()) != self.nodeId()) {
         context.sendToNode(
-            Ids.getNodeId(packet.fromMemberId()), new ReplacementNotice(nodeId, self));
+            Ids.getNodeId(packet.fromMemberId()),
+            new ReplacementNotice(Ids.getNodeId(packet.toMemberId()), self));
+        return;
       }
     }
   }
@@ -99,6 +107,7 @@ public final class RecoveryMonitor {
     for (Placement placement : context.map().getActivePlacements()) {
       for (long nodeId : placement.voterNodeIds()) {
         if (nodeId == self.nodeId() && !replicas.contains(placement.groupId())) {
+          replicas.bootstrap(placement);
           announceLoss(placement.groupId());
           isComplete = false;
         }
@@ -132,9 +141,8 @@ public final class RecoveryMonitor {
         && MemberIds.contains(placement.voterNodeIds(), self.nodeId());
   }
 
-  private void logWaitingGroups(List<Replica> all) {
-    List<Replica> waiting =
-        all.stream().filter(replica -> replica.getAwaitedNodeIds().length > 0).toList();
+  private void logWaitingGroups() {
+    List<String> waiting = describeOutages();
     long nowNanos = context.nanoTime();
     if (waiting.isEmpty()) {
       nextWarningNanos = Long.MAX_VALUE;
@@ -142,10 +150,7 @@ public final class RecoveryMonitor {
       nextWarningNanos = nowNanos + FIRST_WARNING_DELAY_NANOS;
     } else if (nowNanos >= nextWarningNanos) {
       nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
-      LOGGER.warn(
-          "{} groups of this node are unavailable. For example, {}",
-          waiting.size(),
-          waiting.getFirst().createUnavailableError().message());
+      LOGGER.warn("{} ({} such groups on this node)", waiting.getFirst(), waiting.size());
     }
   }
 }

@@ -112,7 +112,8 @@ final class FakeCluster implements Cluster, NodeAccess {
             List.of(createGroup(Ids.getShardGroupId(0))),
             createGroup(Ids.DIRECTORY),
             List.of(new ClusterStatus.Event(1, ClusterStatus.EventKind.SPLIT, 1, "too large")),
-            new ClusterStatus.Totals(1, 0, 0, 0)));
+            new ClusterStatus.Totals(1, 0, 0, 0),
+            List.of()));
   }
 
   @Override
@@ -120,7 +121,7 @@ final class FakeCluster implements Cluster, NodeAccess {
 
   private GroupStatus createGroup(long groupId) {
     return new GroupStatus(
-        groupId, points.size(), 1, null, List.of("a:1"), List.of("b:1"), 0, 0, 0);
+        groupId, points.size(), 1, null, List.of("a:1"), List.of(), List.of("b:1"), 0, 0, 0);
   }
 
   private CompletableFuture<SearchResult> scanPoints(Search search) {
