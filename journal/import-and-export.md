@@ -42,3 +42,14 @@ Import interleaves the parts through one `BulkImporter`. One importer per part w
 a time, each importer buffers up to 128 MiB, and their windows would not adapt together. The checkpoint is a row count,
 written after draining the window, and bound to the cluster id and a checksum of the input. It is opt-in, because a backup
 may be read-only. Validation still reads all input twice before the first write, also on resumption.
+
+## Measured
+One run on an 8-core VM, with one node and 20 million clustered points of dimension 64 (5.3 GB):
+
+| Step | Result |
+|---|---|
+| Export to one file; to a directory with 8 threads and `-Xmx256m` | 36 s; 14 s |
+| Export killed at 32 of 64 parts, then `--resume` | 9 s more; no temporary file |
+| Import of that directory with `-Xmx1g`, killed at 54%, then run again | 172 s + 124 s, against 316 s for the uninterrupted `.fbin` |
+
+Both the resumed export and an export of the restored cluster had each id once, with the generated bits.
