@@ -136,8 +136,8 @@ final class AffinityGraph {
 
   /**
    * Packs the units into groups of at most {@code capacity}, unless one unit is heavier. Units that
-   * share probes are joined first; best-fit decreasing then packs the blocks. The groups are in the
-   * order of their heaviest blocks, so those that share probes are adjacent.
+   * share probes are joined first; best-fit decreasing then packs the blocks. Groups that share
+   * probes are adjacent, and a bulk import gives adjacent groups the same nodes.
    */
   List<List<Region>> packGroups(double capacity) {
     record Group(int firstBlock, int weight) {}
@@ -163,7 +163,13 @@ final class AffinityGraph {
           leavesByFirstBlock.computeIfAbsent(group.firstBlock(), _ -> new ArrayList<>());
       blocks.get(block).forEach(unit -> leaves.addAll(units.get(unit)));
     }
-    return List.copyOf(leavesByFirstBlock.values());
+    return new AffinityGraph(List.copyOf(leavesByFirstBlock.values())).sortByLinkage();
+  }
+
+  private List<List<Region>> sortByLinkage() {
+    var linkage = new LinkageOrder(units.size());
+    edges.forEach(edge -> linkage.addEdge(edge.home(), edge.visited(), edge.probeCount()));
+    return linkage.compute().intStream().mapToObj(units::get).toList();
   }
 
   /** Joins units along the strongest edges into blocks, and returns them in {@link #order}. */
