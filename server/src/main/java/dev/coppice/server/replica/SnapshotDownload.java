@@ -1,5 +1,8 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Scheduler.Timer;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -27,16 +30,20 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotDownload {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
-  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(6);
 
-  /** Lets a call outlast the silence of a source that is overloaded. */
-  private static final int ASSUMED_FAILURE_COUNT = 4;
+  /** The download fails if no chunk arrives for this long, however slowly they arrived before. */
+  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(4);
+
+  /** Lets a call wait for a source that is overloaded and answers late. */
+  static final int ASSUMED_FAILURE_COUNT = 4;
 
   /** The chunks that are requested or received, and not yet passed to the disk. */
   private static final int MAX_PENDING_CHUNK_COUNT = 24;
 
-  /** Receives the result once no write is running. */
+  /** Receives the chunks as they arrive, and the result once no write is running. */
   interface Listener {
+    void onChunk(long sourceFileId, long offset, byte[] bytes);
+
     /** {@code localFileIds} maps the source's ids to the durable files, which the listener owns. */
     void onEnd(Long2LongMap localFileIds, boolean isComplete);
   }
@@ -70,6 +77,8 @@ final class SnapshotDownload {
 
   private int nextFileIndex;
   private long nextOffset;
+  private boolean hasProgressed = true;
+  private Scheduler.@Nullable Timer stallTimer;
   private boolean isWriting;
   private boolean hasFailed;
   private boolean isEnded;
@@ -90,8 +99,21 @@ final class SnapshotDownload {
     sourceFileIds = offer.image().getFileIds();
   }
 
+  void start() {
+    checkProgress();
+  }
+
+  private void checkProgress() {
+    hasFailed |= !hasProgressed && !isWriting;
+    hasProgressed = false;
+    advance();
+    if (!isEnded) {
+      stallTimer = context.scheduler().schedule(STALL_TIMEOUT_NANOS, this::checkProgress);
+    }
+  }
+
   /** Starts every request and write that is possible now, or ends the download. */
-  void advance() {
+  private void advance() {
     hasFailed |= isCancelled.getAsBoolean();
     if (!hasFailed) {
       writeReceivedChunks();
@@ -102,6 +124,9 @@ final class SnapshotDownload {
     }
     if (!isEnded && !isWriting && (hasFailed || pendingChunks.isEmpty())) {
       isEnded = true;
+      if (stallTimer != null) {
+        stallTimer.cancel();
+      }
       files.forEach(DiskSegmentStorage.Incoming::abort); // A finished file is not affected.
       listener.onEnd(localFileIds, !hasFailed);
     }
@@ -115,17 +140,20 @@ final class SnapshotDownload {
     int byteCount = (int) Math.min(context.tuning().chunkBytes(), remainingBytes);
     var chunk =
         new Chunk(files.getLast(), sourceFileIds[nextFileIndex], byteCount == remainingBytes);
+    long offset = nextOffset;
     pendingChunks.add(chunk);
     context
         .rpc()
         .call(
             source,
-            new ChunkRequest(offer.sessionId(), chunk.sourceFileId, nextOffset),
-            CALL_TIMEOUT_NANOS,
+            new ChunkRequest(offer.sessionId(), chunk.sourceFileId, offset),
+            MAX_PENDING_CHUNK_COUNT * STALL_TIMEOUT_NANOS,
             ASSUMED_FAILURE_COUNT,
             reply -> {
               if (reply instanceof ChunkReply(byte[] bytes) && bytes.length == byteCount) {
                 chunk.bytes = bytes;
+                hasProgressed = true;
+                listener.onChunk(chunk.sourceFileId, offset, bytes);
               } else {
                 hasFailed = true;
               }
@@ -151,6 +179,7 @@ final class SnapshotDownload {
             () -> tryWrite(chunks),
             isWritten -> {
               isWriting = false;
+              hasProgressed = true;
               hasFailed |= !isWritten;
               advance();
             });

@@ -1,42 +1,47 @@
 package dev.coppice.server.replica;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.server.message.MachineImage;
-import dev.coppice.server.message.NodeMessage.SnapshotOffer;
-import dev.coppice.server.message.NodeMessage.SnapshotRelease;
-import dev.coppice.server.message.NodeMessage.SnapshotRequest;
-import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.function.Consumer;
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import it.unimi.dsi.fastutil.longs.LongList;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import dev.coppice.server.message.MachineImage;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import dev.coppice.server.message.NodeMessage.SnapshotOffer;
+import dev.coppice.server.message.NodeMessage.SnapshotRelease;
+import dev.coppice.server.message.NodeMessage.SnapshotRequest;
+import dev.coppice.server.message.NodeMessage.SnapshotSourceReply;
+import dev.coppice.server.message.NodeMessage.SnapshotSourceRequest;
 
 /**
- * Pulls one snapshot from the least loaded replica that has it. The files are served as they
- * arrive; no index is rebuilt. On any failure the fetch ends, and Raft asks for another.
+ * Pulls one snapshot from the source that the leader names, or else from any member. The files are
+ * served as they arrive; no index is rebuilt. On any failure the fetch ends, and Raft asks for
+ * another.
  */
 final class SnapshotFetch {
-
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(4);
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(50);
-  private static final int MAX_ROUND_COUNT = 40;
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
   private final ReplicaSet replicas;
   private final NodeContext context;
   private final Replica replica;
   private final long leaderNodeId;
   private final long minIndex;
-  private int roundCount;
+
+  /** The replicas that wait for this one to get an offer; null once it has one, or has failed. */
+  private @Nullable List<Consumer<@Nullable SnapshotRelay>> relayWaiters = new ArrayList<>();
+
+  private @Nullable SnapshotRelay relay;
+  private long receivedBytes;
 
   SnapshotFetch(ReplicaSet replicas, Replica replica, long leaderNodeId, long minIndex) {
     this.replicas = replicas;
@@ -47,85 +52,112 @@ final class SnapshotFetch {
   }
 
   void start() {
-    if (replica.isClosed() || roundCount++ == MAX_ROUND_COUNT) {
-      replica.abandonSnapshotFetch();
+    call(
+        leaderNodeId,
+        new SnapshotSourceRequest(replica.getGroupId(), context.nodeId()),
+        reply ->
+            requestOffer(
+                listSources(reply instanceof SnapshotSourceReply(long nodeId) ? nodeId : 0),
+ reply instanceof SnapshotSourceReply));
+  }
+
+  long getReceivedBytes() {
+    return receivedBytes;
+  }
+
+  /** Passes the relay to {@code onRelay} once the download starts, or null if there is none. */
+  void awaitRelay(Consumer<@Nullable SnapshotRelay> onRelay) {
+    if (relayWaiters == null) {
+      onRelay.accept(relay);
     } else {
-      requestOffer(findSources().iterator());
+      relayWaiters.add(onRelay);
     }
   }
 
-  /**
-   * Returns the other members, best first. Members are listed in the order in which they were
-   * added, and the newest may still be copying, so the oldest third comes before the rest.
-   */
-  private List<String> findSources() {
-    var nodeIds = new LongLinkedOpenHashSet(new long[] {leaderNodeId});
-    int preferredCount = 1;
+  private void releaseRelayWaiters() {
+    List<Consumer<@Nullable SnapshotRelay>> waiters = relayWaiters;
+    relayWaiters = null;
+    if (waiters != null) {
+      waiters.forEach(waiter -> waiter.accept(relay));
+    }
+  }
+
+  /** Returns the named source, the other members in random order, and the leader. */
+  private LongIterator listSources(long namedNodeId) {
+    var others = new LongArrayList();
     Placement placement = context.map().getPlacement(replica.getGroupId());
     if (placement != null) {
-      nodeIds.addAll(LongArrayList.wrap(placement.voterNodeIds()));
-      preferredCount = nodeIds.size();
-      nodeIds.addAll(LongArrayList.wrap(placement.learnerNodeIds()));
-      preferredCount = Math.max(preferredCount, nodeIds.size() / 3);
+      others.addAll(LongList.of(placement.voterNodeIds()));
+      others.addAll(LongList.of(placement.learnerNodeIds()));
+      Collections.shuffle(others, context.scheduler().getRandom());
     }
-    var addresses = new ArrayList<String>();
-    addresses.addAll(sortByLoad(nodeIds.longStream().limit(preferredCount)));
-    addresses.addAll(sortByLoad(nodeIds.longStream().skip(preferredCount)));
-    return addresses;
+    var nodeIds = new LongLinkedOpenHashSet(others);
+    nodeIds.addAndMoveToLast(leaderNodeId);
+    nodeIds.addAndMoveToFirst(namedNodeId == 0 ? nodeIds.firstLong() : namedNodeId);
+    nodeIds.remove(context.nodeId());
+    return nodeIds.iterator();
   }
 
-  private List<String> sortByLoad(LongStream nodeIds) {
-    List<String> addresses =
-        nodeIds
-            .filter(nodeId -> nodeId != context.nodeId())
-            .mapToObj(context.map()::getAddress)
-            .filter(Objects::nonNull)
-            .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(addresses, context.scheduler().getRandom());
-    long nowNanos = context.nanoTime();
-    addresses.sort(
-        Comparator.comparingDouble(
-            address -> context.rpc().getPeer(address).estimateWaitMicros(nowNanos)));
-    return addresses;
-  }
-
-  private void requestOffer(Iterator<String> sources) {
-    if (!sources.hasNext()) {
-      context.scheduler().schedule(RETRY_DELAY_NANOS, this::start);
+  /** Only the named source may still be copying, so no two fetches wait for each other. */
+  private void requestOffer(LongIterator sources, boolean allowsRelay) {
+    if (replica.isClosed() || !sources.hasNext()) {
+      abandon();
       return;
     }
-    String source = sources.next();
-    context
-        .rpc()
-        .call(
-            source,
-            new SnapshotRequest(replica.getGroupId(), minIndex),
-            CALL_TIMEOUT_NANOS,
-            roundCount,
-            reply -> {
-              if (reply instanceof SnapshotOffer offer) {
-                download(source, offer);
-              } else {
-                requestOffer(sources);
-              }
-            });
+    long sourceNodeId = sources.nextLong();
+    call(
+        sourceNodeId,
+        new SnapshotRequest(replica.getGroupId(), minIndex, allowsRelay),
+        reply -> {
+          String source = context.map().getAddress(sourceNodeId);
+          if (reply instanceof SnapshotOffer offer && source != null) {
+            download(source, offer);
+          } else {
+            requestOffer(sources, false);
+          }
+        });
+  }
+
+  private void call(long nodeId, Message message, Consumer<@Nullable Message> onReply) {
+    String address = context.map().getAddress(nodeId);
+    if (address == null) {
+      context.synchronizer().refresh(null);
+      context.scheduler().defer(() -> onReply.accept(null));
+    } else {
+      context
+          .rpc()
+          .call(address, message, CALL_TIMEOUT_NANOS, SnapshotDownload.ASSUMED_FAILURE_COUNT, onReply::accept);
+    }
   }
 
   private void download(String source, SnapshotOffer offer) {
+    relay = SnapshotRelay.canRelay(offer) ? new SnapshotRelay(offer) : null;
+    var listener =
+        new SnapshotDownload.Listener() {
+          @Override
+          public void onChunk(long sourceFileId, long offset, byte[] bytes) {
+            receivedBytes += bytes.length;
+            if (relay != null) {
+              relay.addChunk(sourceFileId, offset, bytes);
+            }
+          }
+
+          @Override
+          public void onEnd(Long2LongMap localFileIds, boolean isComplete) {
+            if (relay != null) {
+              relay.end();
+            }
+            if (isComplete) {
+              install(source, offer, localFileIds);
+            } else {
+              fail(source, offer, localFileIds, false);
+            }
+          }
+        };
     new SnapshotDownload(
-            context,
-            replicas.store.getSegments(),
-            source,
-            offer,
-            replica::isClosed,
-            (localFileIds, isComplete) -> {
-              if (isComplete) {
-                install(source, offer, localFileIds);
-              } else {
-                fail(source, offer, localFileIds, false);
-              }
-            })
-        .advance();
+            context, replicas.store.getSegments(), source, offer, replica::isClosed, listener)
+        .start();
+    releaseRelayWaiters();
   }
 
   private void install(String source, SnapshotOffer offer, Long2LongMap localFileIds) {
@@ -144,6 +176,12 @@ final class SnapshotFetch {
       String source, SnapshotOffer offer, Long2LongMap localFileIds, boolean isCorrupt) {
     context.rpc().send(source, new SnapshotRelease(offer.sessionId(), isCorrupt));
     localFileIds.values().forEach((long fileId) -> replicas.store.releaseFile(fileId));
-    context.scheduler().schedule(10 * RETRY_DELAY_NANOS, replica::abandonSnapshotFetch);
+    abandon();
+  }
+
+  private void abandon() {
+    relay = null;
+    releaseRelayWaiters();
+    context.scheduler().schedule(RETRY_DELAY_NANOS, replica::abandonSnapshotFetch);
   }
 }

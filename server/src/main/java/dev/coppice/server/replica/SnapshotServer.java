@@ -1,53 +1,55 @@
 package dev.coppice.server.replica;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import dev.coppice.index.StoreManifest;
-import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.rpc.Request;
-import dev.coppice.raft.RaftNode;
+import java.util.Arrays;
 import dev.coppice.server.message.NodeMessage.ChunkReply;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.cluster.Ids;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.coppice.server.message.MachineImage;
+import java.lang.foreign.MemorySegment;
+import dev.coppice.server.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.raft.RaftNode;
+import dev.coppice.protocol.rpc.Request;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.NodeMessage.SnapshotOffer;
 import dev.coppice.server.message.NodeMessage.SnapshotRelease;
 import dev.coppice.server.message.NodeMessage.SnapshotRequest;
-import dev.coppice.server.runtime.Counters.Counter;
-import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.lang.foreign.MemorySegment;
+import dev.coppice.server.message.NodeMessage.SnapshotSourceReply;
+import dev.coppice.server.message.NodeMessage.SnapshotSourceRequest;
+import dev.coppice.index.StoreManifest;
 import java.lang.foreign.ValueLayout;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
-/** Serves snapshots to new and lagging replicas, within this node's copy budget. */
+/** Serves snapshots to new and lagging replicas: from this node's files, or as it receives them. */
 public final class SnapshotServer {
-  private static final int MAX_SESSION_COUNT = 3;
+  /** Bounds the files that copies keep from being deleted. */
+  private static final int MAX_SESSION_COUNT = 8;
+
   private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
   /** Sending costs 3 to 7 ns of CPU per byte with TLS, so copies take up to half of a core. */
-  private static final double BYTES_PER_SECOND_PER_CORE = 80e6;
+  private static final double BYTES_PER_SECOND_PER_CORE = 100e6;
 
-  /**
-   * A voter starts at most one copy of a cell in this time. The voters of a hot cell are the most
-   * loaded nodes, and its first read replicas are ready to send the other copies by then.
-   */
-  private static final long VOTER_COPY_INTERVAL_NANOS = MILLISECONDS.toNanos(1500);
+  /** A replica that asks this long after the first of a chain starts a new one. */
+  private static final long CHAIN_LIFETIME_NANOS = SECONDS.toNanos(1);
 
+  /** One receiver's access to a snapshot, which is either pinned here or relayed. */
   private static final class Session {
-    final PinnedImage pinned;
+    final @Nullable PinnedImage pinned;
+    final @Nullable SnapshotRelay relay;
     final long[] fileIds;
     long lastUseNanos;
 
-    Session(PinnedImage pinned, long nowNanos) {
+    Session(@Nullable PinnedImage pinned, @Nullable SnapshotRelay relay, long[] fileIds) {
       this.pinned = pinned;
-      fileIds = pinned.getImage().getFileIds();
-      lastUseNanos = nowNanos;
+      this.relay = relay;
+      this.fileIds = fileIds;
     }
   }
 
@@ -55,7 +57,7 @@ public final class SnapshotServer {
   private final NodeContext context;
   private final Scrubber scrubber;
   private final Long2ObjectMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
-  private final LongSet recentlyCopiedLabels = new LongOpenHashSet();
+  private final Long2ObjectMap<SnapshotChains> chainsByGroupId = new Long2ObjectOpenHashMap<>();
   private long nextSendNanos;
 
   public SnapshotServer(ReplicaSet replicas, Scrubber scrubber) {
@@ -64,72 +66,119 @@ public final class SnapshotServer {
     this.scrubber = scrubber;
   }
 
+  /** Tells a new replica of a group that this node leads where to copy from. */
+  public void chooseSource(SnapshotSourceRequest message, Request request) {
+    long groupId = message.groupId();
+    Replica replica = replicas.getServing(groupId);
+    if (replica == null || !replica.getRaft().isLeader()) {
+      request.reply(replicas.createRedirect(groupId));
+      return;
+    }
+    if (!chainsByGroupId.containsKey(groupId)) {
+      chainsByGroupId.put(groupId, new SnapshotChains(context.scheduler().getRandom().nextLong()));
+      context.scheduler().schedule(CHAIN_LIFETIME_NANOS, () -> chainsByGroupId.remove(groupId));
+    }
+    RaftNode raft = replica.getRaft();
+    long[] followerNodeIds =
+        Arrays.stream(raft.getConfiguration().getMembers())
+            .filter(member -> member != raft.getMemberId() && raft.isCaughtUp(member))
+            .map(Ids::getNodeId)
+            .toArray();
+    request.reply(
+        new SnapshotSourceReply(
+            chainsByGroupId.get(groupId).addReceiver(message.nodeId(), followerNodeIds, context.nodeId())));
+  }
+
   public void openSession(SnapshotRequest message, Request request) {
     Replica replica = replicas.getServing(message.groupId());
-    if (replica == null || replica.getRaft().getAppliedIndex() < message.minIndex()) {
+    SnapshotFetch fetch = replicas.findSnapshotFetch(message.groupId());
+    if (replica != null && replica.getRaft().getAppliedIndex() >= message.minIndex()) {
+      offerFiles(replica, request);
+    } else if (fetch != null && message.allowsRelay()) {
+      fetch.awaitRelay(relay -> offerRelay(relay, message, request));
+    } else {
+      request.reply(replicas.createRedirect(message.groupId()));
+    }
+  }
+
+  private void offerFiles(Replica replica, Request request) {
+    var pinned = new PinnedImage(replica.getMachine());
+    long[] fileIds = pinned.getImage().getFileIds();
+    long pinnedCount = sessions.values().stream().filter(session -> session.pinned != null).count();
+    if (fileIds.length > 0 && pinnedCount >= MAX_SESSION_COUNT) {
+      pinned.close();
+      request.replyError(
+          ErrorCode.OVERLOADED, "the node already serves %d snapshots".formatted(pinnedCount));
+      return;
+    }
+    sendOffer(
+        new Session(pinned, null, fileIds),
+        replica.getRaft().getPersistentState().snapshot(),
+        pinned.getImage(),
+        Arrays.stream(fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray(),
+        request);
+  }
+
+  private void offerRelay(@Nullable SnapshotRelay relay, SnapshotRequest message, Request request) {
+    if (relay == null || relay.offer.metadata().index() < message.minIndex()) {
       request.reply(replicas.createRedirect(message.groupId()));
       return;
     }
-    if (recentlyCopiedLabels.contains(message.groupId())) {
-      request.replyError(
-          ErrorCode.OVERLOADED, "this voter has just started a copy of cell " + message.groupId());
-      return;
-    }
-    var session = new Session(new PinnedImage(replica.getMachine()), context.nanoTime());
-    if (session.fileIds.length > 0 && sessions.size() >= MAX_SESSION_COUNT) {
-      session.pinned.close();
-      request.replyError(
-          ErrorCode.OVERLOADED, "the node already serves %d snapshots".formatted(sessions.size()));
-      return;
-    }
+    SnapshotOffer offer = relay.offer;
+    context.counters().increment(Counter.SNAPSHOTS_RELAYED);
+    sendOffer(
+        new Session(null, relay, offer.image().getFileIds()),
+        offer.metadata(),
+        offer.image(),
+        offer.fileSizes(),
+        request);
+  }
+
+  private void sendOffer(
+      Session session, SnapshotMetadata metadata, MachineImage image, long[] fileSizes, Request request) {
     long sessionId = context.scheduler().getRandom().nextLong();
-    long[] fileSizes =
-        Arrays.stream(session.fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray();
-    request.reply(
-        new SnapshotOffer(
-            sessionId,
-            replica.getRaft().getPersistentState().snapshot(),
-            session.pinned.getImage(),
-            fileSizes));
-    for (StoreManifest store : session.pinned.getImage().stores()) {
+    session.lastUseNanos = context.nanoTime();
+    sessions.put(sessionId, session);
+    request.reply(new SnapshotOffer(sessionId, metadata, image, fileSizes));
+    for (StoreManifest store : image.stores()) {
       context
           .counters()
           .add(Counter.COPIED_BYTES, (long) Float.BYTES * store.bufferedVectors().length);
     }
-    if (session.fileIds.length == 0) {
-      session.pinned.close();
-    } else {
-      sessions.put(sessionId, session);
-      deferFurtherCopies(replica);
+    if (fileSizes.length == 0) {
+      closeSession(new SnapshotRelease(sessionId, false));
     }
   }
 
-  private void deferFurtherCopies(Replica replica) {
-    long groupId = replica.getGroupId();
-    RaftNode raft = replica.getRaft();
-    if (Ids.isCell(groupId) && raft.getConfiguration().isVoter(raft.getMemberId())) {
-      recentlyCopiedLabels.add(groupId);
-      context
-          .scheduler()
-          .schedule(VOTER_COPY_INTERVAL_NANOS, () -> recentlyCopiedLabels.remove(groupId));
-    }
-  }
-
+  /** A relayed chunk goes out as it arrives, at the rate of the chain's first source. */
   public void readChunk(ChunkRequest message, Request request) {
     Session session = findSession(message, request);
     if (session == null) {
+      return;
+    }
+    if (session.relay != null) {
+      session.relay.readChunk(
+          message.fileId(), message.offset(), bytes -> sendChunk(session, bytes, request));
       return;
     }
     long nowNanos = context.nanoTime();
     long delayNanos = Math.max(0, nextSendNanos - nowNanos);
     double bytesPerNano = BYTES_PER_SECOND_PER_CORE * context.workers().getCoreCount() / 1e9;
     nextSendNanos = nowNanos + delayNanos + (long) (sliceChunk(message).byteSize() / bytesPerNano);
-    context.scheduler().schedule(delayNanos, () -> sendChunk(message, request));
+    context
+        .scheduler()
+        .schedule(
+            delayNanos,
+            () -> {
+              if (findSession(message, request) != null) {
+                sendChunk(session, sliceChunk(message).toArray(ValueLayout.JAVA_BYTE), request);
+              }
+            });
   }
 
   public void closeSession(SnapshotRelease message) {
     Session session = sessions.remove(message.sessionId());
-    if (session != null) {
+    if (session != null && session.pinned != null) {
       if (message.isCorrupt()) {
         scrubber.verifyFiles(session.fileIds);
       }
@@ -146,18 +195,18 @@ public final class SnapshotServer {
     }
   }
 
-  private void sendChunk(ChunkRequest message, Request request) {
-    Session session = findSession(message, request);
-    if (session != null) {
-      session.lastUseNanos = context.nanoTime();
-      byte[] bytes = sliceChunk(message).toArray(ValueLayout.JAVA_BYTE);
-      request.reply(new ChunkReply(bytes));
-      context.counters().add(Counter.COPIED_BYTES, bytes.length);
-      context.counters().add(Counter.COPY_NANOS, context.nanoTime() - session.lastUseNanos);
+  private void sendChunk(Session session, byte @Nullable [] bytes, Request request) {
+    if (bytes == null) {
+      request.replyError(ErrorCode.NOT_FOUND, "the relayed download has ended");
+      return;
     }
+    session.lastUseNanos = context.nanoTime();
+    request.reply(new ChunkReply(bytes));
+    context.counters().add(Counter.COPIED_BYTES, bytes.length);
+    context.counters().add(Counter.COPY_NANOS, context.nanoTime() - session.lastUseNanos);
   }
 
-  /** Returns the session that pins the file, or answers {@code request} with an error. */
+  /** Returns the session that has the file, or answers {@code request} with an error. */
   private @Nullable Session findSession(ChunkRequest message, Request request) {
     Session session = sessions.get(message.sessionId());
     if (session == null || !LongArrayList.wrap(session.fileIds).contains(message.fileId())) {

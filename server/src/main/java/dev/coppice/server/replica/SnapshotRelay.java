@@ -1,0 +1,61 @@
+package dev.coppice.server.replica;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.coppice.server.message.NodeMessage.SnapshotOffer;
+
+/**
+ * The chunks that one download has received, kept in memory so that the next replica of a chain
+ * can copy them while the download runs. A request for a chunk waits until that has arrived.
+ */
+final class SnapshotRelay {
+  /** Larger snapshots are not relayed. A cell of the default size and dimension has 45 MB. */
+  private static final long MAX_BYTES = 96 << 20;
+
+  private record Position(long fileId, long offset) {}
+
+  final SnapshotOffer offer;
+
+  private final Map<Position, byte[]> chunks = new HashMap<>();
+  private final Map<Position, List<Consumer<byte @Nullable []>>> waiters = new LinkedHashMap<>();
+  private boolean isEnded;
+
+  SnapshotRelay(SnapshotOffer offer) {
+    this.offer = offer;
+  }
+
+  static boolean canRelay(SnapshotOffer offer) {
+    return Arrays.stream(offer.fileSizes()).sum() <= MAX_BYTES;
+  }
+
+  /** Passes a chunk to {@code onChunk}, or null if the download ends without it. */
+  void readChunk(long fileId, long offset, Consumer<byte @Nullable []> onChunk) {
+    var position = new Position(fileId, offset);
+    byte[] bytes = chunks.get(position);
+    if (bytes != null || isEnded) {
+      onChunk.accept(bytes);
+    } else {
+      waiters.computeIfAbsent(position, _ -> new ArrayList<>()).add(onChunk);
+    }
+  }
+
+  void addChunk(long fileId, long offset, byte[] bytes) {
+    var position = new Position(fileId, offset);
+    chunks.put(position, bytes);
+    waiters.getOrDefault(position, List.of()).forEach(waiter -> waiter.accept(bytes));
+    waiters.remove(position);
+  }
+
+  /** Notes that no more chunks will arrive. */
+  void end() {
+    isEnded = true;
+    waiters.values().forEach(list -> list.forEach(waiter -> waiter.accept(null)));
+    waiters.clear();
+  }
+}
