@@ -299,6 +299,7 @@ final class ClusterModel {
                 getReplicas(group, placement.voterNodeIds()),
                 getReplicas(group, placement.learnerNodeIds())),
             nowNanos);
+        getReplicas(group, placement.demotedNodeIds()).forEach(voter -> voter.isDemoted = true);
       }
     }
     if (groups.size() > placements.size()) {

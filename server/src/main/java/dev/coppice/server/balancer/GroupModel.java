@@ -159,6 +159,7 @@ final class GroupModel {
               member.report = null;
               departureNanosByNodeId.put(member.node.id, nowNanos);
             });
+    members.voters().forEach(voter -> voter.isDemoted = false);
     members = newMembers;
     // The target of a split's new cell includes read replicas that its placement does not list yet.
     if (reconfiguration == null

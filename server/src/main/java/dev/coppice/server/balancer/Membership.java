@@ -57,12 +57,14 @@ record Membership(List<ReplicaModel> voters, List<ReplicaModel> learners) {
     return voters.stream().mapToDouble(voter -> voter.node.getCores()).sum();
   }
 
+  /** Demoted voters do not count. */
   boolean hasLiveMajority() {
-    int liveCount = 0;
+    int surplusCount = 0;
     for (int index = 0; index < voters.size(); index++) {
-      liveCount += voters.get(index).node.isLive ? 1 : 0;
+      ReplicaModel voter = voters.get(index);
+      surplusCount += voter.isDemoted ? 0 : voter.node.isLive ? 1 : -1;
     }
-    return 2 * liveCount > voters.size();
+    return surplusCount > 0;
   }
 
   /** Adds a voter, which stops being a learner if it was one. */

@@ -15,6 +15,9 @@ final class ReplicaModel {
   /** Whether the replica has served since it became a member. */
   boolean hasServed;
 
+  /** Whether the group has taken this voter out of its quorum because it is absent. */
+  boolean isDemoted;
+
   private long lastByteCount;
 
   ReplicaModel(NodeModel node) {

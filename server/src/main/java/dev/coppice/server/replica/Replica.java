@@ -329,8 +329,8 @@ public final class Replica {
       isHaltReported = true;
       context.counters().increment(Counter.REPLICAS_HALTED);
       LOGGER.error(
-          "The replicas of {} have committed different entries, because several disks were"
-              + " restored. The group is halted and keeps its data; run `coppice recover`.",
+          "{} is halted and keeps its data: `coppice recover` is replacing it, or must be run"
+              + " because its replicas have committed different entries.",
           Ids.formatGroup(groupId));
     }
   }

@@ -1,5 +1,9 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.cluster.Ids;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +32,7 @@ import dev.coppice.server.message.NodeMessage.SnapshotSourceRequest;
  * another.
  */
 final class SnapshotFetch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFetch.class);
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(4);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
@@ -36,6 +41,7 @@ final class SnapshotFetch {
   private final Replica replica;
   private final long leaderNodeId;
   private final long minIndex;
+  private final long startNanos;
 
   /** The replicas that wait for this one to get an offer; null once it has one, or has failed. */
   private @Nullable List<Consumer<@Nullable SnapshotRelay>> relayWaiters = new ArrayList<>();
@@ -49,6 +55,7 @@ final class SnapshotFetch {
     this.replica = replica;
     this.leaderNodeId = leaderNodeId;
     this.minIndex = minIndex;
+    startNanos = context.nanoTime();
   }
 
   void start() {
@@ -167,6 +174,12 @@ final class SnapshotFetch {
         image,
         stores -> {
           context.rpc().send(source, new SnapshotRelease(offer.sessionId(), false));
+          LOGGER.info(
+              "Copied {} bytes of {} from {} in {} ms",
+              receivedBytes,
+              Ids.formatGroup(replica.getGroupId()),
+              source,
+              (context.nanoTime() - startNanos) / 1_000_000);
           replica.installSnapshot(offer.metadata(), image.metadata(), stores);
         },
         () -> fail(source, offer, localFileIds, true));
