@@ -50,6 +50,7 @@ import dev.coppice.server.message.NodeMessage.ReplacementNotice;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotRelease;
 import dev.coppice.server.message.NodeMessage.SnapshotRequest;
+import dev.coppice.server.message.NodeMessage.SnapshotSourceRequest;
 import dev.coppice.server.message.NodeMessage.StateLossNotice;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.Admission;
@@ -108,6 +109,7 @@ final class NodeServices implements GroupFactory {
     recovery = new RecoveryService(context, store, self, replicas, this::dispatch, onEvicted);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(admission::getLoad);
+    replicas.getWriteAdmission().setQueryDelaySupplier(admission::getLoad);
     context.caller().setRelayWrapper(LeaderRequest.class, RelayRequest::new);
     context.rpc().setDisconnectListener(replicas::onPeerDisconnected);
     context
@@ -195,6 +197,7 @@ final class NodeServices implements GroupFactory {
           request.reply(
               HandoffWarmUp.answerProbe(readiness, replicas.getServing(readiness.label())));
       case CreateGroup create -> replicas.bootstrap(create.placement());
+      case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
       case SnapshotRelease release -> snapshotServer.closeSession(release);

@@ -1,13 +1,12 @@
 package dev.coppice.geometry.partition;
 
-import java.util.Arrays;
-import java.util.Comparator;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.PriorityQueue;
-
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 
 /**
  * Orders the vertices of a weighted graph so that densely connected sets are contiguous at every
@@ -51,7 +50,8 @@ final class LinkageOrder {
       int first = sets.findRoot(link.first());
       int second = sets.findRoot(link.second());
       if (first != second) {
-        double density = weights[first].get(second) / sequences[first].size() / sequences[second].size();
+        double density =
+            weights[first].get(second) / sequences[first].size() / sequences[second].size();
         if (density < link.density()) {
           links.add(new Link(first, second, density));
         } else {

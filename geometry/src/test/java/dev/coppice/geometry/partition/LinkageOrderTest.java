@@ -1,8 +1,9 @@
 package dev.coppice.geometry.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import it.unimi.dsi.fastutil.ints.IntList;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 final class LinkageOrderTest {
   @Test
@@ -21,7 +22,8 @@ final class LinkageOrderTest {
 
     assertThat(result.toIntArray()).hasSize(vertexCount + 1).doesNotHaveDuplicates();
     for (int index = 0; index < vertexCount; index++) {
-      assertThat(result.getInt(index) % setCount).isEqualTo(result.getInt(index - index % 10) % setCount);
+      assertThat(result.getInt(index) % setCount)
+          .isEqualTo(result.getInt(index - index % 10) % setCount);
     }
   }
 }

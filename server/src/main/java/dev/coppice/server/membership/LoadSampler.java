@@ -228,7 +228,7 @@ final class LoadSampler {
     return new ReplicaReport(
         replica.getGroupId(),
         stores.isEmpty() ? 0 : stores.getFirst().getRowCount(),
-        stores.stream().mapToLong(PointStore::getByteCount).sum(),
+        stores.stream().mapToLong(PointStore::getByteCount).sum() + replica.getFetchedBytes(),
         measured.scanRate(),
         measured.scanRate() * nanosPerScan / 1e9,
         measured.writeRate(),

@@ -50,8 +50,18 @@ public sealed interface NodeMessage extends Message {
   /** Creates the first replica of a new cell. */
   record CreateGroup(Placement placement) implements NodeMessage {}
 
-  /** Asks a replica to pin a snapshot whose index is at least {@code minIndex}. */
-  record SnapshotRequest(long groupId, long minIndex) implements NodeMessage {}
+  /** Asks a group's leader where the replica on {@code nodeId} should copy a snapshot from. */
+  record SnapshotSourceRequest(long groupId, long nodeId) implements NodeMessage {}
+
+  /** The reply to a {@link SnapshotSourceRequest}. */
+  record SnapshotSourceReply(long nodeId) implements NodeMessage {}
+
+  /**
+   * Asks a replica to pin a snapshot whose index is at least {@code minIndex}.
+   *
+   * @param allowsRelay whether a replica that is still copying may offer what it receives
+   */
+  record SnapshotRequest(long groupId, long minIndex, boolean allowsRelay) implements NodeMessage {}
 
   /** A pinned snapshot. {@code fileSizes} follows the order of {@code image.getFileIds()}. */
   record SnapshotOffer(

@@ -281,6 +281,15 @@ public final class Replica {
     scheduleFlush();
   }
 
+  /** Returns how much of a snapshot has arrived; 0 if none is being fetched. */
+  public long getFetchedBytes() {
+    return snapshotFetch == null ? 0 : snapshotFetch.getReceivedBytes();
+  }
+
+  @Nullable SnapshotFetch getSnapshotFetch() {
+    return snapshotFetch;
+  }
+
   void abandonSnapshotFetch() {
     snapshotFetch = null;
   }

@@ -128,6 +128,11 @@ public final class ReplicaSet {
     return store.getWal().isStalled() && replica.getLeaderRole() == null ? null : replica;
   }
 
+  @Nullable SnapshotFetch findSnapshotFetch(long groupId) {
+    Replica replica = replicas.get(groupId);
+    return replica == null ? null : replica.getSnapshotFetch();
+  }
+
   public RedirectReply createRedirect(long groupId) {
     Replica replica = replicas.get(groupId);
     return new RedirectReply(

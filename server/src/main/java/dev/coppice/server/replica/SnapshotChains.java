@@ -1,10 +1,10 @@
 package dev.coppice.server.replica;
 
-import it.unimi.dsi.fastutil.longs.LongComparator;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparator;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
@@ -18,7 +18,8 @@ final class SnapshotChains {
   private static final int PREFERRED_LENGTH = 8;
 
   /** For each serving member: the nodes that receive its copy, in order. */
-  private final Long2ObjectMap<LongList> chainsBySourceNodeId = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<LongList> chainsBySourceNodeId =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   private final long seed;
 
@@ -46,7 +47,8 @@ final class SnapshotChains {
         bestSource = source;
       }
     }
-    LongList chain = chainsBySourceNodeId.computeIfAbsent(bestSource, (long _) -> new LongArrayList());
+    LongList chain =
+        chainsBySourceNodeId.computeIfAbsent(bestSource, (long _) -> new LongArrayList());
     chain.add(nodeId);
     return chain.size() == 1 ? bestSource : chain.getLong(chain.size() - 2);
   }

@@ -1,11 +1,10 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.protocol.runtime.Scheduler;
-import dev.coppice.protocol.runtime.Scheduler.Timer;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.message.NodeMessage.ChunkReply;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotOffer;

@@ -1,30 +1,32 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.protocol.cluster.Ids;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
-import it.unimi.dsi.fastutil.longs.LongIterator;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.function.Consumer;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import dev.coppice.server.message.MachineImage;
-import dev.coppice.protocol.message.Message;
-import dev.coppice.server.runtime.NodeContext;
-import org.jspecify.annotations.Nullable;
-import dev.coppice.protocol.cluster.Fact.Placement;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.NodeMessage.SnapshotOffer;
 import dev.coppice.server.message.NodeMessage.SnapshotRelease;
 import dev.coppice.server.message.NodeMessage.SnapshotRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotSourceReply;
 import dev.coppice.server.message.NodeMessage.SnapshotSourceRequest;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Pulls one snapshot from the source that the leader names, or else from any member. The files are
@@ -65,7 +67,7 @@ final class SnapshotFetch {
         reply ->
             requestOffer(
                 listSources(reply instanceof SnapshotSourceReply(long nodeId) ? nodeId : 0),
- reply instanceof SnapshotSourceReply));
+                reply instanceof SnapshotSourceReply));
   }
 
   long getReceivedBytes() {
@@ -125,15 +127,26 @@ final class SnapshotFetch {
         });
   }
 
-  private void call(long nodeId, Message message, Consumer<@Nullable Message> onReply) {
+  private void call(long nodeId, Message message, Consumer<Message> onReply) {
     String address = context.map().getAddress(nodeId);
     if (address == null) {
       context.synchronizer().refresh(null);
-      context.scheduler().defer(() -> onReply.accept(null));
+      context
+          .scheduler()
+          .defer(
+              () ->
+                  onReply.accept(
+                      new ErrorReply(
+                          ErrorCode.NOT_FOUND, "no address is known for nodeId=" + nodeId)));
     } else {
       context
           .rpc()
-          .call(address, message, CALL_TIMEOUT_NANOS, SnapshotDownload.ASSUMED_FAILURE_COUNT, onReply::accept);
+          .call(
+              address,
+              message,
+              CALL_TIMEOUT_NANOS,
+              SnapshotDownload.ASSUMED_FAILURE_COUNT,
+              onReply);
     }
   }
 

@@ -1,18 +1,18 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.server.message.NodeMessage.SnapshotOffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import dev.coppice.server.message.NodeMessage.SnapshotOffer;
 
 /**
- * The chunks that one download has received, kept in memory so that the next replica of a chain
- * can copy them while the download runs. A request for a chunk waits until that has arrived.
+ * The chunks that one download has received, kept in memory so that the next replica of a chain can
+ * copy them while the download runs. A request for a chunk waits until that has arrived.
  */
 final class SnapshotRelay {
   /** Larger snapshots are not relayed. A cell of the default size and dimension has 45 MB. */

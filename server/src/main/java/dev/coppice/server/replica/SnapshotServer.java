@@ -1,30 +1,31 @@
 package dev.coppice.server.replica;
 
-import java.util.Arrays;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.index.StoreManifest;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.raft.RaftNode;
+import dev.coppice.raft.SnapshotMetadata;
+import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.NodeMessage.ChunkReply;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
-import dev.coppice.server.runtime.Counters.Counter;
-import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.cluster.Ids;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.coppice.server.message.MachineImage;
-import java.lang.foreign.MemorySegment;
-import dev.coppice.server.runtime.NodeContext;
-import org.jspecify.annotations.Nullable;
-import dev.coppice.raft.RaftNode;
-import dev.coppice.protocol.rpc.Request;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.NodeMessage.SnapshotOffer;
 import dev.coppice.server.message.NodeMessage.SnapshotRelease;
 import dev.coppice.server.message.NodeMessage.SnapshotRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotSourceReply;
 import dev.coppice.server.message.NodeMessage.SnapshotSourceRequest;
-import dev.coppice.index.StoreManifest;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Serves snapshots to new and lagging replicas: from this node's files, or as it receives them. */
 public final class SnapshotServer {
@@ -86,7 +87,9 @@ public final class SnapshotServer {
             .toArray();
     request.reply(
         new SnapshotSourceReply(
-            chainsByGroupId.get(groupId).addReceiver(message.nodeId(), followerNodeIds, context.nodeId())));
+            chainsByGroupId
+                .get(groupId)
+                .addReceiver(message.nodeId(), followerNodeIds, context.nodeId())));
   }
 
   public void openSession(SnapshotRequest message, Request request) {
@@ -135,7 +138,11 @@ public final class SnapshotServer {
   }
 
   private void sendOffer(
-      Session session, SnapshotMetadata metadata, MachineImage image, long[] fileSizes, Request request) {
+      Session session,
+      SnapshotMetadata metadata,
+      MachineImage image,
+      long[] fileSizes,
+      Request request) {
     long sessionId = context.scheduler().getRandom().nextLong();
     session.lastUseNanos = context.nanoTime();
     sessions.put(sessionId, session);

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * Times the planner's rounds in {@link SimulatedCluster}, under steady load and through a hotspot.
- * Arguments: {@code NODE_COUNT CELL_COUNT}.
+ * Arguments: the node count and the cell count.
  */
 final class PlannerBenchmark {
   private PlannerBenchmark() {}

@@ -1,8 +1,9 @@
 package dev.coppice.server.replica;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 final class SnapshotChainsTest {
   private static final long LEADER = 1;
