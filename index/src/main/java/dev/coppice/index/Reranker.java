@@ -44,23 +44,40 @@ final class Reranker {
     }
   }
 
-  /** Does the same for the live rows in {@code [from, to)} of a view, without using codes. */
+  /** Does the same for the live rows in {@code [from, to)} of a view, without using codes. In a write buffer, {@code from} must start a chunk. */
   void rerankRange(QueryScan scan, RowView view, int viewIndex, int from, int to) {
+    if (view.source() instanceof WriteBuffer buffer) {
+      for (int row = from; row < to; row += buffer.getChunkRowCount()) {
+        rerankChunk(scan, view, viewIndex, row, Math.min(to - row, buffer.getChunkRowCount()));
+      }
+      return;
+    }
     for (int row = from; row < to; ) {
       int count = 0;
       for (; row < to && count < BATCH_SIZE; row++) {
         liveRows[count] = row;
         count += 1 - view.deletions().getBit(row);
       }
-      if (view.source() instanceof Segment segment) {
-        rerankRows(scan, segment, viewIndex, liveRows, count);
-      } else {
-        var buffer = (WriteBuffer) view.source();
-        buffer.estimateSquaredDistances(scan.getQuery(), liveRows, count, estimates);
-        addToShortlist(scan, viewIndex, liveRows, 0, count);
-      }
+      rerankRows(scan, (Segment) view.source(), viewIndex, liveRows, count);
     }
   }
+
+  private void rerankChunk(
+      QueryScan scan, RowView view, int viewIndex, int firstRow, int rowCount) {
+    float maxEstimate = FloatKernels.getMaxEstimate(scan.getSquaredRadius(), vector.length);
+    long mask =
+        ((WriteBuffer) view.source())
+            .estimateChunk(scan.getQuery(), firstRow, rowCount, maxEstimate, estimates);
+    mask &= view.getLiveWord(firstRow / Long.SIZE) >>> firstRow;
+    int count = 0;
+    for (; mask != 0; mask &= mask - 1) {
+      int index = Long.numberOfTrailingZeros(mask);
+      estimates[count] = estimates[index];
+      liveRows[count++] = firstRow + index;
+    }
+    addToShortlist(scan, viewIndex, liveRows, 0, count);
+  }
+
 
   /**
    * Offers the live rows of a part that {@link Part#isSortedTie}, until the collector excludes one.

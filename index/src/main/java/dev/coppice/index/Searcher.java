@@ -181,7 +181,8 @@ public final class Searcher {
   }
 
   private long scanRowsWithoutCodes(List<RowView> views, int count) {
-    int rangeRowCount = RANGE_COMPONENT_COUNT / dimension;
+    // A power of two, so that each range starts a chunk of a write buffer.
+    int rangeRowCount = Integer.highestOneBit(RANGE_COMPONENT_COUNT / dimension);
     long scannedCount = 0;
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       RowView view = views.get(viewIndex);

@@ -52,6 +52,7 @@ public final class KernelWarmUp {
   private final float[] results = new float[MAX_COLUMN_COUNT];
   private final int[] terms = new int[MAX_WORD_COUNT * TERM_STRIDE];
   private final int[] blocks = new int[BLOCK_COUNT];
+  private final int[] positions = new int[BLOCK_COUNT];
   private final long[] masks = new long[BLOCK_COUNT];
   private final short[] scores = new short[BLOCK_COUNT * BLOCK_SIZE];
   private final short[] scratch = new short[BLOCK_COUNT * BLOCK_SIZE];
@@ -67,7 +68,7 @@ public final class KernelWarmUp {
     vectors = createChunk(mapping, dimension * Float.BYTES);
     Arrays.setAll(wordBlocks, wordCount -> createChunk(mapping, wordCount * WORD_BYTES));
     query = new float[dimension];
-    matrix = new float[Math.max(dimension, BLOCK_COUNT * MAX_COLUMN_COUNT)];
+    matrix = new float[BLOCK_COUNT * Math.max(dimension, MAX_COLUMN_COUNT)];
     for (int index = 0; index < randomScores.length; index++) {
       randomScores[index] = (short) random.nextInt();
     }
@@ -100,6 +101,7 @@ public final class KernelWarmUp {
                 FloatKernels.estimateSquaredDistances(
                     query, vectors, blocks, 0, drawCount() / 2, results),
             () -> FloatKernels.estimateSquaredDistance(query, matrix, 0),
+            () -> FloatKernels.estimateConsecutiveRows(query, matrix, drawCount(), 0, results),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->
                 FloatKernels.combineRows(
@@ -125,14 +127,15 @@ public final class KernelWarmUp {
   }
 
   private void scoreShortCodes() {
+    terms[ShortCodeKernel.THRESHOLD_INDEX] = random.nextInt();
     ShortCodeKernel.scoreBlocks(
         wordBlocks[MAX_WORD_COUNT],
         terms,
-        (short) 0,
         blocks,
         drawCount(),
         random.nextBoolean(),
-        scores);
+        scores,
+        positions);
   }
 
   private void scoreLongCodes() {

@@ -1,5 +1,6 @@
 package dev.coppice.index.kernel;
 
+import static jdk.incubator.vector.VectorOperators.LE;
 import static dev.coppice.index.kernel.CheckedChunks.WORD_SALTS;
 import static dev.coppice.index.kernel.CheckedChunks.getChunkSalt;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
@@ -24,6 +25,12 @@ import jdk.incubator.vector.ShortVector;
 public final class ShortCodeKernel {
   /** The number of words after the first. */
   public static final int FEATURE_WORD_COUNT = 4;
+
+  /** The index of the bias in {@code multipliers}. C2 broadcasts an argument in every iteration. */
+  public static final int BIAS_INDEX = 2 + 3 * FEATURE_WORD_COUNT;
+
+  /** The index of the threshold in {@code multipliers}. */
+  public static final int THRESHOLD_INDEX = BIAS_INDEX + 1;
 
   private static final long BLOCK_BYTES = (1 + FEATURE_WORD_COUNT) * WORD_BYTES;
 
@@ -65,20 +72,23 @@ public final class ShortCodeKernel {
   }
 
   /**
-   * Does as {@link ScoreKernels#scoreBlocks} for {@code blocks[0..blockCount)}.
+   * Does as {@link ScoreKernels#scoreBlocks} for {@code blocks[0..blockCount)}, and then moves the
+   * blocks with a score of at most the threshold to the front. Returns their number.
    *
    * @param stage blocks that {@link #verifyBlocks} has accepted
-   * @param multipliers one per field, in the form of {@link ScoreKernels#packPair}
-   * @param addsToScores whether to add to the elements of {@code scores} instead of replacing them
+   * @param multipliers one per field, then the bias and the threshold, in the form of {@link ScoreKernels#packPair}
+   * @param addsToScores whether to add the scores that the call for the previous stage left
+   * @param positions by retained block, where its scores are, in blocks from the start of {@code
+   *     scores}. The next stage moves them to the front as it adds to them.
    */
-  public static void scoreBlocks(
+  public static int scoreBlocks(
       CheckedChunks stage,
       int[] multipliers,
-      short bias,
       int[] blocks,
       int blockCount,
       boolean addsToScores,
-      short[] scores) {
+      short[] scores,
+      int[] positions) {
     // No helper methods: a vector that crosses a call that C2 does not inline is allocated.
     var multiplier0 = IntVector.broadcast(INTS, multipliers[0]).reinterpretAsShorts();
     var multiplier1 = IntVector.broadcast(INTS, multipliers[1]).reinterpretAsShorts();
@@ -95,11 +105,14 @@ public final class ShortCodeKernel {
     var multiplier12 = IntVector.broadcast(INTS, multipliers[12]).reinterpretAsShorts();
     var multiplier13 = IntVector.broadcast(INTS, multipliers[13]).reinterpretAsShorts();
     MemorySegment codes = stage.data;
-    ShortVector biases = ShortVector.broadcast(SHORTS, bias);
+    var biases = IntVector.broadcast(INTS, multipliers[BIAS_INDEX]).reinterpretAsShorts();
+    var thresholds = IntVector.broadcast(INTS, multipliers[THRESHOLD_INDEX]).reinterpretAsShorts();
+    int count = 0;
     for (int position = 0; position < blockCount; position++) {
+      int block = blocks[position];
+      long mask = 0;
       for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
-        long start = blocks[position] * BLOCK_BYTES + (long) lane * Short.BYTES;
-        int target = position * BLOCK_SIZE + lane;
+        long start = block * BLOCK_BYTES + (long) lane * Short.BYTES;
         var word = ShortVector.fromMemorySegment(SHORTS, codes, start, LITTLE_ENDIAN);
         ShortVector low = word.mul(multiplier0).add(biases);
         ShortVector middle = word.lanewise(LSHR, 9).mul(multiplier1);
@@ -120,10 +133,16 @@ public final class ShortCodeKernel {
         middle = word.lanewise(LSHR, 6).mul(multiplier12).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier13).add(high);
         if (addsToScores) {
-          high = ShortVector.fromArray(SHORTS, scores, target).add(high);
+          high = ShortVector.fromArray(SHORTS, scores, positions[position] * BLOCK_SIZE + lane).add(high);
         }
-        low.add(middle).add(high).intoArray(scores, target);
+        ShortVector sum = low.add(middle).add(high);
+        sum.intoArray(scores, position * BLOCK_SIZE + lane);
+        mask |= sum.compare(LE, thresholds).toLong();
       }
+      blocks[count] = block;
+      positions[count] = position;
+      count += (int) (-mask >>> 63);
     }
+    return count;
   }
 }

@@ -19,7 +19,6 @@ final class IntegerWeights {
   private final int[] fieldWeights;
 
   private final int[] terms;
-  private boolean isShort;
   private short bias;
 
   IntegerWeights(int maxFeatureCount) {
@@ -50,8 +49,7 @@ final class IntegerWeights {
       biasSum -= fieldWeights[field] * zeroCodes[field];
     }
     bias = (short) biasSum;
-    isShort = stage.layout().isShort();
-    if (isShort) {
+    if (stage.layout().isShort()) {
       writeShortMultipliers();
     } else {
       writeTerms(stage.layout());
@@ -88,22 +86,23 @@ final class IntegerWeights {
     terms[wordCount * TERM_STRIDE - 1] |= ScoreKernels.LAST_WORD_FLAG;
   }
 
-  /**
-   * Evaluates the function modulo 2^16 on the rows of {@code blocks[0..blockCount)}, and returns
-   * false on damage. The caller verifies a short stage, and only a short stage can add to {@code
-   * scores}.
-   */
-  boolean scoreBlocks(
-      CheckedChunks codes, int[] blocks, int blockCount, boolean addsToScores, short[] scores) {
-    if (isShort) {
-      ShortCodeKernel.scoreBlocks(codes, terms, bias, blocks, blockCount, addsToScores, scores);
-      return true;
-    }
-    return scoreBlockRange(codes, blocks, 0, blockCount, scores);
+  /** Evaluates the function on a short stage, as {@link ShortCodeKernel#scoreBlocks} describes. */
+  int scoreShortBlocks(
+      CheckedChunks codes,
+      int[] blocks,
+      int blockCount,
+      boolean addsToScores,
+      int threshold,
+      short[] scores,
+      int[] positions) {
+    terms[ShortCodeKernel.BIAS_INDEX] = packPair(bias);
+    terms[ShortCodeKernel.THRESHOLD_INDEX] = packPair(threshold);
+    return ShortCodeKernel.scoreBlocks(codes, terms, blocks, blockCount, addsToScores, scores, positions);
   }
 
-  /** Does the same for {@code blocks[from..to)} of a code with one stage. */
-  boolean scoreBlockRange(CheckedChunks codes, int[] blocks, int from, int to, short[] scores) {
+  /** Evaluates the function on any other stage, as {@link ScoreKernels#scoreBlocks} describes. */
+  boolean scoreBlockRange(
+      CheckedChunks codes, int[] blocks, int from, int to, short[] scores) {
     return ScoreKernels.scoreBlocks(codes, terms, bias, blocks, from, to, scores);
   }
 }

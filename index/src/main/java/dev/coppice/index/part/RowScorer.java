@@ -1,5 +1,6 @@
 package dev.coppice.index.part;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 import static dev.coppice.index.kernel.ScoreKernels.GROUP_SIZE;
 
@@ -37,6 +38,7 @@ public final class RowScorer {
   /** The fraction weights are scaled by 2 to this power; 0 if there is no second pass. */
   private int fractionShift;
 
+  private int[] positions = IntArrays.EMPTY_ARRAY;
   private short[] fractionScores = ShortArrays.EMPTY_ARRAY;
 
   // The score is origin + scale * (a lower bound on the squared distance, less its constant terms).
@@ -175,25 +177,13 @@ public final class RowScorer {
       int[] blocks,
       int blockCount,
       short[] scores) {
-    int count = blockCount;
-    for (int stage = 0; stage < model.codebook().stages().length && count > 0; stage++) {
-      if (stage == preparedStageCount) {
-        prepareStage(model);
-      }
-      if (model.codebook().stages()[stage].layout().isShort()
-          && !blockVerifier.verifyBlocks(stage, codes[stage], blocks, count)) {
-        return DAMAGED;
-      }
-      boolean isIntact =
-          fractionShift == 0
-              ? weights[stage].scoreBlocks(codes[stage], blocks, count, stage > 0, scores)
-              : scoreBlocksTwice(codes[stage], blocks, count, scores);
-      if (!isIntact) {
-        return DAMAGED;
-      }
-      int threshold = bounds[stage].getThreshold(squaredRadius);
-      count = SelectionKernels.retainBlocks(scores, blocks, count, threshold);
+    if (blockCount == 0) {
+      return 0;
     }
+    int count =
+        model.codebook().stages()[0].layout().isShort()
+            ? scoreShortStages(model, codes, squaredRadius, blocks, blockCount, scores)
+            : scoreLongStage(model, codes[0], squaredRadius, blocks, blockCount, scores);
     if (count > 0 && blocks[count - 1] == model.getBlockCount() - 1) {
       int paddingCount = model.getBlockCount() * BLOCK_SIZE - model.rowCount();
       int end = count * BLOCK_SIZE;
@@ -202,7 +192,56 @@ public final class RowScorer {
     return count;
   }
 
-  private boolean scoreBlocksTwice(CheckedChunks codes, int[] blocks, int count, short[] scores) {
+  private int scoreShortStages(
+      PartModel model,
+      CheckedChunks[] codes,
+      double squaredRadius,
+      int[] blocks,
+      int blockCount,
+      short[] scores) {
+    positions = IntArrays.grow(positions, blockCount);
+    int count = blockCount;
+    for (int stage = 0; stage < codes.length && count > 0; stage++) {
+      if (stage == preparedStageCount) {
+        prepareStage(model);
+      }
+      if (!blockVerifier.verifyBlocks(stage, codes[stage], blocks, count)) {
+        return DAMAGED;
+      }
+      int threshold = bounds[stage].getThreshold(squaredRadius);
+      count =
+          weights[stage].scoreShortBlocks(
+              codes[stage], blocks, count, stage > 0, threshold, scores, positions);
+    }
+    for (int index = 0; index < count; index++) {
+      System.arraycopy(
+          scores, positions[index] * BLOCK_SIZE, scores, index * BLOCK_SIZE, BLOCK_SIZE);
+    }
+    return count;
+  }
+
+  private int scoreLongStage(
+      PartModel model,
+      CheckedChunks codes,
+      double squaredRadius,
+      int[] blocks,
+      int blockCount,
+      short[] scores) {
+    if (preparedStageCount == 0) {
+      prepareStage(model);
+    }
+    boolean isIntact =
+        fractionShift == 0
+            ? weights[0].scoreBlockRange(codes, blocks, 0, blockCount, scores)
+            : scoreBlocksTwice(codes, blocks, blockCount, scores);
+    return isIntact
+        ? SelectionKernels.retainBlocks(
+            scores, blocks, blockCount, bounds[0].getThreshold(squaredRadius))
+        : DAMAGED;
+  }
+
+  private boolean scoreBlocksTwice(
+      CheckedChunks codes, int[] blocks, int count, short[] scores) {
     fractionScores = ShortArrays.grow(fractionScores, scores.length);
     boolean isIntact = true;
     // A few blocks at a time, so that the second pass finds them in the cache.

@@ -52,15 +52,16 @@ public final class WriteBuffer implements RowSource {
     previousRows.add(lastRowById.put(id, row));
   }
 
-  /** Writes the float32 squared distances from {@code query} to {@code rows[0..count)}. */
-  public void estimateSquaredDistances(float[] query, int[] rows, int count, float[] estimates) {
-    Chunk[] currentChunks = chunks;
-    for (int index = 0; index < count; index++) {
-      float[] vectors = currentChunks[rows[index] >>> chunkShift].vectors();
-      estimates[index] =
-          FloatKernels.estimateSquaredDistance(
-              query, vectors, (rows[index] & chunkMask) * dimension);
-    }
+  /** Returns the number of rows in a chunk: a power of two, at most 64. */
+  public int getChunkRowCount() {
+    return chunkMask + 1;
+  }
+
+  /** Applies {@link FloatKernels#estimateConsecutiveRows} to the chunk at {@code firstRow}. */
+  public long estimateChunk(
+      float[] query, int firstRow, int rowCount, float maxEstimate, float[] estimates) {
+    return FloatKernels.estimateConsecutiveRows(
+        query, getChunk(firstRow).vectors(), rowCount, maxEstimate, estimates);
   }
 
   @Override
