@@ -7,41 +7,19 @@ the base. Requires OpenCV and NumPy. docs/benchmarks.md lists the input images.
 
 import argparse
 import os
-import re
 from concurrent.futures import ProcessPoolExecutor
-from itertools import groupby
 from pathlib import Path
 
 import cv2
 import numpy as np
 from numpy.typing import NDArray
 
+from image_files import MIN_FILE_BYTES, list_images
+
 DIMENSION = 64
-MIN_FILE_BYTES = 200_000
 MAX_SIDE_PIXELS = 2560
 MAX_DESCRIPTORS_PER_IMAGE = 40_000
 RESPONSE_THRESHOLD = 5e-5
-VARIANT_SUFFIX = re.compile(r"_?\d+x\d+|_dark")
-
-
-def get_image_key(path: Path) -> str:
-    """Returns a key that all resolutions and color variants of one photograph share."""
-    return VARIANT_SUFFIX.sub("", str(path))
-
-
-def get_file_size(path: Path) -> int:
-    return path.stat().st_size
-
-
-def list_photographs(image_directory: Path) -> list[Path]:
-    """Returns the largest variant of each photograph, without thumbnails and screenshots."""
-    paths = [
-        path
-        for path in image_directory.rglob("*.jpg")
-        if not path.is_symlink() and "screenshot" not in path.name and get_file_size(path) >= MIN_FILE_BYTES
-    ]
-    paths.sort(key=lambda path: (get_image_key(path), path))
-    return [max(variants, key=get_file_size) for _, variants in groupby(paths, get_image_key)]
 
 
 def extract_descriptors(path: Path) -> NDArray[np.float32]:
@@ -71,7 +49,7 @@ def main() -> None:
     parser.add_argument("--process-count", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
 
-    paths = list_photographs(arguments.image_directory)
+    paths = list_images(arguments.image_directory)
     if not paths:
         parser.error(f"image_directory={arguments.image_directory} has no JPEG file of {MIN_FILE_BYTES} bytes or more")
     random = np.random.default_rng(arguments.seed)

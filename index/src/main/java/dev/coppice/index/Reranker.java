@@ -44,7 +44,10 @@ final class Reranker {
     }
   }
 
-  /** Does the same for the live rows in {@code [from, to)} of a view, without using codes. In a write buffer, {@code from} must start a chunk. */
+  /**
+   * Does the same for the live rows in {@code [from, to)} of a view, without using codes. In a
+   * write buffer, {@code from} must start a chunk.
+   */
   void rerankRange(QueryScan scan, RowView view, int viewIndex, int from, int to) {
     if (view.source() instanceof WriteBuffer buffer) {
       for (int row = from; row < to; row += buffer.getChunkRowCount()) {
@@ -77,7 +80,6 @@ final class Reranker {
     }
     addToShortlist(scan, viewIndex, liveRows, 0, count);
   }
-
 
   /**
    * Offers the live rows of a part that {@link Part#isSortedTie}, until the collector excludes one.

@@ -20,8 +20,8 @@ import java.util.TreeMap;
  * Times segment builds and searches on one thread, in CPU time. The arguments are two float32 .npy
  * files: base and queries. The base is divided into cells by 2-means. As in a cluster, a query
  * searches its nearest cell and then, with that radius, the cells that no bisector excludes. System
- * properties: dimension, maxCellSize, queries, k, batches (comma-separated sizes), seconds (of all timed
- * runs).
+ * properties: dimension, maxCellSize, queries, k, batches (comma-separated sizes), seconds (of all
+ * timed runs).
  */
 final class ScanBenchmark {
   private static final int K = Integer.getInteger("k", 20);

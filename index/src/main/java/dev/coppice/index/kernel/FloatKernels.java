@@ -14,9 +14,9 @@ import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Float32 linear algebra. Except for the estimates of several rows, which only filter, every
- * method adds in a fixed order: the same rows give the same segment whether or not the code is
- * compiled yet.
+ * Float32 linear algebra. Except for the estimates of several rows, which only filter, every method
+ * adds in a fixed order: the same rows give the same segment whether or not the code is compiled
+ * yet.
  */
 public final class FloatKernels {
   /** The unit roundoff of float32. */

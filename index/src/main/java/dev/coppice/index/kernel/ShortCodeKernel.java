@@ -1,6 +1,5 @@
 package dev.coppice.index.kernel;
 
-import static jdk.incubator.vector.VectorOperators.LE;
 import static dev.coppice.index.kernel.CheckedChunks.WORD_SALTS;
 import static dev.coppice.index.kernel.CheckedChunks.getChunkSalt;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
@@ -10,6 +9,7 @@ import static dev.coppice.index.kernel.ScoreKernels.SHORTS;
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
@@ -76,7 +76,8 @@ public final class ShortCodeKernel {
    * blocks with a score of at most the threshold to the front. Returns their number.
    *
    * @param stage blocks that {@link #verifyBlocks} has accepted
-   * @param multipliers one per field, then the bias and the threshold, in the form of {@link ScoreKernels#packPair}
+   * @param multipliers one per field, then the bias and the threshold, in the form of {@link
+   *     ScoreKernels#packPair}
    * @param addsToScores whether to add the scores that the call for the previous stage left
    * @param positions by retained block, where its scores are, in blocks from the start of {@code
    *     scores}. The next stage moves them to the front as it adds to them.
@@ -133,7 +134,9 @@ public final class ShortCodeKernel {
         middle = word.lanewise(LSHR, 6).mul(multiplier12).add(middle);
         high = word.lanewise(LSHR, 11).mul(multiplier13).add(high);
         if (addsToScores) {
-          high = ShortVector.fromArray(SHORTS, scores, positions[position] * BLOCK_SIZE + lane).add(high);
+          high =
+              ShortVector.fromArray(SHORTS, scores, positions[position] * BLOCK_SIZE + lane)
+                  .add(high);
         }
         ShortVector sum = low.add(middle).add(high);
         sum.intoArray(scores, position * BLOCK_SIZE + lane);

@@ -97,12 +97,12 @@ final class IntegerWeights {
       int[] positions) {
     terms[ShortCodeKernel.BIAS_INDEX] = packPair(bias);
     terms[ShortCodeKernel.THRESHOLD_INDEX] = packPair(threshold);
-    return ShortCodeKernel.scoreBlocks(codes, terms, blocks, blockCount, addsToScores, scores, positions);
+    return ShortCodeKernel.scoreBlocks(
+        codes, terms, blocks, blockCount, addsToScores, scores, positions);
   }
 
   /** Evaluates the function on any other stage, as {@link ScoreKernels#scoreBlocks} describes. */
-  boolean scoreBlockRange(
-      CheckedChunks codes, int[] blocks, int from, int to, short[] scores) {
+  boolean scoreBlockRange(CheckedChunks codes, int[] blocks, int from, int to, short[] scores) {
     return ScoreKernels.scoreBlocks(codes, terms, bias, blocks, from, to, scores);
   }
 }

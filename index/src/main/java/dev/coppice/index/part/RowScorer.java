@@ -1,12 +1,12 @@
 package dev.coppice.index.part;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 import static dev.coppice.index.kernel.ScoreKernels.GROUP_SIZE;
 
 import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.kernel.ScoreKernels;
 import dev.coppice.index.kernel.SelectionKernels;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
 import java.util.Arrays;
 
@@ -240,8 +240,7 @@ public final class RowScorer {
         : DAMAGED;
   }
 
-  private boolean scoreBlocksTwice(
-      CheckedChunks codes, int[] blocks, int count, short[] scores) {
+  private boolean scoreBlocksTwice(CheckedChunks codes, int[] blocks, int count, short[] scores) {
     fractionScores = ShortArrays.grow(fractionScores, scores.length);
     boolean isIntact = true;
     // A few blocks at a time, so that the second pass finds them in the cache.
