@@ -38,7 +38,7 @@ final class SimulatedWorkers implements Workers {
     DurationRange range =
         switch (lane) {
           case SCAN -> SCAN_DURATION;
-          case LOG -> LOG_DURATION;
+          case LOG, PREFETCH -> LOG_DURATION;
           case COPY -> COPY_DURATION;
           case BACKGROUND -> BACKGROUND_DURATION;
         };

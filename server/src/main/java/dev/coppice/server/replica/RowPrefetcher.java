@@ -63,7 +63,7 @@ final class RowPrefetcher {
     if (!step.isReady) {
       Snapshot snapshot = store.acquireSnapshot();
       workers.submit(
-          Workers.Lane.COPY,
+          Workers.Lane.PREFETCH,
           () -> {
             snapshot.prefetchRows(prefetchedIds);
             return true;

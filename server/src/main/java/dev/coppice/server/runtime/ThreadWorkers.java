@@ -25,6 +25,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService logThread;
   private final ExecutorService backgroundPool;
   private final ExecutorService copyPool;
+  private final ExecutorService prefetchPool;
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
   private volatile boolean isClosed;
@@ -42,6 +43,9 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     logThread = Executors.newSingleThreadExecutor(createThreadFactory("log-"));
     copyPool =
         Executors.newFixedThreadPool(getParallelism(Lane.COPY), createThreadFactory("copy-"));
+    prefetchPool =
+        Executors.newFixedThreadPool(
+            getParallelism(Lane.PREFETCH), createThreadFactory("prefetch-"));
     ThreadFactory backgroundThreads = createThreadFactory("background-");
     backgroundPool =
         Executors.newFixedThreadPool(
@@ -73,6 +77,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
           case LOG -> logThread;
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
+          case PREFETCH -> prefetchPool;
         };
     executeUnlessClosed(
         pool,
@@ -109,6 +114,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
       case SCAN -> coreCount;
       case LOG -> 1;
       case COPY -> 4;
+      case PREFETCH -> 16;
       // At least two, so that file I/O does not wait behind a build.
       case BACKGROUND -> Math.max(2, coreCount);
     };
@@ -138,6 +144,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    List.of(scanPool, logThread, backgroundPool, copyPool).forEach(ExecutorService::close);
+    List.of(scanPool, logThread, backgroundPool, copyPool, prefetchPool)
+        .forEach(ExecutorService::close);
   }
 }

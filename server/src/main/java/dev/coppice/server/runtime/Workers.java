@@ -14,7 +14,9 @@ public interface Workers {
     /** Segment builds and scrubbing, at a lower priority than queries. */
     BACKGROUND,
     /** Split planning, copies and exports, which must not queue behind a build. */
-    COPY
+    COPY,
+    /** Short reads that wait for the disk, so that the owner thread finds their pages cached. */
+    PREFETCH
   }
 
   /** Runs {@code work} on {@code lane}, then {@code onDone} on the owner thread in a later turn. */
