@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.replica.Replica;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,8 @@ final class DiskLosses {
   /** The victim's node id before the loss. A successor on the same machine is another voter. */
   private long victimNodeId;
 
-  private boolean isDiskOld;
+  /** The node ids that have lost data at some time. An old disk can bring any of them back. */
+  private final Set<Long> damagedNodeIds = new HashSet<>();
 
   /** The victim has a damaged segment file, which it may find at any later time. */
   private boolean isDamageLatent;
@@ -57,7 +60,7 @@ final class DiskLosses {
     }
     victim = target;
     victimNodeId = nodeId;
-    isDiskOld = fault == Fault.OLD_DISK;
+    damagedNodeIds.add(nodeId);
     isDamageLatent |=
         fault == Fault.CORRUPT_SEGMENT
             || fault == Fault.CORRUPT_OPEN_SEGMENT
@@ -70,17 +73,23 @@ final class DiskLosses {
     if (events.getNowNanos() < getFaultEndNanos.getAsLong() + OPERATOR_DELAY_NANOS) {
       return;
     }
+    long[] groupIds =
+        cluster.getReadyMachines().stream()
+            .flatMap(machine -> machine.getReplicas().stream())
+            .filter(
+                replica ->
+                    Arrays.stream(replica.getAwaitedNodeIds())
+                        .anyMatch(nodeId -> hasNoData(nodeId, replica.getGroupId())))
+            .mapToLong(Replica::getGroupId)
+            .distinct()
+            .toArray();
     for (SimulatedMachine machine : cluster.getReadyMachines()) {
-      for (Replica replica : machine.getReplicas()) {
-        if (!(machine.equals(victim) && (isDiskOld || machine.getNodeId() == victimNodeId))
-            && replica.isRecovering()
-            && Arrays.stream(replica.getAwaitedNodeIds())
-                .anyMatch(nodeId -> hasNoData(nodeId, replica.getGroupId()))) {
+      boolean isIntact = !machine.equals(victim) || !damagedNodeIds.contains(machine.getNodeId());
+      for (long groupId : groupIds) {
+        Replica replica = machine.findReplica(groupId);
+        if (isIntact && replica != null && replica.isRecovering()) {
           environment.trace(
-              "trust address="
-                  + machine.getAddress()
-                  + " "
-                  + Ids.formatGroup(replica.getGroupId()));
+              "trust address=" + machine.getAddress() + " " + Ids.formatGroup(groupId));
           environment.coverage().increment("disks_trusted");
           machine.getProcess().execute(replica::trustDisk);
         }

@@ -140,10 +140,9 @@ final class SimulatedCluster {
         Placement placement =
             machine.getNode().getContext().map().getPlacement(replica.getGroupId());
         environment.trace(
-            "  %s term=%d isLeader=%b isServing=%b isReconfiguring=%b hasUnfinishedWork=%b %s"
+            "  %s isLeader=%b isServing=%b isReconfiguring=%b hasUnfinishedWork=%b %s"
                 .formatted(
-                    Ids.formatGroup(replica.getGroupId()),
-                    replica.getTerm(),
+                    replica,
                     replica.getLeaderRole() != null,
                     replica.isServing(),
                     replica.isReconfiguring(),

@@ -35,8 +35,8 @@ public sealed interface NodeMessage extends Message {
   /** The seed's identity, and its map unless it has no cluster yet. */
   record JoinReply(NodeRecord node, @Nullable MapDelta map) implements NodeMessage {}
 
-  /** Tells a candidate that {@code successor} now has the address of the node {@code nodeId}. */
-  record ReplacementNotice(long nodeId, NodeRecord successor) implements NodeMessage {}
+  /** Tells a node that its Raft messages for another have reached {@code successor}. */
+  record ReplacementNotice(NodeRecord successor) implements NodeMessage {}
 
   /** Tells a group that the node {@code nodeId} is a member, but has none of its state. */
   record StateLossNotice(long groupId, long nodeId) implements NodeMessage {}

@@ -76,9 +76,7 @@ public final class RecoveryMonitor {
   public void checkRecipients(RaftBatch batch) {
     for (RaftPacket packet : batch.packets()) {
       if (Ids.getNodeId(packet.toMemberId()) != self.nodeId()) {
-        context.sendToNode(
-            Ids.getNodeId(packet.fromMemberId()),
-            new ReplacementNotice(Ids.getNodeId(packet.toMemberId()), self));
+        context.sendToNode(Ids.getNodeId(packet.fromMemberId()), new ReplacementNotice(self));
         return;
       }
     }

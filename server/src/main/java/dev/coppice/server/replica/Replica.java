@@ -213,6 +213,21 @@ public final class Replica {
     owner.getScrubber().removeUsers(corruption.getFileId());
   }
 
+  /** Describes the Raft state, for traces. */
+  @Override
+  public String toString() {
+    return "%s %s term=%d leaderNodeId=%d commitIndex=%d lastIndex=%d version=%d awaitedNodeIds=%s"
+        .formatted(
+            Ids.formatGroup(groupId),
+            raft.getRecoveryState(),
+            getTerm(),
+            getLeaderNodeId(),
+            raft.getCommitIndex(),
+            raft.getLastIndex(),
+            raft.getConfiguration().version(),
+            Arrays.toString(getAwaitedNodeIds()));
+  }
+
   void handleLeaderRequest(Request request) {
     leadership.handleRequest(request);
   }

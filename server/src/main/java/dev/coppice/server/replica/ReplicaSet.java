@@ -26,9 +26,12 @@ import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,10 @@ public final class ReplicaSet {
   private final LogBackpressure backpressure;
   private final PeerContacts contacts;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** New groups of this node. The donor's leader may crash before it sends CreateGroup. */
+  private final LongSet uncreatedGroupIds = new LongLinkedOpenHashSet();
+
   private Runnable structureListener = () -> {};
   private boolean isStopping;
 
@@ -105,12 +112,15 @@ public final class ReplicaSet {
     return replicas.get(groupId);
   }
 
-  /** Calls {@link Replica#trustDisk} on the replicas that wait, and returns their count. */
+  /**
+   * Calls {@link Replica#trustDisk} on the recovering replicas that have no leader, and returns
+   * their count. One with an old log may not know that its group waits.
+   */
   public int trustDisks(long[] groupIds) {
     int count = 0;
     for (long groupId : groupIds) {
       Replica replica = replicas.get(groupId);
-      if (replica != null && replica.getAwaitedNodeIds().length > 0) {
+      if (replica != null && replica.isRecovering() && replica.getLeaderNodeId() == 0) {
         replica.trustDisk();
         count++;
       }
@@ -274,6 +284,8 @@ public final class ReplicaSet {
         && !replica.isHalted()
         && isExcluded(placement, replica.getRaft().getMemberId())) {
       removeLater(replica);
+    } else if (replica == null && placement.version() == 1 && placement.hasNode(context.nodeId())) {
+      uncreatedGroupIds.add(placement.groupId());
     }
   }
 
@@ -288,6 +300,12 @@ public final class ReplicaSet {
 
   /** Runs the periodic work of all replicas, and keeps the WAL short. */
   public void tick() {
+    long[] groupIds = uncreatedGroupIds.toLongArray();
+    uncreatedGroupIds.clear();
+    Arrays.stream(groupIds)
+        .mapToObj(context.map()::getPlacement)
+        .filter(Objects::nonNull)
+        .forEach(this::bootstrap);
     for (Replica replica : getAll()) {
       replica.tick();
       Placement placement = context.map().getPlacement(replica.getGroupId());
