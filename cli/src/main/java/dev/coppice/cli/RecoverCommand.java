@@ -71,7 +71,8 @@ final class RecoverCommand implements Callable<Integer> {
       out.println(Json.MAPPER.writeValueAsString(report));
     }
     if (report.state() == State.FAILED) {
-      throw new CoppiceException(ErrorCode.UNAVAILABLE, report.error());
+      String advice = report.steps().isEmpty() ? "" : ". Run the command again to finish";
+      throw new CoppiceException(ErrorCode.UNAVAILABLE, report.error() + advice);
     }
     if (!isJson) {
       out.println(createSummary(report));

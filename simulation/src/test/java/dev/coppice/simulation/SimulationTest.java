@@ -43,6 +43,10 @@ final class SimulationTest {
     "INVALID_VALUES, 1, invalid_requests_refused",
     "CELL_OUTAGE, 8, outage_searches_exact outage_searches_partial outage_searches_failed"
         + " outage_writes_acknowledged outage_writes_refused",
+    "LOST_CELL, 4, recovered_cells evictions faults_during_recovery",
+    "LOST_SHARD, 1, recovered_shards",
+    "LOST_NODES, 2, recoveries_with_data_at_risk recovered_directories",
+    "HALTED_GROUP, 4, recovered_cells recovered_shards",
     "DIRECTORY_OUTAGE, 8, outages_of_directory_alone",
   })
   void keepsPromisesAndRecovers(Scenario scenario, int minSeedCount, String expectedCounters) {

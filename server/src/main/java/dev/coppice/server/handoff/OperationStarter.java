@@ -235,8 +235,13 @@ final class OperationStarter {
     }
   }
 
+  /** A recovery relies on the owners of all leaves staying as they are. */
   private void propose(CellCommand command) {
-    replica.propose(command.encode(), _ -> end());
+    if (context.map().getRecovery().isRunning()) {
+      end();
+    } else {
+      replica.propose(command.encode(), _ -> end());
+    }
   }
 
   private void end() {

@@ -10,6 +10,7 @@ import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.RecoveryResult.RefillConflicts;
 import dev.coppice.server.message.Watermark;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -50,7 +51,8 @@ public final class ShardRecovery {
       Row stored = rows.find(insertion.id());
       if (stored == null) {
         rows.insert(insertion.id(), insertion.version(), insertion.vector(), 0);
-      } else if (stored.version() != insertion.version()) {
+      } else if (stored.version() != insertion.version()
+          || !Arrays.equals(stored.vector(), insertion.vector())) {
         conflicts.add(stored);
       }
     }

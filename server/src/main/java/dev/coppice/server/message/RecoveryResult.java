@@ -25,7 +25,7 @@ public sealed interface RecoveryResult {
   /**
    * The reply to {@link RecoveryCall.InspectCell}.
    *
-   * @param isBusy the cell takes part in a handoff, or plans one
+   * @param isBusy the cell takes part in a handoff
    */
   record CellInspection(boolean isBusy, long[] leafIds, MapDelta map) implements RecoveryResult {}
 

@@ -1,8 +1,11 @@
 package dev.coppice.server.recovery;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.CellWriteReply;
@@ -38,20 +41,33 @@ final class CellUpdater {
                 List.of(), List.of(new Removal(row.id(), row.version(), leafId, departure))));
   }
 
+  /** A cell may refine or collapse its leaves at any time, so the route can be stale. */
   private static CompletableFuture<Void> applyChanges(
       RecoveryCaller caller, float[] vector, LongFunction<PointChanges> createChanges) {
-    TreeNode leaf = caller.context.map().getTree().findLeaf(vector);
-    var write =
-        new CellWrite(
-            leaf.owner(), List.of(), createChanges.apply(leaf.id()), caller.recoveryVersion);
-    return caller
-        .callLeader(leaf.owner(), () -> write, caller.createDeadline())
-        .thenAccept(
-            outcome -> {
-              if (!(outcome.reply() instanceof CellWriteReply reply)
-                  || reply.unownedLeafIds().length > 0) {
-                throw RecoveryCaller.createFailure(Ids.formatGroup(leaf.owner()), outcome.reply());
-              }
-            });
+    long deadlineNanos = caller.createDeadline();
+    return Futures.repeat(
+        caller.scheduler,
+        () -> {
+          TreeNode leaf = caller.context.map().getTree().findLeaf(vector);
+          var write =
+              new CellWrite(
+                  leaf.owner(), List.of(), createChanges.apply(leaf.id()), caller.recoveryVersion);
+          return caller
+              .callLeader(leaf.owner(), () -> write, deadlineNanos)
+              .thenCompose(outcome -> handleOutcome(caller, leaf.owner(), outcome));
+        });
+  }
+
+  /** Yields whether to route the change again. */
+  private static CompletableFuture<Boolean> handleOutcome(
+      RecoveryCaller caller, long label, GroupCaller.Outcome outcome) {
+    if (!(outcome.reply() instanceof CellWriteReply reply)) {
+      throw RecoveryCaller.createFailure(Ids.formatGroup(label), outcome.reply());
+    }
+    if (reply.unownedLeafIds().length == 0) {
+      return completedFuture(false);
+    }
+    caller.context.synchronizer().refresh(outcome.address());
+    return Futures.delay(caller.scheduler, RecoveryCaller.RETRY_DELAY_NANOS).thenApply(_ -> true);
   }
 }

@@ -1,6 +1,7 @@
 package dev.coppice.server.recovery;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -10,7 +11,6 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.GetRequest;
-import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
@@ -24,15 +24,13 @@ import dev.coppice.server.message.NodeMessage.HandoffReply;
 import dev.coppice.server.message.NodeMessage.HandoffStage;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.NodeReport;
-import dev.coppice.server.message.NodeMessage.OperationOrder;
-import dev.coppice.server.message.NodeMessage.OverlapTransferRequest;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
-import dev.coppice.server.message.NodeMessage.SubtreeTransferRequest;
-import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Refuses the requests that would undo a recovery. It decides from the node's map, which every node
@@ -44,6 +42,9 @@ final class RecoveryFence {
 
   /** Twice the longest request timeout, after which no attempt of an earlier write is retried. */
   static final long READ_ONLY_NANOS = MILLISECONDS.toNanos(2L * Limits.MAX_TIMEOUT_MILLIS);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryFence.class);
+  private static final long WARNING_NANOS = MINUTES.toNanos(5);
 
   private final NodeContext context;
   private final ClusterMap map;
@@ -69,10 +70,6 @@ final class RecoveryFence {
           new ErrorReply(ErrorCode.INVALID_ARGUMENT, "the write precedes a step of a recovery");
       case HandoffStage stage -> checkDonor(stage.attempt());
       case HandoffActivate activate -> checkDonor(activate.attempt());
-      case OperationOrder(Reconfigure _) -> null;
-      case OperationOrder _, SubtreeTransferRequest _, OverlapTransferRequest _
-          when recovery.isRunning() ->
-          new OkReply();
       case NodeReport report when isEvicted(report.node().nodeId()) ->
           new ErrorReply(ErrorCode.UNAVAILABLE, "a recovery has evicted the node");
       case GetRequest get ->
@@ -94,6 +91,11 @@ final class RecoveryFence {
     if (recovery.version() != observedVersion) {
       observedVersion = recovery.version();
       observedSinceNanos = context.nanoTime();
+    } else if (recovery.isRunning() && context.nanoTime() - observedSinceNanos > WARNING_NANOS) {
+      observedSinceNanos = context.nanoTime();
+      LOGGER.warn(
+          "Cells do not split or merge, because a recovery has not finished. If it was"
+              + " interrupted, run 'coppice recover' again.");
     } else if (!recovery.isRunning()
         && recovery.readOnlyGroupIds().length > 0
         && context.nanoTime() - observedSinceNanos > READ_ONLY_NANOS) {

@@ -10,7 +10,6 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellCommand;
-import dev.coppice.server.handoff.CellLeader;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.ShardRecovery;
 import dev.coppice.server.message.NodeMessage.RecoveryReply;
@@ -163,8 +162,7 @@ final class RecoveryParticipant {
     replica.propose(
         EMPTY_WRITE,
         reply -> {
-          if (reply instanceof ErrorReply
-              || !(replica.getLeaderRole() instanceof CellLeader leader)) {
+          if (reply instanceof ErrorReply) {
             request.reply(replicas.createRedirect(replica.getGroupId()));
             return;
           }
@@ -176,7 +174,7 @@ final class RecoveryParticipant {
           request.reply(
               new RecoveryReply(
                   new CellInspection(
-                      leader.isBusy() && !isAbandoned,
+                      cell.hasUnfinishedWork() && !isAbandoned,
                       cell.getRegions().leafIds(),
                       context.map().createDelta(inspect.mapVersion()))));
         });

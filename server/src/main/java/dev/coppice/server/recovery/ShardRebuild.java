@@ -13,10 +13,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -28,6 +30,10 @@ import java.util.concurrent.CompletableFuture;
 final class ShardRebuild {
   private static final int MAX_SOURCE_COUNT = 16;
 
+  /** Only a shard whose logs have diverged can have assigned one version to two vectors. */
+  private static final Comparator<Row> OLDEST_FIRST =
+      Comparator.comparingLong(Row::version).thenComparing(Row::vector, Arrays::compare);
+
   private final RecoveryCaller caller;
   private final int[] shardIndexes;
 
@@ -35,7 +41,7 @@ final class ShardRebuild {
   private final long[] maxVersions;
 
   /** The versions of each id that has several. */
-  private final Map<Long, NavigableMap<Long, Row>> conflictsById = new TreeMap<>();
+  private final Map<Long, NavigableSet<Row>> conflictsById = new TreeMap<>();
 
   private long rowCount;
 
@@ -82,19 +88,19 @@ final class ShardRebuild {
 
   private void recordConflicts(List<Row> storedRows, List<Insertion> sentRows) {
     for (Row row : storedRows) {
-      conflictsById.computeIfAbsent(row.id(), _ -> new TreeMap<>()).put(row.version(), row);
+      conflictsById.computeIfAbsent(row.id(), _ -> new TreeSet<>(OLDEST_FIRST)).add(row);
     }
     for (Insertion row : sentRows) {
-      NavigableMap<Long, Row> versions = conflictsById.get(row.id());
+      NavigableSet<Row> versions = conflictsById.get(row.id());
       if (versions != null) {
-        versions.put(row.version(), new Row(row.id(), row.version(), row.vector()));
+        versions.add(new Row(row.id(), row.version(), row.vector()));
       }
     }
   }
 
-  private CompletableFuture<?> resolveConflict(NavigableMap<Long, Row> versions) {
-    Row newest = versions.lastEntry().getValue();
-    Collection<Row> olderRows = versions.headMap(newest.version(), false).values();
+  private CompletableFuture<?> resolveConflict(NavigableSet<Row> versions) {
+    Row newest = versions.last();
+    Collection<Row> olderRows = versions.headSet(newest, false);
     var changes =
         new PointChanges(
             List.of(new Insertion(newest.id(), newest.version(), 0, newest.vector())),
