@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BulkImporter {
   private static final int MIN_BATCH_ROW_COUNT = 2048;
-  private static final int MAX_SAMPLE_COMPONENT_COUNT = 1 << 27;
+
+  /** Planning needs up to about 14 bytes of heap for each sampled component. */
+  private static final int MAX_SAMPLE_COMPONENT_COUNT =
+      (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 20);
+
   private static final int ROWS_PER_TREE_NODE = 16;
   private static final Duration PARTITION_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);

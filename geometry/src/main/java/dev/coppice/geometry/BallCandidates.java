@@ -17,16 +17,42 @@ final class BallCandidates {
   private double[] lowerBounds = new double[16];
   private final float[] pivotCenter;
   private int count;
+  private int endBall;
+  private double maxEstimate;
 
   BallCandidates(int dimension) {
     pivotCenter = new float[dimension];
   }
 
-  void clear() {
+  /** Starts a new list, to which the balls of {@code chain} are offered in ascending order. */
+  void clear(BallChain chain) {
     count = 0;
+    endBall = chain.getBallCount();
+    maxEstimate = Double.POSITIVE_INFINITY;
   }
 
-  void add(int ball, double estimate) {
+  /**
+   * Returns the end of the first group with a ball that wholly contains the query, or of the chain.
+   */
+  int getEndBall() {
+    return endBall;
+  }
+
+  /** Adds the ball unless it is known to have no vector within {@code radius} of the query. */
+  void offer(BallChain chain, int ball, double estimate, double radius) {
+    if (estimate <= maxEstimate && ball < endBall && chain.canReach(ball, estimate, radius)) {
+      add(ball, estimate);
+      if (chain.computeDistanceToExterior(ball, estimate) > radius) {
+        endBall = chain.getGroupEnd(ball);
+        // By the triangle inequality, a farther sibling is beyond its bisector with this ball.
+        double limit = Bounds.roundUp(Math.sqrt(chain.computeUpperBound(estimate)) + 2 * radius);
+        maxEstimate =
+            Math.min(maxEstimate, chain.computeUpperBound(chain.computeUpperBound(limit * limit)));
+      }
+    }
+  }
+
+  private void add(int ball, double estimate) {
     if (count == balls.length) {
       balls = Arrays.copyOf(balls, 2 * count);
       estimates = Arrays.copyOf(estimates, 2 * count);

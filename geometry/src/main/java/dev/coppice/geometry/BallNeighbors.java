@@ -54,22 +54,26 @@ final class BallNeighbors {
       return false;
     }
     float[] query = traversal.getQuery();
+    double siblingLimit = Bounds.roundUp(reach + radius);
     matches.clear();
     for (long entry : list.entries()) {
       if (getGap(entry) > reach) {
         break;
       }
       int ball = (int) entry;
-      if (chain.canReach(ball, chain.estimateSquaredDistance(ball, query), radius)) {
+      double estimate = chain.estimateSquaredDistance(ball, query);
+      if (chain.canReach(ball, estimate, radius)
+          && (chain.computeLowerBound(estimate) <= siblingLimit * siblingLimit
+              || chain.getGroupEnd(ball) != chain.getGroupEnd(anchor))) {
         matches.add(ball);
       }
     }
     Arrays.sort(matches.elements(), 0, matches.size());
     BallCandidates candidates = traversal.getCandidates();
-    candidates.clear();
+    candidates.clear(chain);
     for (int index = 0; index < matches.size(); index++) {
       int ball = matches.getInt(index);
-      candidates.add(ball, chain.estimateSquaredDistance(ball, query));
+      candidates.offer(chain, ball, chain.estimateSquaredDistance(ball, query), radius);
     }
     return true;
   }

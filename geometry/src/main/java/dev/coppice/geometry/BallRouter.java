@@ -12,6 +12,9 @@ final class BallRouter implements Router {
   /** A shorter chain is scanned in about the time that the search for an anchor takes. */
   private static final int MIN_INDEXED_BALL_COUNT = 256;
 
+  /** From this length on, the neighbor lists of all balls would cost a client too much. */
+  private static final int MIN_GUESSED_BALL_COUNT = 8192;
+
   private final BallChain chain;
   private @Nullable BallSketches sketches;
   private @Nullable BallNeighbors neighbors;
@@ -31,6 +34,9 @@ final class BallRouter implements Router {
   @Override
   public TreeEntry findLikelyChild(Traversal traversal) {
     startQuery(traversal);
+    if (chain.getBallCount() < MIN_GUESSED_BALL_COUNT) {
+      return findChild(traversal);
+    }
     return anchor != BallSketches.NOT_FOUND && chain.isNearCenter(anchor, anchorEstimate)
         ? chain.getChild(anchor)
         : scanChain(traversal, 0).findChild(chain, traversal.getQuery());
@@ -59,26 +65,15 @@ final class BallRouter implements Router {
     return scanChain(traversal, radius);
   }
 
-  /** Stops after the group of the first ball that wholly contains the query. */
   private BallCandidates scanChain(Traversal traversal, double radius) {
     BallCandidates candidates = traversal.getCandidates();
-    candidates.clear();
-    int ballCount = chain.getBallCount();
-    int endBall = ballCount;
-    for (int start = 0; start < endBall; start += BallChain.BLOCK_SIZE) {
-      int blockSize = Math.min(BallChain.BLOCK_SIZE, ballCount - start);
+    candidates.clear(chain);
+    for (int start = 0; start < candidates.getEndBall(); start += BallChain.BLOCK_SIZE) {
+      int blockSize = Math.min(BallChain.BLOCK_SIZE, chain.getBallCount() - start);
       double[] blockEstimates =
           getEstimates(traversal.getQuery(), start / BallChain.BLOCK_SIZE, blockSize);
       for (int index = 0; index < blockSize; index++) {
-        int ball = start + index;
-        double estimate = blockEstimates[index];
-        if (chain.canReach(ball, estimate, radius) && ball < endBall) {
-          candidates.add(ball, estimate);
-          if (chain.getGroupEnd(ball) < endBall
-              && chain.computeDistanceToExterior(ball, estimate) > radius) {
-            endBall = chain.getGroupEnd(ball);
-          }
-        }
+        candidates.offer(chain, start + index, blockEstimates[index], radius);
       }
     }
     return candidates;

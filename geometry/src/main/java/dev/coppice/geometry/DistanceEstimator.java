@@ -40,8 +40,8 @@ public final class DistanceEstimator {
   /** Estimates the squared distance to the row at {@code offset} of {@code rows}. */
   public static double estimateSquaredDistance(float[] vector, float[] rows, int offset) {
     float sum =
-        IS_VECTORIZED
-            ? VectorRowKernel.sumSquaredDifferences(vector, rows, offset)
+        IS_VECTORIZED && vector.length == VectorRowKernel.BLOCK_LENGTH
+            ? VectorRowKernel.sumSquaredDifferences(vector, 0, rows, offset)
             : sumSquaredDifferences(vector, rows, offset);
     return isTrusted(sum) ? sum : Distance.computeSquaredDistance(vector, rows, offset);
   }
@@ -52,6 +52,11 @@ public final class DistanceEstimator {
     float thirdSum = 0;
     float fourthSum = 0;
     int axis = 0;
+    for (;
+        IS_VECTORIZED && axis <= vector.length - VectorRowKernel.BLOCK_LENGTH;
+        axis += VectorRowKernel.BLOCK_LENGTH) {
+      firstSum += VectorRowKernel.sumSquaredDifferences(vector, axis, rows, offset);
+    }
     for (; axis < vector.length - 3; axis += 4) {
       firstSum += square(vector[axis] - rows[offset + axis]);
       secondSum += square(vector[axis + 1] - rows[offset + axis + 1]);

@@ -1,5 +1,7 @@
 package dev.coppice.geometry;
 
+import java.util.Arrays;
+
 /**
  * An immutable rule that assigns every vector of a region to exactly one child. Centers are
  * row-major. Distances are those of {@link Distance}, so every machine picks the same child.
@@ -27,6 +29,12 @@ public sealed interface Division {
     /** Creates ordered balls. */
     public Balls(float[] centers, double[] radii) {
       this(centers, radii, false);
+    }
+
+    /** Returns the center of one ball. */
+    public float[] copyCenter(int ball) {
+      int dimension = centers.length / radii.length;
+      return Arrays.copyOfRange(centers, ball * dimension, (ball + 1) * dimension);
     }
 
     @Override

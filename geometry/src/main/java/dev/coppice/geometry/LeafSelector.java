@@ -1,8 +1,7 @@
 package dev.coppice.geometry;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -27,33 +26,27 @@ public final class LeafSelector {
   private LeafSelector() {}
 
   /**
-   * Returns an immutable, thread-safe predicate. For a vector in one of {@code ownedLeafIds} it is
-   * true if {@link RoutingTree#findLeaf} gives one of {@code selectedLeafIds}. For any other vector
-   * its result is unspecified.
+   * Returns an immutable, thread-safe predicate. For a vector in an owned leaf it is true if {@link
+   * RoutingTree#findLeaf} gives one of {@code selectedLeafIds}. For any other vector its result is
+   * unspecified.
    *
-   * @param pathNodes the owned leaves and their ancestors, in any order
-   * @throws IllegalArgumentException if an owned id is not a leaf, or a selected id is not owned
+   * @param paths the paths to the owned leaves
+   * @throws IllegalArgumentException if a selected id is not owned
    */
-  public static Predicate<float[]> create(
-      int dimension, List<TreeNode> pathNodes, long[] ownedLeafIds, long[] selectedLeafIds) {
-    RoutingTree tree = RoutingTree.create(dimension, pathNodes);
+  public static Predicate<float[]> create(int dimension, LeafPaths paths, long[] selectedLeafIds) {
     Long2ObjectOpenHashMap<Step> stepsById = new Long2ObjectOpenHashMap<>();
-    for (long id : ownedLeafIds) {
-      TreeNode leaf = tree.getNode(id);
-      if (leaf == null || !leaf.isLeaf()) {
-        throw new IllegalArgumentException("owned id=%d is not a leaf of pathNodes".formatted(id));
-      }
+    for (long id : paths.getLeafIds()) {
       stepsById.put(id, Result.UNSELECTED);
     }
     for (long id : selectedLeafIds) {
       if (stepsById.put(id, Result.SELECTED) == null) {
-        throw new IllegalArgumentException("selected id=%d is not in ownedLeafIds".formatted(id));
+        throw new IllegalArgumentException("selected id=%d is not a leaf of paths".formatted(id));
       }
     }
-    for (TreeNode node : tree.getPathNodes(ownedLeafIds).reversed()) {
-      Division division = node.division();
-      if (division != null) {
-        stepsById.put(node.id(), createStep(dimension, division, node.firstChildId(), stepsById));
+    PathIndex index = new PathIndex(List.of(paths));
+    for (PathIndex.Branch branch : index.listSubtree(TreeNode.ROOT_ID).reversed()) {
+      if (branch.childCount() > 0) {
+        stepsById.put(branch.id(), createStep(dimension, index, branch, stepsById));
       }
     }
     Step root = stepsById.getOrDefault(TreeNode.ROOT_ID, Result.UNSELECTED);
@@ -61,16 +54,12 @@ public final class LeafSelector {
   }
 
   private static Step createStep(
-      int dimension, Division division, long firstChildId, Long2ObjectOpenHashMap<Step> stepsById) {
-    IntArrayList indexes = new IntArrayList();
-    List<Step> children = new ArrayList<>();
-    for (int index = 0; index < division.getChildCount(); index++) {
-      Step child = stepsById.get(firstChildId + index);
-      if (child != null) {
-        indexes.add(index);
-        children.add(child);
-      }
-    }
+      int dimension,
+      PathIndex index,
+      PathIndex.Branch branch,
+      Long2ObjectOpenHashMap<Step> stepsById) {
+    long[] childIds = index.findChildIds(branch);
+    List<Step> children = Arrays.stream(childIds).mapToObj(stepsById::get).toList();
     int prefixLength = children.size() - 1;
     while (prefixLength > 0
         && children.getLast() instanceof Result last
@@ -80,24 +69,15 @@ public final class LeafSelector {
     if (prefixLength == 0) {
       return children.getLast();
     }
-    if (division instanceof Division.Balls balls) {
+    if (branch.division() instanceof Division.Balls balls && !balls.isCover()) {
       // A vector in none of the ordered balls of the prefix belongs to the equal children after it.
-      boolean hasRemainder = indexes.topInt() == balls.centerCount();
-      indexes.size(balls.isCover() ? indexes.size() - (hasRemainder ? 1 : 0) : prefixLength);
-      double[] radii = indexes.intStream().mapToDouble(index -> balls.radii()[index]).toArray();
-      return new BallStep(
-          createTable(dimension, division, indexes), radii, balls.isCover(), List.copyOf(children));
+      childIds = Arrays.copyOf(childIds, prefixLength);
     }
-    return new CenterStep(createTable(dimension, division, indexes), List.copyOf(children));
-  }
-
-  private static CenterTable createTable(int dimension, Division division, IntArrayList indexes) {
-    float[] rows = new float[indexes.size() * dimension];
-    for (int row = 0; row < indexes.size(); row++) {
-      System.arraycopy(
-          division.centers(), indexes.getInt(row) * dimension, rows, row * dimension, dimension);
-    }
-    return new CenterTable(dimension, rows);
+    Division division = index.restrict(branch, childIds).division();
+    CenterTable table = new CenterTable(dimension, division.centers());
+    return division instanceof Division.Balls balls
+        ? new BallStep(table, balls.radii(), balls.isCover(), children)
+        : new CenterStep(table, children);
   }
 
   private static boolean isSelected(Step root, float[] vector) {

@@ -6,12 +6,20 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The float32 squared distance of two rows with the Vector API. A client may lack that module, so
- * only {@link DistanceEstimator} refers to this class. The lane count and the order of the
- * additions are fixed, so interpreted and compiled code agree, and a simulation is reproducible.
+ * only {@link DistanceEstimator} refers to this class. The order of the additions is fixed, unlike
+ * that of {@code reduceLanes}, so interpreted and compiled code agree, and a simulation is
+ * reproducible.
  */
 final class VectorRowKernel {
-  private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_256;
-  private static final int LANE_COUNT = 8;
+  /** A constant length lets the compiler unroll the loop, whose entry costs more than its body. */
+  static final int BLOCK_LENGTH = 64;
+
+  private static final VectorSpecies<Float> SPECIES =
+      FloatVector.SPECIES_PREFERRED.length() >= 16
+          ? FloatVector.SPECIES_512
+          : FloatVector.SPECIES_256;
+  private static final int LANE_COUNT = SPECIES.length();
+  private static final VectorShuffle<Float> SWAP_EIGHTS = createSwap(8 % LANE_COUNT);
   private static final VectorShuffle<Float> SWAP_FOURS = createSwap(4);
   private static final VectorShuffle<Float> SWAP_PAIRS = createSwap(2);
   private static final VectorShuffle<Float> SWAP_LANES = createSwap(1);
@@ -23,27 +31,21 @@ final class VectorRowKernel {
     return FloatVector.SPECIES_PREFERRED.length() >= LANE_COUNT;
   }
 
-  static float sumSquaredDifferences(float[] vector, float[] rows, int offset) {
-    int dimension = vector.length;
+  /** Returns the sum over {@link #BLOCK_LENGTH} components, from {@code firstAxis} on. */
+  static float sumSquaredDifferences(float[] vector, int firstAxis, float[] rows, int offset) {
     FloatVector sums = FloatVector.zero(SPECIES);
-    int axis = 0;
-    for (; axis <= dimension - 2 * LANE_COUNT; axis += 2 * LANE_COUNT) {
-      FloatVector low =
-          FloatVector.fromArray(SPECIES, vector, axis)
-              .sub(FloatVector.fromArray(SPECIES, rows, offset + axis));
-      FloatVector high =
-          FloatVector.fromArray(SPECIES, vector, axis + LANE_COUNT)
-              .sub(FloatVector.fromArray(SPECIES, rows, offset + axis + LANE_COUNT));
-      sums = sums.add(low.mul(low).add(high.mul(high)));
+    for (int axis = 0; axis < BLOCK_LENGTH; axis += LANE_COUNT) {
+      FloatVector difference =
+          FloatVector.fromArray(SPECIES, vector, firstAxis + axis)
+              .sub(FloatVector.fromArray(SPECIES, rows, offset + firstAxis + axis));
+      sums = sums.add(difference.mul(difference));
+    }
+    if (LANE_COUNT == 16) {
+      sums = sums.add(sums.rearrange(SWAP_EIGHTS));
     }
     sums = sums.add(sums.rearrange(SWAP_FOURS));
     sums = sums.add(sums.rearrange(SWAP_PAIRS));
-    float sum = sums.add(sums.rearrange(SWAP_LANES)).lane(0);
-    for (; axis < dimension; axis++) {
-      float difference = vector[axis] - rows[offset + axis];
-      sum += difference * difference;
-    }
-    return sum;
+    return sums.add(sums.rearrange(SWAP_LANES)).lane(0);
   }
 
   private static VectorShuffle<Float> createSwap(int distance) {

@@ -79,7 +79,7 @@ class RoutingTreeTest {
             .toArray();
     long[] selected = Arrays.stream(owned).filter(_ -> reference.random.nextBoolean()).toArray();
     Predicate<float[]> selector =
-        LeafSelector.create(reference.dimension, tree.getPathNodes(owned), owned, selected);
+        LeafSelector.create(reference.dimension, LeafPaths.of(tree.getPathNodes(owned)), selected);
     for (int trial = 0; trial < 300; trial++) {
       float[] vector = reference.createVector();
       long id = reference.findLeafId(vector);
@@ -303,13 +303,13 @@ class RoutingTreeTest {
     for (long level = 0; level < depth; level++) {
       nodes.add(new TreeNode(2 * level, 1, 1, HALVES, 2 * level + 1));
     }
-    RoutingTree tree = new RoutingTree(1);
-    tree.merge(nodes);
     long[] owned = {2L * depth - 1, 2L * depth};
+    Arrays.stream(owned).forEach(id -> nodes.add(TreeNode.createLeaf(id, 1)));
+    RoutingTree tree = RoutingTree.create(1, nodes);
     assertThat(tree.findLeaf(new float[] {1}).id()).isEqualTo(owned[1]);
     assertThat(findLeaves(tree, new float[] {1}, 4)).hasSize(depth + 1);
     Predicate<float[]> selector =
-        LeafSelector.create(1, tree.getPathNodes(owned), owned, new long[] {owned[1]});
+        LeafSelector.create(1, LeafPaths.of(tree.getPathNodes(owned)), new long[] {owned[1]});
     assertThat(selector.test(new float[] {1})).isTrue();
   }
 

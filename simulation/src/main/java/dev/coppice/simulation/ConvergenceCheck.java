@@ -5,6 +5,7 @@ import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.geometry.CoverInvariants;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.PointStore;
@@ -108,6 +109,7 @@ final class ConvergenceCheck {
     var tree = new RoutingTree(environment.parameters().settings().dimension());
     if (replica.getMachine() instanceof Cell cell) {
       tree.merge(cell.getRegions().pathNodes());
+      CoverInvariants.checkNodes(nodeTree.getNodes());
     }
     PointStore store = replica.getMachine().getStores().getFirst();
     long expectedRowCount = 0;

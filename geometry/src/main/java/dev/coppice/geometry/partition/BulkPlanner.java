@@ -25,7 +25,8 @@ public final class BulkPlanner {
   /** Resolves a few thousand clusters, however few cells there are. */
   private static final int MIN_SAMPLE_SIZE = 100_000;
 
-  private static final int MAX_SAMPLE_SIZE = 1_000_000;
+  /** Resolves 60,000 clusters of unequal sizes. */
+  private static final int MAX_SAMPLE_SIZE = 4_000_000;
 
   /** A cluster of more cells than this is cut by k-means first; binary cuts balance better. */
   private static final int MAX_BINARY_PART_COUNT = 8;
@@ -126,7 +127,7 @@ public final class BulkPlanner {
     double clusterCapacity =
         Math.max(capacity, maxWeight - SIZE_MARGIN_DEVIATIONS * Math.sqrt(maxWeight));
     List<List<Region>> parts = new ArrayList<>();
-    ClusterSeparator separator = ClusterSeparator.createForImport(probes);
+    Separator separator = Separator.createForImport(probes, capacity);
     separator.encloseGroups(draft, maxNewGroupShare);
     for (List<Region> unit : separator.createCenterSeparator().separate(draft.listLeaves())) {
       boolean hasFewParts = Region.computeWeight(unit) <= MAX_BINARY_PART_COUNT * capacity;

@@ -33,16 +33,19 @@ final class CenterSeparator {
   private final int[] sizes;
   private final List<Enclosure> clusterBalls;
   private final double minNestedSize;
+  private final boolean separatesVisitors;
 
   /**
-   * Both lists are indexed by {@link Probe#cluster}.
+   * Creates a separator.
    *
-   * @param minNestedSize a cluster with fewer probes is ignored in a leaf that is much wider
+   * @param separatesVisitors whether a cluster that only visits a leaf can get a center there. The
+   *     bisectors of a cover node make that unnecessary.
    */
-  CenterSeparator(List<List<Probe>> clusters, List<Enclosure> clusterBalls, double minNestedSize) {
-    sizes = clusters.stream().mapToInt(List::size).toArray();
-    this.clusterBalls = clusterBalls;
-    this.minNestedSize = minNestedSize;
+  CenterSeparator(Clusters clusters, boolean separatesVisitors) {
+    this.separatesVisitors = separatesVisitors;
+    sizes = clusters.members().stream().mapToInt(List::size).toArray();
+    clusterBalls = clusters.balls();
+    minNestedSize = clusters.minNestedSize();
   }
 
   /** Divides the leaves that several clusters visit, and returns the new leaves by cluster. */
@@ -104,7 +107,8 @@ final class CenterSeparator {
       int prunedCount = prunedCounts.get(cluster);
       if (cluster == dominant
           || memberCounts.get(cluster) >= MIN_MEMBER_SHARE * size
-          || (prunedCount >= MIN_PRUNED_SHARE * visitorCounts.get(cluster)
+          || (separatesVisitors
+              && prunedCount >= MIN_PRUNED_SHARE * visitorCounts.get(cluster)
               && prunedCount >= MIN_VISITOR_SHARE * size)) {
         centers.add(clusterBalls.get(cluster).center());
       }
@@ -135,18 +139,21 @@ final class CenterSeparator {
 
   /** Returns the clusters of which a significant share of the probes visit {@code leaf}. */
   IntStream streamVisitingClusters(Region leaf) {
+    return streamAllVisitingClusters(leaf).filter(cluster -> !isSmallAndNested(cluster, leaf));
+  }
+
+  /** The same, with the small clusters that are nested in a much wider leaf. */
+  IntStream streamAllVisitingClusters(Region leaf) {
     Int2IntSortedMap counts = Probe.countByCluster(leaf.visitors);
     return Arrays.stream(counts.keySet().toIntArray())
-        .filter(cluster -> cluster != Probe.NO_CLUSTER && !isSmallAndNested(cluster, leaf))
+        .filter(cluster -> cluster != Probe.NO_CLUSTER)
         .filter(cluster -> counts.get(cluster) >= MIN_VISITOR_SHARE * sizes[cluster]);
   }
 
-  /** Near-duplicates within a cluster look like hundreds of clusters, which queries span anyway. */
   private boolean isSmallAndNested(int cluster, Region leaf) {
     return sizes[cluster] < minNestedSize
         && Double.isFinite(leaf.enclosingRadius)
-        && clusterBalls.get(cluster).radius()
-            < ClusterSeparator.MAX_RADIUS_RATIO * leaf.enclosingRadius;
+        && clusterBalls.get(cluster).radius() < Enclosure.MAX_RADIUS_RATIO * leaf.enclosingRadius;
   }
 
   /** An unbounded leaf serves no cluster, so that it is never cut together with one. */

@@ -7,7 +7,6 @@ import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +17,7 @@ record ChainBall(TreeNode link, int index, float[] center, double radius) {
 
   static ChainBall of(TreeNode link, int index) {
     Division.Balls balls = (Division.Balls) requireNonNull(link.division());
-    int dimension = balls.centers().length / balls.centerCount();
-    return new ChainBall(
-        link,
-        index,
-        Arrays.copyOfRange(balls.centers(), index * dimension, (index + 1) * dimension),
-        balls.radii()[index]);
+    return new ChainBall(link, index, balls.copyCenter(index), balls.radii()[index]);
   }
 
   /**

@@ -98,7 +98,7 @@ final class ClusterCutter {
 
   /** Routes probes through a division without changing the draft. */
   private static List<Region> distribute(List<Probe> probes, Division division) {
-    Region region = new Region(Double.POSITIVE_INFINITY);
+    Region region = new Region();
     region.members.addAll(probes);
     region.visitors.addAll(probes);
     return region.refine(division);

@@ -24,6 +24,9 @@ final class ClusterFinder {
   /** A component that surrounds this many much smaller ones is background, not a cluster. */
   private static final int MIN_SURROUNDED_COUNT = 3;
 
+  /** Those must have this share of its points; duplicates within a cluster have fewer. */
+  private static final double MIN_SURROUNDED_SHARE = 0.25;
+
   /**
    * So is one of at most this many points that is much wider than the typical cluster, such as the
    * last points of many deleted clusters. Its ball would capture later clusters and never empty.
@@ -125,7 +128,8 @@ final class ClusterFinder {
         }
       }
       isBackground[outer] =
-          surroundedCount >= MIN_SURROUNDED_COUNT
+          (surroundedCount >= MIN_SURROUNDED_COUNT
+                  && surroundedSize >= MIN_SURROUNDED_SHARE * components.get(outer).size())
               || surroundedSize > components.get(outer).size()
               || (components.get(outer).size() <= MAX_SPARSE_SIZE
                   && ball.radius() > MIN_SPARSE_RADIUS_RATIO * medianRadius);

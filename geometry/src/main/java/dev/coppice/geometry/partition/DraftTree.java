@@ -1,9 +1,7 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.Division;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
-import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -21,14 +19,13 @@ final class DraftTree {
   /** Starts a draft from the given leaves and routes {@code probes} to them. */
   DraftTree(int dimension, List<TreeNode> pathNodes, long[] leafIds, List<Probe> probes) {
     RoutingTree tree = RoutingTree.create(dimension, pathNodes);
-    Long2DoubleOpenHashMap radiiById = computeEnclosingRadii(tree);
     Long2ObjectOpenHashMap<Region> regionsById = new Long2ObjectOpenHashMap<>();
     for (long id : leafIds) {
       TreeNode leaf = tree.getNode(id);
       if (leaf == null || !leaf.isLeaf()) {
         throw new IllegalArgumentException("id=%d is not a leaf of pathNodes".formatted(id));
       }
-      Region region = new Region(radiiById.get(id));
+      Region region = createRegion(tree, id);
       regionsById.put(id, region);
       ownedLeaves.add(new Placement(region, id, leaf.version()));
     }
@@ -106,17 +103,19 @@ final class DraftTree {
     return new SplitPlan(plan.nodes(), plan.leafGroups().getFirst());
   }
 
-  private static Long2DoubleOpenHashMap computeEnclosingRadii(RoutingTree tree) {
-    Long2DoubleOpenHashMap radiiById = new Long2DoubleOpenHashMap();
-    radiiById.put(TreeNode.ROOT_ID, Double.POSITIVE_INFINITY);
-    for (TreeNode node : tree.getNodes()) {
-      Division division = node.division();
-      for (int index = 0; division != null && index < division.getChildCount(); index++) {
-        radiiById.put(
-            node.firstChildId() + index,
-            Region.computeChildRadius(radiiById.get(node.id()), division, index));
-      }
+  private static Region createRegion(RoutingTree tree, long leafId) {
+    LongArrayList path = new LongArrayList();
+    for (long id = leafId; id != TreeNode.ROOT_ID; id = tree.getParentId(id)) {
+      path.add(id);
     }
-    return radiiById;
+    Region region = new Region();
+    while (!path.isEmpty()) {
+      long id = path.popLong();
+      TreeNode parent = Objects.requireNonNull(tree.getNode(tree.getParentId(id)));
+      region =
+          region.createChild(
+              Objects.requireNonNull(parent.division()), (int) (id - parent.firstChildId()));
+    }
+    return region;
   }
 }

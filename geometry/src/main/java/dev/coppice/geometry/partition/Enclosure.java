@@ -13,6 +13,9 @@ import java.util.List;
  * @param medianDistance the median distance from the center to a member
  */
 record Enclosure(float[] center, double radius, double medianDistance) {
+  /** A cluster's ball is under this fraction of the radius of an existing ball that it is in. */
+  static final double MAX_RADIUS_RATIO = 0.5;
+
   private static final double COVERED_SHARE = 0.99;
   private static final double INFLATION = 1.03;
 

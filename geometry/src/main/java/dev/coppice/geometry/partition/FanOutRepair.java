@@ -37,6 +37,10 @@ public final class FanOutRepair {
       RandomGenerator random) {
     List<QueryRoute> routes =
         sample.queries().stream().map(query -> QueryRoute.find(tree, query)).toList();
+    if (routes.stream().filter(route -> route.homeLabel() != label).count()
+        < FragmentRepair.MIN_GAIN) {
+      return Optional.empty();
+    }
     List<float[]> points = sample.selectPoints(POINT_COUNT, random);
     Optional<RepairPlan> unrefined =
         new FragmentRepair(sample, points, routes, label, maxCellSize).findBestPlan();

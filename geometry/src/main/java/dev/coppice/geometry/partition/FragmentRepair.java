@@ -35,7 +35,8 @@ final class FragmentRepair {
   /** A fragment moves only if that saves a visit for this share of its visitors. */
   private static final double MIN_GAIN_SHARE = 0.4;
 
-  private static final int MIN_GAIN = 4;
+  /** The least number of sampled queries for which a fragment must save a visit. */
+  static final int MIN_GAIN = 4;
 
   /** A fragment of at most this share of the maximum cell size moves whatever it joins. */
   private static final double SMALL_SIZE = 0.15;

@@ -1,129 +1,165 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.CenterTable;
 import dev.coppice.geometry.DistanceEstimator;
-import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The approximate nearest neighbors of each point of a sample, found with O(n^1.5) distances. Each
- * point is stored in the buckets of its few nearest pivots and searches the bucket of the nearest.
+ * The approximate nearest neighbors of each point of a sample, found with O(n log n) distances: the
+ * best of the points that share a bucket with it in a few random projection trees, and of its
+ * neighbors' neighbors.
  */
 final class NeighborGraph {
   static final int NEIGHBOR_COUNT = 6;
-  private static final int BUCKETS_PER_POINT = 3;
 
-  /** A bucket holds this many points per pivot at most, which bounds the time for duplicates. */
-  private static final int MAX_BUCKET_SIZE_PER_PIVOT = 4;
+  /** A level separates two points of one cluster with a probability of up to 15%. */
+  private static final int LEVELS_PER_TREE = 2;
 
-  private static final int MIN_BUCKET_CAPACITY = 600;
+  private static final int MIN_TREE_COUNT = 3;
+  private static final int MAX_BUCKET_SIZE = 320;
+  private static final int MEDIAN_SAMPLE_SIZE = 31;
+  private static final int NO_NEIGHBOR = -1;
 
-  /** A pivot this much farther than the nearest belongs to another cluster, and is not used. */
-  private static final double MAX_SQUARED_PIVOT_RATIO = 2;
+  /** A node of a tree: the points {@code order[start]} to {@code order[end - 1]}. */
+  private record Range(int start, int end, long seed) {}
 
-  private static final int POINTS_PER_TASK = 1024;
+  private final List<float[]> points;
+  private final boolean isParallel;
 
-  private final int[][] neighbors;
-  private final double[][] squaredDistances;
+  /** Both arrays have {@link #NEIGHBOR_COUNT} entries for each point, nearest first. */
+  private final int[] neighbors;
+
+  private final double[] squaredDistances;
 
   /**
-   * The points must be in random order, because the first ones become the pivots.
+   * Builds the graph.
    *
    * @param isParallel whether to use the common fork-join pool, which does not change the result
    */
   NeighborGraph(List<float[]> points, boolean isParallel) {
-    neighbors = new int[points.size()][NEIGHBOR_COUNT];
-    squaredDistances = new double[points.size()][NEIGHBOR_COUNT];
-    int pivotCount = Math.max(1, (int) Math.sqrt(2.0 * points.size()) - 32);
-    CenterTable pivots = Vectors.createTable(points.subList(0, pivotCount));
-    int[][] bucketsByPoint = new int[points.size()][];
-    streamIndexes(Math.ceilDiv(points.size(), POINTS_PER_TASK), isParallel)
-        .forEach(task -> findBuckets(points, task * POINTS_PER_TASK, pivots, bucketsByPoint));
-    int bucketCapacity = Math.max(MIN_BUCKET_CAPACITY, MAX_BUCKET_SIZE_PER_PIVOT * pivotCount);
-    IntList[] storedPoints = Vectors.createIndexLists(pivotCount);
-    IntList[] searchingPoints = Vectors.createIndexLists(pivotCount);
-    for (int point = 0; point < points.size(); point++) {
-      searchingPoints[bucketsByPoint[point][0]].add(point);
-      for (int bucket : bucketsByPoint[point]) {
-        if (storedPoints[bucket].size() < bucketCapacity) {
-          storedPoints[bucket].add(point);
-        }
+    this.points = points;
+    this.isParallel = isParallel;
+    neighbors = new int[points.size() * NEIGHBOR_COUNT];
+    squaredDistances = new double[neighbors.length];
+    Arrays.fill(neighbors, NO_NEIGHBOR);
+    Arrays.fill(squaredDistances, Double.POSITIVE_INFINITY);
+    int levelCount =
+        Integer.SIZE - Integer.numberOfLeadingZeros((points.size() - 1) / MAX_BUCKET_SIZE);
+    int treeCount = levelCount == 0 ? 1 : Math.max(MIN_TREE_COUNT, levelCount / LEVELS_PER_TREE);
+    for (int tree = 0; tree < treeCount; tree++) {
+      int[] order = IntStream.range(0, points.size()).toArray();
+      List<Range> level = List.of(new Range(0, order.length, tree));
+      while (!level.isEmpty()) {
+        level =
+            (isParallel ? level.parallelStream() : level.stream())
+                .flatMap(range -> divideOrSearch(order, range))
+                .toList();
       }
     }
-    streamIndexes(pivotCount, isParallel)
-        .filter(bucket -> !searchingPoints[bucket].isEmpty())
-        .forEach(
-            bucket ->
-                searchBucket(points, storedPoints[bucket].toIntArray(), searchingPoints[bucket]));
+    addNeighborsOfNeighbors();
   }
 
-  /** Returns the neighbor of the given rank, from 0; meaningless if its distance is infinite. */
+  /** Returns the neighbor of the given rank, from 0, or the point itself if none was found. */
   int getNeighbor(int point, int rank) {
-    return neighbors[point][rank];
+    int neighbor = neighbors[point * NEIGHBOR_COUNT + rank];
+    return neighbor == NO_NEIGHBOR ? point : neighbor;
   }
 
   /** Returns the distance to the neighbor of the given rank, or infinity if none was found. */
   double getDistance(int point, int rank) {
-    return Math.sqrt(squaredDistances[point][rank]);
+    return Math.sqrt(squaredDistances[point * NEIGHBOR_COUNT + rank]);
   }
 
-  private static IntStream streamIndexes(int count, boolean isParallel) {
-    return isParallel ? IntStream.range(0, count).parallel() : IntStream.range(0, count);
-  }
-
-  /** Sets the buckets, nearest first, of the points of the task that starts at firstPoint. */
-  private static void findBuckets(
-      List<float[]> points, int firstPoint, CenterTable pivots, int[][] bucketsByPoint) {
-    DistanceEstimator estimator = pivots.createEstimator();
-    double[] pivotDistances = new double[pivots.getCenterCount()];
-    int[] buckets = new int[Math.min(BUCKETS_PER_POINT, pivotDistances.length)];
-    double[] bucketDistances = new double[buckets.length];
-    int endPoint = Math.min(firstPoint + POINTS_PER_TASK, points.size());
-    for (int point = firstPoint; point < endPoint; point++) {
-      estimator.estimateSquaredDistances(points.get(point), pivotDistances);
-      selectSmallest(pivotDistances, buckets, bucketDistances);
-      int count = buckets.length;
-      while (point >= pivotDistances.length
-          && bucketDistances[count - 1] > MAX_SQUARED_PIVOT_RATIO * bucketDistances[0]) {
-        count--;
-      }
-      bucketsByPoint[point] = Arrays.copyOf(buckets, count);
+  /** Halves the range across the line through two of its points, or searches it if it is small. */
+  private Stream<Range> divideOrSearch(int[] order, Range range) {
+    int size = range.end() - range.start();
+    if (size <= MAX_BUCKET_SIZE) {
+      searchBucket(Arrays.copyOfRange(order, range.start(), range.end()));
+      return Stream.empty();
     }
+    SplittableRandom random = new SplittableRandom(range.seed());
+    float[] first = points.get(order[range.start() + random.nextInt(size)]);
+    float[] second = points.get(order[range.start() + random.nextInt(size)]);
+    double[] projections = new double[size];
+    for (int index = 0; index < size; index++) {
+      float[] point = points.get(order[range.start() + index]);
+      projections[index] = estimate(point, first) - estimate(point, second);
+    }
+    double median =
+        random
+            .ints(MEDIAN_SAMPLE_SIZE, 0, size)
+            .mapToDouble(index -> projections[index])
+            .sorted()
+            .toArray()[MEDIAN_SAMPLE_SIZE / 2];
+    int middle = range.start();
+    for (int index = 0; index < size; index++) {
+      if (projections[index] < median || (projections[index] == median && random.nextBoolean())) {
+        IntArrays.swap(order, middle++, range.start() + index);
+      }
+    }
+    return Stream.of(
+            new Range(range.start(), middle, random.nextLong()),
+            new Range(middle, range.end(), random.nextLong()))
+        .filter(half -> half.start() < half.end());
   }
 
-  private void searchBucket(List<float[]> points, int[] stored, IntList searching) {
+  private void searchBucket(int[] bucket) {
     DistanceEstimator table =
-        Vectors.createEstimator(Arrays.stream(stored).mapToObj(points::get).toList());
-    double[] distances = new double[stored.length];
-    for (int point : searching) {
+        Vectors.createEstimator(Arrays.stream(bucket).mapToObj(points::get).toList());
+    double[] distances = new double[bucket.length];
+    for (int point : bucket) {
       table.estimateSquaredDistances(points.get(point), distances);
-      int ownIndex = Arrays.binarySearch(stored, point);
-      if (ownIndex >= 0) {
-        distances[ownIndex] = Double.POSITIVE_INFINITY;
-      }
-      selectSmallest(distances, neighbors[point], squaredDistances[point]);
-      for (int rank = 0; rank < NEIGHBOR_COUNT; rank++) {
-        neighbors[point][rank] = stored[neighbors[point][rank]];
+      int last = point * NEIGHBOR_COUNT + NEIGHBOR_COUNT - 1;
+      for (int index = 0; index < bucket.length; index++) {
+        if (distances[index] < squaredDistances[last]) {
+          offerNeighbor(point, bucket[index], distances[index]);
+        }
       }
     }
   }
 
-  /** Fills {@code smallest} with the smallest values, ascending, and {@code indexes} to match. */
-  private static void selectSmallest(double[] values, int[] indexes, double[] smallest) {
-    Arrays.fill(smallest, Double.POSITIVE_INFINITY);
-    int last = smallest.length - 1;
-    for (int index = 0; index < values.length; index++) {
-      if (values[index] < smallest[last]) {
-        int rank = last;
-        for (; rank > 0 && values[index] < smallest[rank - 1]; rank--) {
-          smallest[rank] = smallest[rank - 1];
-          indexes[rank] = indexes[rank - 1];
-        }
-        smallest[rank] = values[index];
-        indexes[rank] = index;
+  private void addNeighborsOfNeighbors() {
+    int[] known = neighbors.clone();
+    IntStream indexes = IntStream.range(0, points.size());
+    (isParallel ? indexes.parallel() : indexes)
+        .forEach(
+            point -> {
+              for (int rank = 0; rank < NEIGHBOR_COUNT; rank++) {
+                int neighbor = known[point * NEIGHBOR_COUNT + rank];
+                for (int next = 0; next < NEIGHBOR_COUNT && neighbor != NO_NEIGHBOR; next++) {
+                  int other = known[neighbor * NEIGHBOR_COUNT + next];
+                  if (other != NO_NEIGHBOR) {
+                    offerNeighbor(point, other, estimate(points.get(point), points.get(other)));
+                  }
+                }
+              }
+            });
+  }
+
+  private void offerNeighbor(int point, int other, double squaredDistance) {
+    int first = point * NEIGHBOR_COUNT;
+    int slot = first + NEIGHBOR_COUNT - 1;
+    if (other == point || squaredDistance >= squaredDistances[slot]) {
+      return;
+    }
+    for (int index = first; index <= slot; index++) {
+      if (neighbors[index] == other) {
+        return;
       }
     }
+    for (; slot > first && squaredDistance < squaredDistances[slot - 1]; slot--) {
+      squaredDistances[slot] = squaredDistances[slot - 1];
+      neighbors[slot] = neighbors[slot - 1];
+    }
+    squaredDistances[slot] = squaredDistance;
+    neighbors[slot] = other;
+  }
+
+  private static double estimate(float[] first, float[] second) {
+    return DistanceEstimator.estimateSquaredDistance(first, second, 0);
   }
 }

@@ -4,13 +4,16 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.FloatBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.ToIntFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -18,23 +21,19 @@ import java.util.random.RandomGenerator;
  * is fitted to the sampled points and judged by queries that it has not seen.
  *
  * @param size the points in the subtree, in units of the maximum cell size
- * @param oldVisits the mean number of the subtree's cells that a query visits if it visits any
- * @param newVisits that number less the visits saved. Giving up a leaf saves a query nothing if it
- *     needs the same cell outside the subtree.
+ * @param oldCost the mean cost of the subtree, in cell visits, to a query that visits it
+ * @param newCost that cost less the saving. Giving up a leaf saves a query no visit if it needs the
+ *     same cell outside the subtree.
  */
-public record RebuildEstimate(
-    double size, double oldVisits, double newVisits, int oldNodeCount, int newNodeCount) {
+public record RebuildEstimate(double size, double oldCost, double newCost) {
   /** The largest subtree that one cell collects, in units of the maximum cell size. */
   public static final double MAX_SIZE = 8;
 
-  private static final double MAX_VISIT_RATIO = 0.75;
+  private static final double MAX_COST_RATIO = 0.75;
   private static final int MIN_QUERY_COUNT = 16;
 
-  /** A rebuild for tree size removes half of the nodes, and this many per cell that it copies. */
-  private static final int MIN_SAVED_NODES_PER_CELL = 16;
-
-  /** Nor may such a rebuild raise the visits by more than the error of their estimate. */
-  private static final double MAX_VISIT_GROWTH = 1.1;
+  /** Routing to a leaf takes about 1 us, and a visit to a cell 50 us. */
+  private static final double LEAF_COST = 0.02;
 
   /**
    * Estimates the rebuild of the subtree at {@code subtreeId}. It predicts no change, without a
@@ -54,10 +53,9 @@ public record RebuildEstimate(
     double size = (double) pointCount / maxCellSize;
     List<TreeNode> oldNodes = tree.getSubtreeNodes(subtreeId);
     List<Route> routes = findRoutes(tree, oldNodes, samples);
-    double oldVisits = computeMean(routes, route -> route.innerOwners().size());
-    int oldNodeCount = oldNodes.size();
-    if (size > MAX_SIZE || !new RebuildEstimate(size, oldVisits, 1, oldNodeCount, 1).hasGain()) {
-      return new RebuildEstimate(size, oldVisits, oldVisits, oldNodeCount, oldNodeCount);
+    double oldCost = computeMean(routes, Route::computeOldCost);
+    if (size > MAX_SIZE || !new RebuildEstimate(size, oldCost, 1).hasGain()) {
+      return new RebuildEstimate(size, oldCost, oldCost);
     }
 
     long[] leafIds = {subtreeId};
@@ -88,33 +86,22 @@ public record RebuildEstimate(
       Arrays.stream(group).forEach(leafId -> newOwners.put(leafId, owner));
     }
     return new RebuildEstimate(
-        size,
-        oldVisits,
-        computeMean(routes, route -> route.countNewVisits(trialTree, newOwners)),
-        oldNodeCount,
-        Math.max(1, plan.nodes().size()));
+        size, oldCost, computeMean(routes, route -> route.computeNewCost(trialTree, newOwners)));
   }
 
-  /** Returns whether the rebuild is worth its copies. The margins keep it from recurring. */
+  /** Returns whether the rebuild is worth its copies. The margin keeps it from recurring. */
   public boolean hasGain() {
-    boolean savesVisits = newVisits <= MAX_VISIT_RATIO * oldVisits;
-    boolean savesNodes =
-        2 * newNodeCount <= oldNodeCount
-            && oldNodeCount - newNodeCount >= MIN_SAVED_NODES_PER_CELL * size
-            && newVisits <= MAX_VISIT_GROWTH * oldVisits;
-    return savesVisits || savesNodes;
+    return newCost <= MAX_COST_RATIO * oldCost;
   }
 
   @Override
   public String toString() {
     return String.format(
         Locale.ROOT,
-        "%.1f cells of points, visits per query %.2f to %.2f, tree nodes %d to %d",
+        "%.1f cells of points, cost per query %.2f to %.2f visits",
         size,
-        oldVisits,
-        newVisits,
-        oldNodeCount,
-        newNodeCount);
+        oldCost,
+        newCost);
   }
 
   /** Returns the routes of the sampled queries that visit one of {@code subtreeNodes}. */
@@ -129,36 +116,46 @@ public record RebuildEstimate(
   }
 
   /** Too few queries give 1, and so neither a gain nor a loss. */
-  private static double computeMean(List<Route> routes, ToIntFunction<Route> countVisits) {
+  private static double computeMean(List<Route> routes, ToDoubleFunction<Route> computeCost) {
     return routes.size() < MIN_QUERY_COUNT
         ? 1
-        : routes.stream().mapToInt(countVisits).average().orElseThrow();
+        : routes.stream().mapToDouble(computeCost).average().orElseThrow();
   }
 
-  /** The cells that a query visits inside and outside the subtree. */
-  private record Route(QueryBall query, LongSet innerOwners, LongSet outerOwners) {
+  /** The owner of each leaf that a query visits in the subtree, and the cells outside it. */
+  private record Route(QueryBall query, LongList innerOwners, LongSet outerOwners) {
     static Route find(RoutingTree tree, LongSet subtreeIds, QueryBall query) {
-      Route route = new Route(query, new LongOpenHashSet(), new LongOpenHashSet());
+      Route route = new Route(query, new LongArrayList(), new LongOpenHashSet());
       query.visitLeaves(
           tree,
-          leaf ->
-              (subtreeIds.contains(leaf.id()) ? route.innerOwners : route.outerOwners)
-                  .add(leaf.owner()));
+          leaf -> {
+            LongCollection owners =
+                subtreeIds.contains(leaf.id()) ? route.innerOwners : route.outerOwners;
+            owners.add(leaf.owner());
+          });
       return route;
     }
 
-    int countNewVisits(RoutingTree trialTree, Long2LongMap ownersByLeafId) {
+    double computeOldCost() {
+      return new LongOpenHashSet(innerOwners).size() + LEAF_COST * innerOwners.size();
+    }
+
+    double computeNewCost(RoutingTree trialTree, Long2LongMap ownersByLeafId) {
       LongSet oldOwners = new LongOpenHashSet(outerOwners);
       oldOwners.addAll(innerOwners);
-      LongSet newOwners = new LongOpenHashSet(outerOwners);
+      LongList newInnerOwners = new LongArrayList();
       query.visitLeaves(
           trialTree,
           leaf -> {
             if (ownersByLeafId.containsKey(leaf.id())) {
-              newOwners.add(ownersByLeafId.get(leaf.id()));
+              newInnerOwners.add(ownersByLeafId.get(leaf.id()));
             }
           });
-      return innerOwners.size() + newOwners.size() - oldOwners.size();
+      LongSet newOwners = new LongOpenHashSet(outerOwners);
+      newOwners.addAll(newInnerOwners);
+      return computeOldCost()
+          + (newOwners.size() - oldOwners.size())
+          + LEAF_COST * (newInnerOwners.size() - innerOwners.size());
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.CoverScope;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
@@ -13,6 +14,8 @@ final class Region {
   /** The radius of the smallest ball that this region descends from, or infinity. */
   final double enclosingRadius;
 
+  final CoverScope scope;
+
   /** The probes whose centers are in this region. */
   final List<Probe> members = new ArrayList<>();
 
@@ -22,8 +25,23 @@ final class Region {
   private @Nullable Division division;
   private List<Region> children = List.of();
 
-  Region(double enclosingRadius) {
+  /** Creates the region of all space. */
+  Region() {
+    this(Double.POSITIVE_INFINITY, CoverScope.ROOT);
+  }
+
+  private Region(double enclosingRadius, CoverScope scope) {
     this.enclosingRadius = enclosingRadius;
+    this.scope = scope;
+  }
+
+  /** Returns child {@code index} of a node in this region, without probes. */
+  Region createChild(Division parentDivision, int index) {
+    double radius =
+        parentDivision instanceof Division.Balls balls && index < balls.centerCount()
+            ? Math.min(enclosingRadius, balls.radii()[index])
+            : enclosingRadius;
+    return new Region(radius, scope.createChildScope(parentDivision, index));
   }
 
   @Nullable Division getDivision() {
@@ -48,10 +66,9 @@ final class Region {
     division = newDivision;
     children = new ArrayList<>();
     for (int index = 0; index < newDivision.getChildCount(); index++) {
-      children.add(new Region(computeChildRadius(enclosingRadius, newDivision, index)));
+      children.add(createChild(newDivision, index));
     }
-    RoutingTree tree = new RoutingTree(newDivision.centers().length / newDivision.centerCount());
-    tree.merge(List.of(new TreeNode(TreeNode.ROOT_ID, 1, TreeNode.NO_OWNER, newDivision, 1)));
+    RoutingTree tree = createTree(newDivision);
     LongFunction<Region> getChild = id -> children.get((int) id - 1);
     int memberIndex = 0;
     for (Probe probe : visitors) {
@@ -68,11 +85,11 @@ final class Region {
     return children;
   }
 
-  /** Returns the enclosing radius of a child, given that of its parent. */
-  static double computeChildRadius(double parentRadius, Division division, int childIndex) {
-    return division instanceof Division.Balls balls && childIndex < balls.centerCount()
-        ? Math.min(parentRadius, balls.radii()[childIndex])
-        : parentRadius;
+  /** Returns a tree of one division, in which child {@code i} has the id {@code i + 1}. */
+  static RoutingTree createTree(Division division) {
+    return RoutingTree.create(
+        division.centers().length / division.centerCount(),
+        List.of(new TreeNode(TreeNode.ROOT_ID, 1, TreeNode.NO_OWNER, division, 1)));
   }
 
   static List<Region> listLeaves(List<Region> regions) {

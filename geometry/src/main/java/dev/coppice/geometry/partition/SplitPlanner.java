@@ -103,7 +103,7 @@ public final class SplitPlanner {
       double maxShare,
       double maxUndividedCost,
       RandomGenerator random) {
-    ClusterSeparator separator = ClusterSeparator.createForSplit(probes);
+    Separator separator = Separator.createForSplit(probes);
     separator.encloseClusters(draft);
     CenterSeparator centerSeparator = separator.createCenterSeparator();
     Optional<Bipartition> undivided =

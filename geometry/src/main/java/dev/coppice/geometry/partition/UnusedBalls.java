@@ -23,10 +23,12 @@ import java.util.stream.IntStream;
  * Plans the handoffs that let {@link CollapsePlanner} drop the balls of deleted clusters. Only the
  * owner of a chain's last remainder can drop a ball, and only while it owns the ball and each part
  * of a later leaf that the ball overlaps. So other cells return their unused balls to it, and it
- * borrows the {@link BallOverlap}s. Afterwards those are unused balls, which it returns in turn.
+ * requests the {@link BallOverlap}s. Afterwards those are unused balls, which it returns in turn.
  */
 public final class UnusedBalls {
-  /** Borrowing costs two handoffs per cell, and must drop a ball for each this many cells. */
+  /**
+   * Moving the overlaps costs two handoffs per cell, and must drop a ball for each this many cells.
+   */
   private static final int MAX_DONORS_PER_BALL = 2;
 
   /** These bound the time of one operation and the nodes that it adds meanwhile. */
@@ -89,7 +91,7 @@ public final class UnusedBalls {
     return plans;
   }
 
-  /** Returns the overlaps to borrow from each cell; empty until they are worth the handoffs. */
+  /** Returns the overlaps to request from each cell; empty until they are worth the handoffs. */
   public SortedMap<Long, List<BallOverlap>> planOverlaps() {
     Map<Long, List<ChainBall>> ballsByLeafId = new TreeMap<>();
     LongSet donorLabels = new LongOpenHashSet();

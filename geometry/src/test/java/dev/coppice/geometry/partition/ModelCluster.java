@@ -1,6 +1,8 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.CenterTable;
 import dev.coppice.geometry.DistanceEstimator;
+import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.LeafSelector;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
@@ -11,12 +13,15 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A cluster in one thread that applies the planners' plans as the server does. */
 public final class ModelCluster {
@@ -29,6 +34,8 @@ public final class ModelCluster {
     int sizeAtLastRefusal;
   }
 
+  private static final int NEIGHBOR_COUNT = 20;
+
   private final int dimension;
   private final int maxCellSize;
   private final SplittableRandom random;
@@ -39,9 +46,6 @@ public final class ModelCluster {
   private long nextNodeId = 1;
   private long nextLabel = 2;
   private double maxMovedShare;
-  private long maxSplitNanos;
-  private long repairNanos;
-  private long movedPointCount;
 
   public ModelCluster(int dimension, int maxCellSize, long seed) {
     this.dimension = dimension;
@@ -51,6 +55,41 @@ public final class ModelCluster {
     tree.merge(List.of(TreeNode.createLeaf(TreeNode.ROOT_ID, 1)));
     cells.put(1L, new Cell());
     cells.get(1L).leafIds.add(TreeNode.ROOT_ID);
+  }
+
+  /** Returns each center with its nearest points, by brute force. */
+  static List<Query> findNeighbors(List<float[]> centers, List<float[]> points) {
+    record Neighbor(float[] point, double squaredDistance) {}
+    List<PriorityQueue<Neighbor>> heaps = new ArrayList<>();
+    centers.forEach(
+        _ ->
+            heaps.add(
+                new PriorityQueue<>(Comparator.comparingDouble(each -> -each.squaredDistance()))));
+    for (int start = 0; start < points.size() && !centers.isEmpty(); start += 1024) {
+      List<float[]> block = points.subList(start, Math.min(start + 1024, points.size()));
+      CenterTable table = Vectors.createTable(block);
+      double[] distances = new double[block.size()];
+      for (int query = 0; query < centers.size(); query++) {
+        PriorityQueue<Neighbor> heap = heaps.get(query);
+        table.computeSquaredDistances(centers.get(query), distances);
+        for (int index = 0; index < distances.length; index++) {
+          if (heap.size() < NEIGHBOR_COUNT || distances[index] < heap.peek().squaredDistance()) {
+            heap.add(new Neighbor(block.get(index), distances[index]));
+            if (heap.size() > NEIGHBOR_COUNT) {
+              heap.remove();
+            }
+          }
+        }
+      }
+    }
+    return IntStream.range(0, centers.size())
+        .mapToObj(
+            query ->
+                new Query(
+                    centers.get(query),
+                    Math.sqrt(heaps.get(query).peek().squaredDistance()),
+                    heaps.get(query).stream().map(Neighbor::point).toList()))
+        .toList();
   }
 
   public RoutingTree getTree() {
@@ -74,20 +113,6 @@ public final class ModelCluster {
     return maxMovedShare;
   }
 
-  /** Returns the time spent on repair plans so far. */
-  long getRepairNanos() {
-    return repairNanos;
-  }
-
-  /** Returns the number of points that handoffs have moved so far. */
-  long getMovedPointCount() {
-    return movedPointCount;
-  }
-
-  long getMaxSplitNanos() {
-    return maxSplitNanos;
-  }
-
   /** Stores a point, and splits its cell if that is then too large. */
   public void insert(float[] point) {
     long label = tree.findLeaf(point).owner();
@@ -101,10 +126,8 @@ public final class ModelCluster {
     int size = cell.points.size();
     if (size > maxCellSize && size > 1.25 * cell.sizeAtLastRefusal) {
       CellSample sample = sampleCell(label, List.of());
-      long startNanos = System.nanoTime();
       Optional<SplitPlan> plan =
           SplitPlanner.planSizeSplit(sample, label, nextNodeId, maxCellSize, random);
-      maxSplitNanos = Math.max(maxSplitNanos, System.nanoTime() - startNanos);
       plan.ifPresentOrElse(each -> split(label, each), () -> cell.sizeAtLastRefusal = size);
       maxMovedShare = Math.max(maxMovedShare, 1 - (double) cell.points.size() / size);
       splitIfTooLarge(label);
@@ -157,10 +180,8 @@ public final class ModelCluster {
               .map(query -> new QueryBall(query.center(), query.radius(), true))
               .toList();
       CellSample sample = sampleCell(label, balls);
-      long startNanos = System.nanoTime();
       Optional<RepairPlan> repair =
           FanOutRepair.plan(sample, tree, label, nextNodeId, maxCellSize, random);
-      repairNanos += System.nanoTime() - startNanos;
       if (repair.isPresent()) {
         applyRepair(label, repair.get());
         repairCount++;
@@ -312,7 +333,7 @@ public final class ModelCluster {
       collapseSubtrees(label);
       findUnusedBalls(label)
           .planOverlaps()
-          .forEach((donor, overlaps) -> lendOverlaps(donor, overlaps, label));
+          .forEach((donor, overlaps) -> transferOverlaps(donor, overlaps, label));
       findUnusedBalls(label).planReturns().forEach(repair -> applyRepair(label, repair));
       if (cells.get(label).leafIds.isEmpty()) {
         cells.remove(label);
@@ -324,7 +345,7 @@ public final class ModelCluster {
     return new UnusedBalls(sampleCell(label, List.of()), tree, label);
   }
 
-  private void lendOverlaps(long donor, List<BallOverlap> overlaps, long recipient) {
+  private void transferOverlaps(long donor, List<BallOverlap> overlaps, long recipient) {
     List<TreeNode> pathNodes = tree.getPathNodes(cells.get(donor).leafIds.toLongArray());
     SplitPlan plan = BallOverlap.planTransfer(overlaps, pathNodes, donor, nextNodeId);
     applyRepair(donor, new RepairPlan(plan, recipient));
@@ -368,7 +389,7 @@ public final class ModelCluster {
     Cell donor = cells.get(donorLabel);
     long[] ownedIds = donor.leafIds.toLongArray();
     Predicate<float[]> isMoved =
-        LeafSelector.create(dimension, tree.getPathNodes(ownedIds), ownedIds, leafIds);
+        LeafSelector.create(dimension, LeafPaths.of(tree.getPathNodes(ownedIds)), leafIds);
     for (long id : leafIds) {
       if (!donor.leafIds.remove(id)) {
         throw new AssertionError("label=%d does not own leaf id=%d".formatted(donorLabel, id));
@@ -378,9 +399,7 @@ public final class ModelCluster {
     tree.merge(
         Arrays.stream(leafIds).mapToObj(id -> tree.getNode(id).withOwner(recipientLabel)).toList());
     List<float[]> received = cells.get(recipientLabel).points;
-    movedPointCount -= received.size();
     donor.points.removeIf(point -> isMoved.test(point) && received.add(point));
-    movedPointCount += received.size();
   }
 
   private CellSample sampleCell(long label, List<QueryBall> queries) {

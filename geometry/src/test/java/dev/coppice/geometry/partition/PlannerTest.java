@@ -2,17 +2,15 @@ package dev.coppice.geometry.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.geometry.CoverInvariants;
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.ModelCluster.Query;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -51,6 +49,67 @@ class PlannerTest {
     assertThat(cluster.getLargestCellSize()).isLessThanOrEqualTo(MAX_CELL_SIZE);
     assertThat(cluster.getLabels()).hasSizeLessThanOrEqualTo(2 * points.size() / MAX_CELL_SIZE);
     assertInvariants(cluster.getTree());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bulk", "random", "drifting"})
+  void everyClusterGetsABallOfTheCoverTree(String mode) {
+    SplittableRandom random = new SplittableRandom(1);
+    SyntheticData data = new SyntheticData(SyntheticData.Family.DRIVES, 40, random);
+    List<float[]> points = new ArrayList<>();
+    IntStream.range(0, 40 * 400).forEach(row -> points.add(data.samplePoint(row / 400, random)));
+    ModelCluster cluster = new ModelCluster(SyntheticData.DIMENSION, 2000, 1);
+    if (mode.equals("random")) {
+      Collections.shuffle(points, random);
+    }
+    if (mode.equals("bulk")) {
+      cluster.importPoints(points, 1400);
+    } else {
+      points.forEach(cluster::insert);
+    }
+    assertThat(CoverInvariants.checkNodes(cluster.getTree().getNodes())).isBetween(25, 60);
+    assertThat(cluster.countMisplacedPoints()).isZero();
+  }
+
+  @Test
+  void groupsOfClustersGetALevelOfParents() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<float[]> groups = generate(10, () -> createGaussian(new float[64], 10, random));
+    List<float[]> centers =
+        generate(400, () -> createGaussian(groups.get(random.nextInt(10)), 1, random));
+    List<float[]> points =
+        generate(12_000, () -> createGaussian(centers.get(random.nextInt(400)), 0.1, random));
+    ModelCluster cluster = new ModelCluster(64, MAX_CELL_SIZE, 1);
+    cluster.importPoints(points, MAX_CELL_SIZE);
+    assertThat(cluster.getTree().getNode(TreeNode.ROOT_ID).getChildCount()).isEqualTo(10 + 1);
+    assertThat(CoverInvariants.checkNodes(cluster.getTree().getNodes())).isBetween(400, 410);
+  }
+
+  @Test
+  void clusterWithDuplicatesIsNotBackground() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<float[]> points =
+        new ArrayList<>(generate(2000, () -> createGaussian(new float[64], 1, random)));
+    IntStream.range(0, 5).forEach(row -> points.addAll(Collections.nCopies(10, points.get(row))));
+    assertThat(ClusterFinder.createProbes(points, true))
+        .filteredOn(probe -> probe.cluster() != Probe.NO_CLUSTER)
+        .hasSizeGreaterThan(1900);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 13, 20, 27})
+  void orderedBallsBoundCellsToo(int seed) {
+    List<float[]> points = createAwkwardPoints(seed);
+    ModelCluster cluster = new ModelCluster(points.getFirst().length, MAX_CELL_SIZE, seed);
+    System.setProperty("coppice.tree", "ordered");
+    try {
+      cluster.importPoints(points.subList(0, 2000), MAX_CELL_SIZE);
+      points.subList(2000, points.size()).forEach(cluster::insert);
+    } finally {
+      System.clearProperty("coppice.tree");
+    }
+    assertThat(cluster.getLargestCellSize()).isLessThanOrEqualTo(MAX_CELL_SIZE);
+    assertThat(CoverInvariants.checkNodes(cluster.getTree().getNodes())).isZero();
   }
 
   @Test
@@ -122,7 +181,7 @@ class PlannerTest {
     ModelCluster cluster = new ModelCluster(SyntheticData.DIMENSION, 3000, seed);
     points.forEach(cluster::insert);
     List<Query> queries =
-        FanOutBenchmark.findNeighbors(generate(300, () -> data.samplePoint(random)), points);
+        ModelCluster.findNeighbors(generate(300, () -> data.samplePoint(random)), points);
     assertThat(cluster.getLabels()).hasSizeGreaterThan(6);
     assertThat(cluster.computeMeanVisits(queries)).isLessThan(1.3);
   }
@@ -167,7 +226,7 @@ class PlannerTest {
         () -> createGaussian(random.nextBoolean() ? first : second, 0.2, random);
     List<float[]> points = generate(3000, source);
     points.forEach(cluster::insert);
-    List<Query> queries = FanOutBenchmark.findNeighbors(generate(400, source), points);
+    List<Query> queries = ModelCluster.findNeighbors(generate(400, source), points);
     assertThat(cluster.computeMeanVisits(queries)).isGreaterThan(1.4);
     assertThat(cluster.repairFanOut(queries)).isEqualTo(1);
     assertThat(cluster.computeMeanVisits(queries)).isLessThan(1.05);
@@ -197,7 +256,7 @@ class PlannerTest {
       points.forEach(cluster::insert);
       generate(500, () -> createGaussian(distantCenter, 1, random)).forEach(cluster::insert);
       List<Query> queries =
-          FanOutBenchmark.findNeighbors(
+          ModelCluster.findNeighbors(
               generate(400, () -> createGaussian(center, 1, random)), points);
       boolean hasRoom = maxCellSize > points.size();
       assertThat(cluster.repairFanOut(queries)).isEqualTo(hasRoom ? 1 : 0);
@@ -270,25 +329,12 @@ class PlannerTest {
     assertInvariants(cluster.getTree());
   }
 
-  /** Checks that the records are well formed, that every leaf is owned, and that balls shrink. */
   private static void assertInvariants(RoutingTree tree) {
     RoutingTree.validate(tree.getNodes(), tree.getDimension());
-    Map<Long, Double> radiiById = new HashMap<>(Map.of(TreeNode.ROOT_ID, Double.POSITIVE_INFINITY));
+    CoverInvariants.checkNodes(tree.getNodes());
     for (TreeNode node : tree.getNodes()) {
       assertThat(node.owner()).isNotEqualTo(TreeNode.NO_OWNER);
-      double radius = radiiById.get(node.id());
-      Division division = node.division();
-      if (division instanceof Division.Balls balls) {
-        assertThat(balls.radii()).isSorted();
-        if (balls.centerCount() > 1) {
-          assertThat(Arrays.stream(balls.radii())).allMatch(each -> each < radius / 2);
-        }
-      }
-      for (int index = 0; index < node.getChildCount(); index++) {
-        assertThat(tree.getNode(node.firstChildId() + index).version()).isPositive();
-        radiiById.put(
-            node.firstChildId() + index, Region.computeChildRadius(radius, division, index));
-      }
+      assertThat(node.streamChildIds()).allMatch(id -> tree.getNode(id).version() > 0);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.ModelCluster.Query;
 import dev.coppice.geometry.partition.RebuildCandidates.Candidate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -40,7 +41,7 @@ class RebuildTest {
     Supplier<float[]> source = () -> createGaussian(centers.get(random.nextInt(8)), 0.2, random);
     List<float[]> points = generate(3600, source);
     points.forEach(cluster::insert);
-    List<Query> queries = FanOutBenchmark.findNeighbors(generate(200, source), points);
+    List<Query> queries = ModelCluster.findNeighbors(generate(200, source), points);
     assertThat(cluster.computeMeanVisits(queries)).isGreaterThan(2.5);
 
     assertThat(cluster.rebuildDueSubtrees(Integer.MAX_VALUE)).isEqualTo(1);
@@ -67,6 +68,23 @@ class RebuildTest {
   }
 
   @Test
+  void rebuildIsDeclinedIfItWouldOnlyRemoveNodesThatNoQueryVisits() {
+    SplittableRandom random = new SplittableRandom(1);
+    ModelCluster cluster = new ModelCluster(DIMENSION, 1500, 1);
+    List<float[]> centers = generate(200, () -> createGaussian(new float[DIMENSION], 3, random));
+    double[] radii = new double[centers.size()];
+    Arrays.fill(radii, 6);
+    Division balls = new Division.Balls(Vectors.concatenate(centers), radii);
+    List<TreeNode> nodes = new ArrayList<>(List.of(new TreeNode(0, 2, 1, balls, 1)));
+    nodes.getFirst().streamChildIds().forEach(id -> nodes.add(TreeNode.createLeaf(id, 1)));
+    cluster.split(1, new SplitPlan(nodes, new long[] {1}));
+    generate(2000, () -> createGaussian(centers.get(random.nextInt(2)), 0.2, random))
+        .forEach(cluster::insert);
+    assertThat(cluster.updateCandidates()).isNotEmpty();
+    assertThat(cluster.rebuildDueSubtrees(Integer.MAX_VALUE)).isZero();
+  }
+
+  @Test
   void candidatesNeedWritesAndASizeThatOneCellCanCollect() {
     RoutingTree tree =
         RoutingTree.create(
@@ -86,7 +104,7 @@ class RebuildTest {
 
   /** The first ball overlaps the second, which another cell owns and which holds the points. */
   @Test
-  void borrowedOverlapLetsABallGo() {
+  void transferredOverlapAllowsDroppingABall() {
     ModelCluster cluster = new ModelCluster(1, 1000, 1);
     Division balls = new Division.Balls(new float[] {0, 1.5f}, new double[] {1, 1});
     List<TreeNode> nodes = new ArrayList<>(List.of(new TreeNode(0, 2, 1, balls, 1)));

@@ -18,7 +18,6 @@ final class SyntheticData {
 
   private final Family family;
   private final double[][] centers;
-  private final int[] sceneIndexes;
   private final double[] sigmas;
   private final double[][] bases;
   private final double[] cumulativeWeights;
@@ -27,7 +26,6 @@ final class SyntheticData {
   SyntheticData(Family family, int clusterCount, SplittableRandom random) {
     this.family = family;
     centers = new double[clusterCount][];
-    sceneIndexes = new int[clusterCount];
     sigmas = random.doubles(clusterCount, 0.1, 0.3).toArray();
     bases = new double[clusterCount][];
     cumulativeWeights = new double[clusterCount];
@@ -37,8 +35,7 @@ final class SyntheticData {
     for (int cluster = 0; cluster < clusterCount; cluster++) {
       double[] center = sampleGaussian(DIMENSION, family == Family.BLOBS ? 1 : 0.5, random);
       if (family == Family.DRIVES) {
-        sceneIndexes[cluster] = random.nextInt(SCENE_COUNT);
-        double[] scene = scenes[sceneIndexes[cluster]];
+        double[] scene = scenes[random.nextInt(SCENE_COUNT)];
         Arrays.setAll(center, axis -> center[axis] + scene[axis]);
         bases[cluster] = sampleGaussian(SHEET_DIMENSION * DIMENSION, 0.12, random);
       }
@@ -55,16 +52,6 @@ final class SyntheticData {
     double target = random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
     int index = Arrays.binarySearch(cumulativeWeights, target);
     return index >= 0 ? index : -index - 1;
-  }
-
-  int getScene(int cluster) {
-    return sceneIndexes[cluster];
-  }
-
-  /** Returns the share of all points that belong to {@code cluster}. */
-  double getShare(int cluster) {
-    return (cumulativeWeights[cluster] - (cluster == 0 ? 0 : cumulativeWeights[cluster - 1]))
-        / cumulativeWeights[cumulativeWeights.length - 1];
   }
 
   float[] samplePoint(SplittableRandom random) {

@@ -3,11 +3,11 @@ package dev.coppice.server.cell;
 import static dev.coppice.server.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.Message;
@@ -75,7 +75,6 @@ public final class Cell implements StateMachine {
   private final LongConsumer onCorruptFile;
   private final ReplicaStagger stagger;
   private final long label;
-  private final int dimension;
   private final PointStore points;
   private final WatermarkTable watermarks = new WatermarkTable();
 
@@ -83,6 +82,7 @@ public final class Cell implements StateMachine {
   private final CellLoad load = new CellLoad();
   private final CellHandoffs handoffs;
   private final ActivationGate activationGate;
+  private final RegionPublisher regionPublisher;
   private CellRegions regions;
   private boolean isRetired;
   private Consumer<PointChanges> changeListener = _ -> {};
@@ -101,8 +101,8 @@ public final class Cell implements StateMachine {
     this.context = context;
     this.onCorruptFile = onCorruptFile;
     this.label = label;
+    regionPublisher = new RegionPublisher(context);
     stagger = new ReplicaStagger(context, label);
-    dimension = context.getSettings().dimension();
     departures = new DepartureLog(context.nanoTime());
     Metadata metadata =
         encodedMetadata.length == 0
@@ -113,7 +113,7 @@ public final class Cell implements StateMachine {
     handoffs =
         new CellHandoffs(
             context, stores.isEmpty() ? context.createStore(true) : stores.get(1), metadata);
-    regions = metadata.regions();
+    regions = metadata.regions().compact();
     watermarks.merge(metadata.watermarks());
     isRetired = metadata.isRetired();
     activationGate =
@@ -250,6 +250,7 @@ public final class Cell implements StateMachine {
   public void close() {
     handoffs.releaseMovingPoints();
     activationGate.open();
+    regionPublisher.cancelRetry();
     StateMachine.super.close();
   }
 
@@ -299,7 +300,7 @@ public final class Cell implements StateMachine {
     if (reshape.epoch() != regions.epoch() || hasUnfinishedWork()) {
       return REFUSED;
     }
-    changeRegions(reshape.nodes(), reshape.plannedGroups());
+    changeRegions(LeafPaths.of(reshape.nodes()), reshape.plannedGroups());
     return ACCEPTED;
   }
 
@@ -308,7 +309,7 @@ public final class Cell implements StateMachine {
       return REFUSED;
     }
     long[] movedLeafIds = Arrays.stream(begin.movedLeafIds()).sorted().toArray();
-    regions = regions.merge(dimension, label, begin.refinements(), regions.plannedGroups());
+    regions = regions.merge(label, LeafPaths.of(begin.refinements()), regions.plannedGroups());
     checkState(
         Arrays.stream(movedLeafIds).allMatch(regions::owns),
         "a moved leaf is not owned (label, movedLeafIds)",
@@ -333,9 +334,8 @@ public final class Cell implements StateMachine {
     if (handoff.transfer() != null) {
       return handoff.transfer();
     }
-    List<TreeNode> paths =
-        regions.createTransferredPaths(
-            dimension, handoff.movedLeafIds(), handoff.recipient().groupId());
+    LeafPaths paths =
+        regions.createTransferredPaths(handoff.movedLeafIds(), handoff.recipient().groupId());
     List<long[]> movedGroups =
         regions.plannedGroups().stream()
             .filter(group -> Arrays.stream(group).allMatch(handoff::moves))
@@ -349,7 +349,7 @@ public final class Cell implements StateMachine {
     }
     LeafTransfer transfer = createTransfer();
     handoffs.seal(transfer);
-    changeRegions(transfer.pathNodes(), regions.plannedGroups());
+    changeRegions(transfer.getPaths(), regions.plannedGroups());
     load.clearSample();
     return ACCEPTED;
   }
@@ -394,32 +394,32 @@ public final class Cell implements StateMachine {
     departures.acquire(activate.departures(), regions.leafIds().length > 0, context.nanoTime());
     watermarks.merge(transfer.watermarks());
     changeRegions(
-        transfer.pathNodes(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());
+        transfer.getPaths(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());
     load.clearSample();
     activationGate.open();
     return HandoffStatus.ACTIVATED;
   }
 
-  private void changeRegions(List<TreeNode> nodes, List<long[]> plannedGroups) {
-    regions = regions.merge(dimension, label, nodes, plannedGroups);
+  private void changeRegions(LeafPaths changes, List<long[]> plannedGroups) {
+    regions = regions.merge(label, changes, plannedGroups);
     publishFacts();
   }
 
   /** Tells the node's map what this log has decided. */
   private void publishFacts() {
     var facts = new ArrayList<Fact>();
-    regions.pathNodes().forEach(node -> facts.add(new Region(node)));
+    var paths = new ArrayList<>(List.of(regions.getPaths()));
     OutgoingHandoff outgoing = getOutgoing();
     if (outgoing != null) {
       facts.add(outgoing.recipient());
       LeafTransfer transfer = outgoing.transfer();
       if (transfer != null) {
-        transfer.pathNodes().forEach(node -> facts.add(new Region(node)));
+        paths.add(transfer.getPaths());
       }
     }
     if (isRetired) {
       facts.add(Placement.createRetired(label));
     }
-    context.map().learn(facts);
+    regionPublisher.publish(paths, facts);
   }
 }

@@ -1,27 +1,32 @@
 package dev.coppice.server.cell;
 
+import dev.coppice.geometry.LeafPaths;
+import dev.coppice.geometry.PartialNode;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Ids;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The part of the routing tree that a cell owns. Immutable.
  *
  * @param epoch increases with each change, so that a plan made for older regions is refused
- * @param pathNodes the owned leaves and their ancestors
+ * @param pathNodes the {@link LeafPaths#nodes} of the owned leaves
  * @param leafIds the owned leaves, sorted
  * @param nextNodeId the first tree node id that the cell has not used; ids start with the label
  * @param plannedGroups the leaves of each cell that a bulk import or a subtree rebuild expects this
  *     cell to split into
+ * @param partialNodes the other ancestors of the owned leaves
  */
 public record CellRegions(
     long epoch,
     List<TreeNode> pathNodes,
     long[] leafIds,
     long nextNodeId,
-    List<long[]> plannedGroups) {
+    List<long[]> plannedGroups,
+    List<PartialNode> partialNodes) {
   private static final int LABEL_SHIFT = 32;
 
   /** The first cell starts with all of space, and every other cell with nothing. */
@@ -32,6 +37,7 @@ public record CellRegions(
         isFirst ? List.of(TreeNode.createLeaf(TreeNode.ROOT_ID, label)) : List.of(),
         isFirst ? new long[] {TreeNode.ROOT_ID} : new long[0],
         label << LABEL_SHIFT,
+        List.of(),
         List.of());
   }
 
@@ -39,28 +45,48 @@ public record CellRegions(
     return Arrays.binarySearch(leafIds, leafId) >= 0;
   }
 
-  /** Returns the owned leaves at or below the node {@code subtreeId}. */
-  public long[] findLeavesBelow(int dimension, long subtreeId) {
-    return RoutingTree.create(dimension, pathNodes).getSubtreeNodes(subtreeId).stream()
-        .mapToLong(TreeNode::id)
-        .filter(this::owns)
-        .toArray();
+  public LeafPaths getPaths() {
+    return new LeafPaths(pathNodes, partialNodes);
   }
 
   /**
-   * Returns the regions after {@code nodes} are merged, with the planned groups that remain whole.
+   * Returns the owned leaves and their complete ancestors, parents first, for a planner. Empty
+   * while {@code tree}, the node's copy, lacks some of them. If the tree is ahead of these regions
+   * in what the cell owns, {@link #epoch} invalidates the plan.
    */
-  CellRegions merge(int dimension, long label, List<TreeNode> nodes, List<long[]> groups) {
-    RoutingTree tree = RoutingTree.create(dimension, pathNodes);
-    tree.merge(nodes);
-    long[] newLeafIds =
-        tree.getNodes().stream()
-            .filter(node -> node.isLeaf() && node.owner() == label)
-            .mapToLong(TreeNode::id)
-            .sorted()
-            .toArray();
+  public Optional<List<TreeNode>> findCompletePaths(RoutingTree tree) {
+    if (partialNodes.isEmpty()) {
+      return Optional.of(pathNodes);
+    }
+    for (TreeNode node : pathNodes) {
+      TreeNode copy = tree.getNode(node.id());
+      boolean isCurrent =
+          node.isLeaf()
+              ? copy != null && copy.version() == node.version()
+              : copy == null || copy.version() >= node.version();
+      if (!isCurrent) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(tree.getPathNodes(leafIds));
+  }
+
+  /** Returns these regions without the surplus centers that version 0.3.0 stored. */
+  CellRegions compact() {
+    LeafPaths paths = getPaths().select(_ -> true);
+    return new CellRegions(
+        epoch, paths.nodes(), leafIds, nextNodeId, plannedGroups, paths.partialNodes());
+  }
+
+  /**
+   * Returns the regions after {@code changes} are merged, with the planned groups that remain
+   * whole.
+   */
+  CellRegions merge(long label, LeafPaths changes, List<long[]> groups) {
+    LeafPaths paths = getPaths().merge(changes, leaf -> leaf.owner() == label);
+    long[] newLeafIds = paths.getLeafIds();
     long newNextNodeId = nextNodeId;
-    for (TreeNode node : nodes) {
+    for (TreeNode node : changes.nodes()) {
       if (node.id() >>> LABEL_SHIFT == label) {
         newNextNodeId = Math.max(newNextNodeId, node.id() + 1);
       }
@@ -72,16 +98,16 @@ public record CellRegions(
                     Arrays.stream(group).allMatch(id -> Arrays.binarySearch(newLeafIds, id) >= 0))
             .toList();
     return new CellRegions(
-        epoch + 1, tree.getPathNodes(newLeafIds), newLeafIds, newNextNodeId, ownedGroups);
+        epoch + 1, paths.nodes(), newLeafIds, newNextNodeId, ownedGroups, paths.partialNodes());
   }
 
   /**
    * Returns the paths to {@code movedLeafIds} (sorted), with those leaves owned by {@code
    * recipientLabel}.
    */
-  List<TreeNode> createTransferredPaths(int dimension, long[] movedLeafIds, long recipientLabel) {
-    return RoutingTree.create(dimension, pathNodes).getPathNodes(movedLeafIds).stream()
-        .map(node -> node.isLeaf() ? node.withOwner(recipientLabel) : node)
-        .toList();
+  LeafPaths createTransferredPaths(long[] movedLeafIds, long recipientLabel) {
+    return getPaths()
+        .select(leaf -> Arrays.binarySearch(movedLeafIds, leaf.id()) >= 0)
+        .withOwner(recipientLabel);
   }
 }

@@ -57,11 +57,7 @@ public final class MovingPoints {
     this.store = store;
     this.stagger = stagger;
     predicate =
-        LeafSelector.create(
-            context.getSettings().dimension(),
-            regions.pathNodes(),
-            regions.leafIds(),
-            movedLeafIds);
+        LeafSelector.create(context.getSettings().dimension(), regions.getPaths(), movedLeafIds);
     selection = store.select(predicate);
     compactionStartNanos =
         context.nanoTime() + stagger.chooseDelayNanos(MAX_COMPACTION_DELAY_NANOS);

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BallOverlap;
 import dev.coppice.geometry.partition.BulkPlan;
-import dev.coppice.geometry.partition.CollapsePlanner;
 import dev.coppice.geometry.partition.SplitPlan;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
@@ -145,9 +144,8 @@ public final class CellLeader implements LeaderRole {
   }
 
   private SplitPlan planTransfer(SubtreeTransferRequest transfer) {
-    int dimension = context.getSettings().dimension();
     return new SplitPlan(
-        List.of(), cell.getRegions().findLeavesBelow(dimension, transfer.subtreeId()));
+        List.of(), cell.getRegions().getPaths().findLeavesBelow(transfer.subtreeId()));
   }
 
   private SplitPlan planTransfer(OverlapTransferRequest transfer) {
@@ -215,8 +213,7 @@ public final class CellLeader implements LeaderRole {
   /** Rebuilds each subtree that a merge has made wholly owned, which keeps the tree bounded. */
   private void collapseSubtrees() {
     CellRegions regions = cell.getRegions();
-    List<TreeNode> nodes =
-        CollapsePlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
+    List<TreeNode> nodes = LeafCollector.planCollapse(context, cell);
     if (!nodes.isEmpty()) {
       context.counters().increment(Counter.SUBTREES_REBUILT);
       byte[] command = new Reshape(regions.epoch(), nodes, List.of()).encode();

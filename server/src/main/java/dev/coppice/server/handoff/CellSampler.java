@@ -33,12 +33,18 @@ record CellSampler(NodeContext context, Cell cell) {
 
   /**
    * Samples up to {@code maxPointCount} points of the cell's current state. The result is empty if
-   * the task reads a damaged row; the replica is then repaired.
+   * the node's map still lacks the cell's paths, or if the task reads a damaged row; the replica is
+   * then repaired.
    */
   <T> void submit(
       Workers.Lane lane, int maxPointCount, Task<T> task, Consumer<Optional<T>> onDone) {
-    Snapshot snapshot = cell.getPoints().acquireSnapshot();
     CellRegions regions = cell.getRegions();
+    Optional<List<TreeNode>> pathNodes = regions.findCompletePaths(context.map().getTree());
+    if (pathNodes.isEmpty()) {
+      context.scheduler().defer(() -> onDone.accept(Optional.empty()));
+      return;
+    }
+    Snapshot snapshot = cell.getPoints().acquireSnapshot();
     List<QueryBall> queries = cell.getLoad().getQuerySample();
     var random = new SplittableRandom(context.scheduler().getRandom().nextLong());
     int dimension = context.getSettings().dimension();
@@ -51,7 +57,7 @@ record CellSampler(NodeContext context, Cell cell) {
                 var sample =
                     new CellSample(
                         dimension,
-                        regions.pathNodes(),
+                        pathNodes.get(),
                         regions.leafIds(),
                         snapshot.getRowCount(),
                         snapshot.sampleVectors(maxPointCount, random),

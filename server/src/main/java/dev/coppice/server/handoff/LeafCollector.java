@@ -46,8 +46,7 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
    */
   void collapse(Runnable next) {
     CellRegions regions = cell.getRegions();
-    List<TreeNode> nodes =
-        CollapsePlanner.planCollapse(regions.pathNodes(), regions.leafIds(), cell.getLabel());
+    List<TreeNode> nodes = planCollapse(context, cell);
     if (nodes.isEmpty()) {
       next.run();
     } else {
@@ -75,6 +74,15 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
                         reshape(
                             new Reshape(regions.epoch(), plan.nodes(), plan.leafGroups()), next),
                     () -> runIfOpen(next)));
+  }
+
+  /** Returns the changes that collapse the cell's subtrees; none while the map lacks its paths. */
+  static List<TreeNode> planCollapse(NodeContext context, Cell cell) {
+    CellRegions regions = cell.getRegions();
+    return regions
+        .findCompletePaths(context.map().getTree())
+        .map(paths -> CollapsePlanner.planCollapse(paths, regions.leafIds(), cell.getLabel()))
+        .orElse(List.of());
   }
 
   static int getSampleSize(NodeContext context, Cell cell) {

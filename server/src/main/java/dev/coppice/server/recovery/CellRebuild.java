@@ -139,7 +139,7 @@ final class CellRebuild {
             label,
             attempt,
             requireNonNull(recipientsByLabel.get(label)).chunkCount,
-            new LeafTransfer(pathNodes, watermarks, List.of()),
+            new LeafTransfer(pathNodes, watermarks, List.of(), List.of()),
             new DepartureHistory(List.of(), new long[0], 0),
             /* isReadOnly= */ false),
         HandoffStatus.ACTIVATED);

@@ -14,22 +14,16 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Encloses the clusters of a sample in balls.
+ * Encloses the clusters of a sample in ordered balls.
  *
  * <p>Balls come first, so that the space between the clusters stays in one remainder and a cluster
  * that arrives later is not cut by boundaries that predate it. Bisectors prune better than balls,
  * so a ball that the queries of several clusters intersect is then divided by a {@link
  * CenterSeparator}.
  */
-final class ClusterSeparator {
-  /** A ball is at most this fraction of the radius of the ball that it is nested in. */
-  static final double MAX_RADIUS_RATIO = 0.5;
-
+final class OrderedBallSeparator implements Separator {
   /** Limits the growth of a ball that takes in the clusters that it overlaps. */
   private static final double MAX_GROWTH = 1.25;
-
-  /** A split ignores a cluster within another that has less than this share of the cell. */
-  private static final double MIN_NESTED_SHARE = 0.02;
 
   /** A split adds at most this many balls to a leaf: those of the largest clusters. */
   private static final int MAX_SPLIT_BALL_COUNT = 256;
@@ -40,39 +34,29 @@ final class ClusterSeparator {
   /** Enclosures form one group if their centers are within this many median member distances. */
   private static final double GROUP_DISTANCE_RATIO = 1;
 
-  private final List<List<Probe>> clusters = new ArrayList<>();
+  private final List<List<Probe>> clusters;
   private final List<Enclosure> clusterBalls;
 
   /** Overlapping clusters share an enclosure. Those of larger clusters come first. */
   private final List<Enclosure> enclosures = new ArrayList<>();
 
   private final int[] enclosureIndexes;
-  private final double minNestedSize;
+  private final CenterSeparator centerSeparator;
   private final int maxBallCount;
 
-  /** Returns a separator for a split, whose plan every node and client must soon hold. */
-  static ClusterSeparator createForSplit(List<Probe> probes) {
-    return new ClusterSeparator(probes, MIN_NESTED_SHARE * probes.size(), MAX_SPLIT_BALL_COUNT);
+  static OrderedBallSeparator createForSplit(Clusters clusters) {
+    return new OrderedBallSeparator(clusters, MAX_SPLIT_BALL_COUNT);
   }
 
-  /** Returns a separator that resolves every cluster. */
-  static ClusterSeparator createForImport(List<Probe> probes) {
-    return new ClusterSeparator(probes, 0, Integer.MAX_VALUE);
+  static OrderedBallSeparator createForImport(Clusters clusters) {
+    return new OrderedBallSeparator(clusters, Integer.MAX_VALUE);
   }
 
-  /** The cluster indexes of {@code probes} must be consecutive from 0. */
-  private ClusterSeparator(List<Probe> probes, double minNestedSize, int maxBallCount) {
-    this.minNestedSize = minNestedSize;
+  private OrderedBallSeparator(Clusters source, int maxBallCount) {
     this.maxBallCount = maxBallCount;
-    for (Probe probe : probes) {
-      while (clusters.size() <= probe.cluster()) {
-        clusters.add(new ArrayList<>());
-      }
-      if (probe.cluster() != Probe.NO_CLUSTER) {
-        clusters.get(probe.cluster()).add(probe);
-      }
-    }
-    clusterBalls = clusters.stream().map(Enclosure::fit).toList();
+    clusters = source.members();
+    clusterBalls = source.balls();
+    centerSeparator = new CenterSeparator(source, /* separatesVisitors= */ true);
     enclosureIndexes = new int[clusters.size()];
     Arrays.fill(enclosureIndexes, -1);
     if (!clusters.isEmpty()) {
@@ -85,26 +69,25 @@ final class ClusterSeparator {
     }
   }
 
-  /** Gives each cluster a ball, unless it has one. */
-  void encloseClusters(DraftTree draft) {
-    CenterSeparator centerSeparator = createCenterSeparator();
-    draft.listLeaves().forEach(leaf -> divideByBalls(leaf, centerSeparator));
+  @Override
+  public void encloseClusters(DraftTree draft) {
+    draft.listLeaves().forEach(this::divideByBalls);
   }
 
-  /** Returns the separator that divides the balls further. */
-  CenterSeparator createCenterSeparator() {
-    return new CenterSeparator(clusters, clusterBalls, minNestedSize);
+  @Override
+  public CenterSeparator createCenterSeparator() {
+    return centerSeparator;
   }
 
   /**
-   * Like {@link #encloseClusters}, for a sample of several cells. If most queries would intersect
-   * several balls, each ball would need a center for nearly every cluster, so bisectors between the
-   * groups of overlapping clusters come first.
+   * If most queries would intersect several balls, each ball would need a center for nearly every
+   * cluster, so bisectors between the groups of overlapping clusters come first.
    *
    * @param maxNewGroupShare bisectors cut the groups that arrive later, so they are used only if at
    *     most this share of future clusters is expected to start a new group
    */
-  void encloseGroups(DraftTree draft, double maxNewGroupShare) {
+  @Override
+  public void encloseGroups(DraftTree draft, double maxNewGroupShare) {
     List<List<float[]>> groups = findGroups();
     // The Good-Turing estimate of the probability that the next cluster starts a new group.
     double newGroupShare =
@@ -125,7 +108,7 @@ final class ClusterSeparator {
           group.members.stream().filter(probe -> probe.cluster() != Probe.NO_CLUSTER).toList();
       if (!members.isEmpty()) {
         Enclosure ball = Enclosure.fit(members);
-        if (ball.radius() < MAX_RADIUS_RATIO * group.enclosingRadius) {
+        if (ball.radius() < Enclosure.MAX_RADIUS_RATIO * group.enclosingRadius) {
           group.refine(Enclosure.createBalls(List.of(ball)));
         }
       }
@@ -161,7 +144,7 @@ final class ClusterSeparator {
 
   /** Returns the mean number of enclosures that a few probes of each cluster visit. */
   private double computeMeanBallVisits() {
-    Region region = new Region(Double.POSITIVE_INFINITY);
+    Region region = new Region();
     clusters.forEach(members -> members.stream().limit(4).forEach(region.visitors::add));
     List<Region> children = region.refine(Enclosure.createBalls(enclosures));
     return (double) children.stream().mapToInt(child -> child.visitors.size()).sum()
@@ -196,7 +179,7 @@ final class ClusterSeparator {
     enclosures.add(ball);
   }
 
-  private void divideByBalls(Region leaf, CenterSeparator centerSeparator) {
+  private void divideByBalls(Region leaf) {
     List<Enclosure> balls =
         centerSeparator
             .streamVisitingClusters(leaf)
@@ -204,7 +187,7 @@ final class ClusterSeparator {
             .distinct()
             .sorted()
             .mapToObj(enclosures::get)
-            .filter(ball -> ball.radius() < MAX_RADIUS_RATIO * leaf.enclosingRadius)
+            .filter(ball -> ball.radius() < Enclosure.MAX_RADIUS_RATIO * leaf.enclosingRadius)
             .limit(maxBallCount)
             .toList();
     if (!balls.isEmpty()) {

@@ -1,0 +1,37 @@
+package dev.coppice.geometry.partition;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The clusters of a sample. Both lists are indexed by {@link Probe#cluster}.
+ *
+ * @param minNestedSize a cluster with fewer probes is ignored inside a much wider one.
+ *     Near-duplicates within a cluster look like hundreds of clusters, which queries span anyway.
+ */
+record Clusters(List<List<Probe>> members, List<Enclosure> balls, double minNestedSize) {
+  private static final double MIN_NESTED_SHARE = 0.02;
+
+  /**
+   * The cluster indexes of {@code probes} must be consecutive from 0.
+   *
+   * @param capacity the probes of one cell
+   */
+  static Clusters collect(List<Probe> probes, double capacity) {
+    List<List<Probe>> members = new ArrayList<>();
+    for (Probe probe : probes) {
+      while (members.size() <= probe.cluster()) {
+        members.add(new ArrayList<>());
+      }
+      if (probe.cluster() != Probe.NO_CLUSTER) {
+        members.get(probe.cluster()).add(probe);
+      }
+    }
+    return new Clusters(
+        members, members.stream().map(Enclosure::fit).toList(), MIN_NESTED_SHARE * capacity);
+  }
+
+  int getSize(int cluster) {
+    return members.get(cluster).size();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.coppice.geometry.partition;
+
+import dev.coppice.geometry.CoverScope;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Inserts the clusters of a sample into the cover tree. Each gets a ball in each leaf that its
+ * queries visit, as far as the invariants of that leaf's {@link CoverScope} allow. Many clusters
+ * get a level of parents first, if they form groups that few queries cross.
+ */
+final class CoverSeparator implements Separator {
+  /** A split adds at most this many balls to a leaf: those of the largest clusters. */
+  private static final int MAX_SPLIT_BALL_COUNT = 1024;
+
+  private final Clusters clusters;
+  private final CenterSeparator centerSeparator;
+  private final int maxBallCount;
+
+  private CoverSeparator(Clusters clusters, int maxBallCount) {
+    this.clusters = clusters;
+    this.maxBallCount = maxBallCount;
+    centerSeparator = new CenterSeparator(clusters, /* separatesVisitors= */ false);
+  }
+
+  static CoverSeparator createForSplit(Clusters clusters) {
+    return new CoverSeparator(clusters, MAX_SPLIT_BALL_COUNT);
+  }
+
+  static CoverSeparator createForImport(Clusters clusters) {
+    return new CoverSeparator(clusters, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public void encloseClusters(DraftTree draft) {
+    for (Region leaf : draft.listLeaves()) {
+      double maxRadius = Enclosure.MAX_RADIUS_RATIO * leaf.enclosingRadius;
+      insertClusters(
+          leaf,
+          centerSeparator
+              .streamVisitingClusters(leaf)
+              .filter(cluster -> clusters.balls().get(cluster).radius() < maxRadius));
+    }
+  }
+
+  @Override
+  public CenterSeparator createCenterSeparator() {
+    return centerSeparator;
+  }
+
+  private void insertClusters(Region leaf, IntStream candidates) {
+    List<Integer> visiting =
+        candidates
+            .boxed()
+            .sorted(Comparator.comparingInt(cluster -> -clusters.getSize(cluster)))
+            .limit(maxBallCount)
+            .toList();
+    List<CoverNet.Ball> parents = CoverParents.findParents(clusters, visiting, leaf.scope);
+    if (!parents.isEmpty()) {
+      List<Region> children = leaf.refine(CoverNet.createDivision(parents));
+      for (Region child : children.subList(0, parents.size())) {
+        insertClusters(child, centerSeparator.streamAllVisitingClusters(child));
+      }
+      Region remainder = children.getLast();
+      addBalls(remainder, centerSeparator.streamVisitingClusters(remainder).boxed().toList());
+      return;
+    }
+    addBalls(leaf, visiting);
+  }
+
+  private void addBalls(Region leaf, List<Integer> visiting) {
+    List<CoverNet.Ball> candidates = new ArrayList<>();
+    for (int cluster : visiting) {
+      Enclosure ball = clusters.balls().get(cluster);
+      candidates.add(
+          new CoverNet.Ball(
+              ball.center(), ball.radius(), clusters.getSize(cluster) < clusters.minNestedSize()));
+    }
+    List<CoverNet.Ball> balls = CoverNet.selectBalls(candidates, leaf.scope);
+    if (!balls.isEmpty()) {
+      leaf.refine(CoverNet.createDivision(balls));
+    }
+  }
+}
