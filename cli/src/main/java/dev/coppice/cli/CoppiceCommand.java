@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       DrainCommand.class,
       RecoverCommand.class,
+      PurgeCommand.class,
       CredentialsCommand.class,
       WorkloadCommand.class,
       BenchCommand.class,

@@ -12,6 +12,8 @@ import dev.coppice.protocol.message.ClientMessage.ExportReply;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.PurgeReply;
+import dev.coppice.protocol.message.ClientMessage.PurgeRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.StatsReply;
 import dev.coppice.protocol.message.ClientMessage.StatsRequest;
@@ -79,6 +81,17 @@ final class AdminSender {
         timeoutNanos,
         2,
         reply -> Replies.complete(future, reply, StatsReply.class, StatsReply::stats));
+    return future;
+  }
+
+  CompletableFuture<PurgeReply> purgeNode(String address, long purgeId) {
+    var future = new CompletableFuture<PurgeReply>();
+    rpc.call(
+        address,
+        new PurgeRequest(purgeId),
+        timeoutNanos,
+        2,
+        reply -> Replies.complete(future, reply, PurgeReply.class, progress -> progress));
     return future;
   }
 

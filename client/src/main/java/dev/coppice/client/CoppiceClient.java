@@ -3,6 +3,7 @@ package dev.coppice.client;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.PurgeReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -234,6 +235,14 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<NodeStats> getNodeStatsAsync(String address) {
     return submitAdmin(admin -> admin.getNodeStats(address));
+  }
+
+  /**
+   * Makes a node remove deleted vectors from its files, and returns its progress. Repeat the call
+   * with the same {@code purgeId} until it is done.
+   */
+  public PurgeReply purgeNode(String address, long purgeId) {
+    return callBlocking(() -> submitAdmin(admin -> admin.purgeNode(address, purgeId)));
   }
 
   /** Starts or cancels moving all replicas off a node. {@link #getStatus} shows the progress. */

@@ -10,9 +10,11 @@ import dev.coppice.index.segment.WriteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,8 @@ public final class PointStore {
   private enum TaskKind {
     FLUSH_OR_SMALL_REWRITE,
     LARGE_REWRITE,
-    FLUSH_WITHOUT_CODES
+    FLUSH_WITHOUT_CODES,
+    PURGE
   }
 
   private final int dimension;
@@ -54,6 +57,11 @@ public final class PointStore {
 
   /** The outstanding tasks. Their inputs are disjoint. */
   private final Map<TaskKind, MaintenanceTask> tasks = new EnumMap<>(TaskKind.class);
+
+  /** The segments that hold, and the tasks that may write, rows removed before the last purge. */
+  private final Set<StoreMember> unpurgedMembers = new LinkedHashSet<>();
+
+  private final Set<MaintenanceTask> unpurgedTasks = new LinkedHashSet<>();
 
   private boolean defersLargeRewrites;
   private long rowCount;
@@ -281,6 +289,38 @@ public final class PointStore {
         : createTask(TaskKind.FLUSH_WITHOUT_CODES, new MaintenancePolicy.Plan(buffers, false));
   }
 
+  /** Starts to take the rows that have been removed so far out of the segment files. */
+  public void beginPurge() {
+    members.forEach(this::markForPurge);
+    unpurgedTasks.addAll(tasks.values());
+  }
+
+  /** Returns whether no segment holds a row that was removed before {@link #beginPurge}. */
+  public boolean isPurged() {
+    return unpurgedMembers.isEmpty() && unpurgedTasks.isEmpty();
+  }
+
+  /**
+   * Returns the next rewrite that a purge needs, or null if that must wait for other tasks. Pass it
+   * to {@link #finishMaintenance}.
+   */
+  public @Nullable MaintenanceTask startPurgeRewrite() {
+    removeMembers(member -> member.getLiveRowCount() == 0 && !isTaskInput(member));
+    for (StoreMember member : unpurgedMembers) {
+      if (!isTaskInput(member) && !tasks.containsKey(TaskKind.PURGE)) {
+        return createTask(
+            TaskKind.PURGE, new MaintenancePolicy.Plan(List.of(member), isSearchable));
+      }
+    }
+    return null;
+  }
+
+  private void markForPurge(StoreMember member) {
+    if (!member.isBuffer() && member.deletions.getCount() > 0) {
+      unpurgedMembers.add(member);
+    }
+  }
+
   private boolean isTaskInput(StoreMember member) {
     return tasks.values().stream().anyMatch(task -> task.getInputs().contains(member));
   }
@@ -422,6 +462,9 @@ public final class PointStore {
 
   private void installResult(MaintenanceTask task) {
     StoreMember result = task.finish();
+    if (unpurgedTasks.remove(task) && result != null) {
+      markForPurge(result);
+    }
     if (result != null) {
       removeMembers(task.getInputs()::contains);
       addMember(result);
@@ -447,6 +490,7 @@ public final class PointStore {
     for (int index = members.size() - 1; index >= 0; index--) {
       if (filter.test(members.get(index))) {
         StoreMember member = members.remove(index);
+        unpurgedMembers.remove(member);
         rowCount -= member.getLiveRowCount();
         if (isActive(member)) {
           activeBuffer = null;

@@ -31,6 +31,7 @@ import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import dev.coppice.server.storage.FileDisk;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -68,9 +69,7 @@ public final class NodeProcess implements AutoCloseable {
             ? TransportSecurity.createPlaintext()
             : TransportSecurity.forNode(credentials);
     disk = new FileDisk(options.dataDirectory());
-    // Until the JIT has compiled it, the scan is a thousand times slower.
-    Searcher.warmUp(
-        options.settings().dimension(), new SegmentCatalog(new DiskSegmentStorage(disk)));
+    warmUpScans();
     run = startRun();
     try {
       httpServer = HttpServer.start(options.httpListenAddress(), security, new Access());
@@ -110,6 +109,16 @@ public final class NodeProcess implements AutoCloseable {
     current.transport().close();
     current.loop().close();
     termination.complete(true);
+  }
+
+  /** Until the JIT has compiled it, the scan is a thousand times slower. */
+  private void warmUpScans() {
+    try {
+      Searcher.warmUp(
+          options.settings().dimension(), new SegmentCatalog(new DiskSegmentStorage(disk)));
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("The first queries will be slow, because the warm-up failed: {}", e.getMessage());
+    }
   }
 
   private Run startRun() {

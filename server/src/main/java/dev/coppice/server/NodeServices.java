@@ -13,6 +13,7 @@ import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.GetRequest;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.PurgeRequest;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.StatsReply;
@@ -60,6 +61,7 @@ import dev.coppice.server.query.ScanService;
 import dev.coppice.server.recovery.RecoveryService;
 import dev.coppice.server.replica.GroupFactory;
 import dev.coppice.server.replica.LeaderRole;
+import dev.coppice.server.replica.Purger;
 import dev.coppice.server.replica.RecoveryMonitor;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
@@ -85,6 +87,7 @@ final class NodeServices implements GroupFactory {
   private final ShardReader shardReader;
   private final SnapshotServer snapshotServer;
   private final MapServer mapServer;
+  private final Purger purger;
   private final RecoveryService recovery;
 
   NodeServices(
@@ -104,6 +107,7 @@ final class NodeServices implements GroupFactory {
     coordinator = new QueryCoordinator(context, scanService, admission);
     shardReader = new ShardReader(context, replicas);
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
+    purger = new Purger(replicas);
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
     recovery = new RecoveryService(context, store, self, replicas, this::dispatch, onEvicted);
@@ -192,6 +196,7 @@ final class NodeServices implements GroupFactory {
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));
       case StatusRequest status ->
           callDirectory(status, reply -> request.reply(completeStatus(reply)));
+      case PurgeRequest purge -> request.reply(purger.handleRequest(purge.purgeId()));
       case DrainRequest drain -> callDirectory(drain, request::reply);
       case HandoffReadiness readiness ->
           request.reply(

@@ -8,6 +8,7 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.PartitionRequest;
+import dev.coppice.protocol.message.ClientMessage.PurgeRequest;
 import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
@@ -31,7 +32,7 @@ final class RequestValidator {
     Role required =
         switch (message) {
           case WriteRequest _, RelayedWrite _, PartitionRequest _ -> Role.READ_WRITE;
-          case DrainRequest _, RecoverRequest _, RecoverPoll _ -> Role.ADMIN;
+          case DrainRequest _, PurgeRequest _, RecoverRequest _, RecoverPoll _ -> Role.ADMIN;
           case ClientMessage _ -> Role.READ_ONLY;
           default -> Role.NODE;
         };

@@ -169,6 +169,12 @@ public sealed interface ClientMessage extends Message {
   /** The counters of one node. */
   record StatsReply(NodeStats stats) implements ClientMessage {}
 
+  /** Makes the receiver purge its files. A repeated {@code purgeId} only asks for the progress. */
+  record PurgeRequest(long purgeId) implements ClientMessage {}
+
+  /** The progress of one node's purge. */
+  record PurgeReply(boolean isDone, String pendingStep) implements ClientMessage {}
+
   /** Starts or cancels moving all replicas off the node at {@code address}. */
   record DrainRequest(String address, boolean isDraining) implements ClientMessage {}
 

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +136,12 @@ public final class IdShard implements StateMachine {
   @Override
   public boolean hasUnfinishedWork() {
     return !openById.isEmpty();
+  }
+
+  @Override
+  public BooleanSupplier trackOpenWork() {
+    long version = lastVersion;
+    return () -> openByVersion.isEmpty() || openByVersion.firstLongKey() > version;
   }
 
   @Override

@@ -42,6 +42,9 @@ final class CheckpointTracker {
   private final LongSet unlinkingFileIds = new LongOpenHashSet();
   private long checkpointBytes;
 
+  /** Checkpoints before this sequence are due, however short the WAL is. */
+  private long minBoundary;
+
   CheckpointTracker(WriteAheadLog wal, DiskSegmentStorage segments, Workers workers) {
     this.workers = workers;
     this.wal = wal;
@@ -112,6 +115,12 @@ final class CheckpointTracker {
         .forEach(segments::unlink);
   }
 
+  /** See {@link NodeStore#expireLog}. */
+  long expireLog() {
+    minBoundary = wal.endFile();
+    return minBoundary;
+  }
+
   long[] getFileIds(long subjectId) {
     Checkpoint checkpoint = newest.get(subjectId);
     return checkpoint == null ? new long[0] : checkpoint.fileIds();
@@ -129,7 +138,8 @@ final class CheckpointTracker {
     if (!neededSequences.isEmpty()) {
       wal.deleteBefore(neededSequences.firstLong());
     }
-    long boundary = wal.getRetentionBoundary(Math.max(minWalBytes, 4 * checkpointBytes));
+    long boundary =
+        Math.max(minBoundary, wal.getRetentionBoundary(Math.max(minWalBytes, 4 * checkpointBytes)));
     return newest.long2ObjectEntrySet().stream()
         .filter(entry -> entry.getValue().sequence() < boundary)
         .mapToLong(Long2ObjectMap.Entry::getLongKey)

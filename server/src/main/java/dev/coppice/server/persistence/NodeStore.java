@@ -46,6 +46,7 @@ public final class NodeStore {
   private final WriteAheadLog wal;
   private final DiskSegmentStorage segments;
   private final CheckpointTracker checkpoints;
+  private final SpaceReserve reserve;
   private final RecoveredState state = new RecoveredState();
 
   private List<ReplicaCheckpoint> recoveredReplicas;
@@ -69,6 +70,9 @@ public final class NodeStore {
         .filter(name -> name.startsWith(OBSOLETE_MARKER_PREFIX))
         .forEach(disk::delete);
     segments = new DiskSegmentStorage(disk);
+    reserve = new SpaceReserve(disk, 2 * tuning.walFileBytes());
+    wal.setFailureListener(reserve::release);
+    segments.setSpaceGuard(reserve::isInUse);
     checkpoints = new CheckpointTracker(wal, segments, workers);
     List<RecoveredState.RecoveredReplica> replicas = state.takeReplicas();
     replicas.sort(Comparator.comparingLong(RecoveredState.RecoveredReplica::sequence));
@@ -160,12 +164,31 @@ public final class NodeStore {
     checkpoints.releaseFile(fileId);
   }
 
+  /** Returns whether the disk is so full that only the WAL may grow, and only for deletes. */
+  public boolean isDiskFull() {
+    return reserve.isInUse();
+  }
+
+  /**
+   * Has {@link #truncateLog} replace all present log files, and returns the sequence after them.
+   */
+  public long expireLog() {
+    return checkpoints.expireLog();
+  }
+
   /**
    * Shortens the WAL, and passes each group that needs a newer checkpoint to {@code
-   * checkpointGroup}.
+   * checkpointGroup}. Call it periodically.
    */
   public void truncateLog(long minWalBytes, LongConsumer checkpointGroup) {
-    for (long subjectId : checkpoints.truncateLog(minWalBytes)) {
+    long[] dueSubjectIds = checkpoints.truncateLog(minWalBytes);
+    if (!wal.isStalled()) {
+      reserve.tryAllocate();
+    }
+    if (wal.isStalled() || isDiskFull()) {
+      return;
+    }
+    for (long subjectId : dueSubjectIds) {
       if (subjectId != NODE_SUBJECT) {
         checkpointGroup.accept(subjectId);
       } else if (unwrittenPages == null) {

@@ -10,6 +10,7 @@ import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.HandoffChunk;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.storage.WriteAheadLog;
+import java.util.function.BooleanSupplier;
 
 /**
  * Stops new log entries while the disk is full or too slow for the WAL or the flushes. Reads are
@@ -19,8 +20,10 @@ final class LogBackpressure {
 
   private final WriteAheadLog wal;
   private final long maxPendingBytes;
+  private final BooleanSupplier isDiskFull;
 
-  LogBackpressure(WriteAheadLog wal, long maxPendingBytes) {
+  LogBackpressure(WriteAheadLog wal, long maxPendingBytes, BooleanSupplier isDiskFull) {
+    this.isDiskFull = isDiskFull;
     this.maxPendingBytes = maxPendingBytes;
     this.wal = wal;
   }
@@ -33,6 +36,8 @@ final class LogBackpressure {
   boolean shouldRefuse(Message request, boolean isBufferFull) {
     boolean isLogFull = wal.isStalled() || isBacklogFull();
     return switch (request) {
+      case WriteRequest write when write.vectors().length > 0 && isDiskFull.getAsBoolean() -> true;
+      case HandoffChunk _ when isDiskFull.getAsBoolean() -> true;
       case WriteRequest _, CellWrite _, HandoffChunk _ -> isLogFull || isBufferFull;
       case QuorumProbe _ -> isLogFull;
       default -> false;
@@ -50,7 +55,7 @@ final class LogBackpressure {
   boolean shouldDrop(RaftMessage message, boolean isBufferFull) {
     return switch (message) {
       // A candidate that cannot persist its term sends nothing until it can.
-      case RaftMessage.TimeoutNow _ -> wal.isStalled();
+      case RaftMessage.TimeoutNow _ -> wal.isStalled() || isDiskFull.getAsBoolean();
       case RaftMessage.AppendRequest append ->
           !append.entries().isEmpty() && (isBufferFull || isBacklogFull());
       default -> false;

@@ -28,10 +28,7 @@ final class LogTruncator {
   /** Deletes the WAL files that nothing needs, and schedules the checkpoints that are due. */
   void truncateLog() {
     boolean wasIdle = dueGroupIds.isEmpty();
-    // On a full disk another checkpoint would only add to the backlog.
-    store.truncateLog(
-        store.getWal().isStalled() ? Long.MAX_VALUE : context.tuning().minWalBytes(),
-        dueGroupIds::add);
+    store.truncateLog(context.tuning().minWalBytes(), dueGroupIds::add);
     if (wasIdle) {
       scheduleCheckpoint();
     }

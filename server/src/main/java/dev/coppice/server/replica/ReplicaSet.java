@@ -62,6 +62,7 @@ public final class ReplicaSet {
   private final LongSet uncreatedGroupIds = new LongLinkedOpenHashSet();
 
   private Runnable structureListener = () -> {};
+  private long nextTransferNanos;
   private boolean isStopping;
 
   public ReplicaSet(NodeContext context, NodeStore store, GroupFactory factory) {
@@ -73,7 +74,7 @@ public final class ReplicaSet {
         new RaftOutbox(
             context.scheduler(),
             (nodeId, packets) -> context.sendToNode(nodeId, new RaftBatch(packets)));
-    backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES);
+    backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
@@ -206,6 +207,7 @@ public final class ReplicaSet {
     } else if (replica.getLeaderRole() != null
         && backpressure.shouldRefuse(request.getMessage(), memory.isBufferFull(replica))) {
       request.reply(backpressure.createError(groupId));
+      leaveLeadershipsIfDiskIsFull();
     } else if (replica.getLeaderRole() != null
         && request.getMessage() instanceof CellWrite write
         && !writeAdmission.tryAdmitCellWrite(write)) {
@@ -327,6 +329,15 @@ public final class ReplicaSet {
   public boolean handOverLeadership() {
     isStopping = true;
     return transferAllLeaderships();
+  }
+
+  /** An attempt stops a group's deletes until it times out, which it does if all disks are full. */
+  private void leaveLeadershipsIfDiskIsFull() {
+    if (store.isDiskFull() && context.nanoTime() >= nextTransferNanos) {
+      nextTransferNanos =
+          context.nanoTime() + 4 * context.tuning().raft().maxElectionTimeoutNanos();
+      transferAllLeaderships();
+    }
   }
 
   private boolean transferAllLeaderships() {

@@ -3,6 +3,7 @@ package dev.coppice.server.replica;
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.message.Message;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The replicated state of a group. What {@link #apply} decides depends on the log alone. */
 public interface StateMachine {
@@ -17,6 +18,11 @@ public interface StateMachine {
 
   /** Returns whether the state needs a leader to finish something, even if no request arrives. */
   boolean hasUnfinishedWork();
+
+  /** Returns a test of whether the unfinished work of this moment has ended. */
+  default BooleanSupplier trackOpenWork() {
+    return () -> !hasUnfinishedWork();
+  }
 
   /** Returns whether large merges of the stores should wait. It must not stay true for long. */
   default boolean defersLargeRewrites() {

@@ -172,7 +172,7 @@ final class StoreMaintainer {
             });
   }
 
-  private static Optional<RuntimeException> tryRun(MaintenanceTask task) {
+  static Optional<RuntimeException> tryRun(MaintenanceTask task) {
     try {
       task.run();
       return Optional.empty();

@@ -11,6 +11,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.function.IntConsumer;
 
 /**
  * A clock and performance hints that the JDK does not offer. The hints do nothing on other systems,
@@ -26,6 +27,8 @@ public final class Linux {
   private static final int MADV_HUGEPAGE = 14;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int O_RDONLY = 0;
+  private static final int O_WRONLY = 1;
+  private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int CLOCK_BOOTTIME = 7;
   private static final int RUSAGE_SELF = 0;
 
@@ -46,6 +49,8 @@ public final class Linux {
     static final MethodHandle POSIX_FADVISE =
         link("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
     static final MethodHandle GETRUSAGE = link("getrusage", JAVA_INT, ADDRESS);
+    static final MethodHandle FALLOCATE =
+        link("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
     static final MethodHandle CLOSE = link("close", JAVA_INT);
     static final MethodHandle CLOCK_GETTIME =
         link(
@@ -109,11 +114,26 @@ public final class Linux {
 
   /** Drops the clean pages of {@code file} from the page cache. */
   public static void evictFromPageCache(Path file) {
+    runOnFile(
+        file,
+        O_RDONLY,
+        descriptor -> invoke(Libc.POSIX_FADVISE, descriptor, 0L, 0L, POSIX_FADV_DONTNEED));
+  }
+
+  /** Allocates {@code byteCount} bytes of the disk to {@code file}, whose size stays the same. */
+  public static void allocateFile(Path file, long byteCount) {
+    runOnFile(
+        file,
+        O_WRONLY,
+        descriptor -> invoke(Libc.FALLOCATE, descriptor, FALLOC_FL_KEEP_SIZE, 0L, byteCount));
+  }
+
+  private static void runOnFile(Path file, int flags, IntConsumer action) {
     if (IS_LINUX) {
       try (Arena arena = Arena.ofConfined()) {
-        int descriptor = invoke(Libc.OPEN, arena.allocateFrom(file.toString()), O_RDONLY);
+        int descriptor = invoke(Libc.OPEN, arena.allocateFrom(file.toString()), flags);
         if (descriptor >= 0) {
-          invoke(Libc.POSIX_FADVISE, descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+          action.accept(descriptor);
           invoke(Libc.CLOSE, descriptor);
         }
       }

@@ -44,6 +44,9 @@ public interface Disk {
   /** Creates an empty file, replacing one of the same name. */
   Writer create(String name);
 
+  /** Creates a file that takes {@code byteCount} bytes of the disk, and has no contents. */
+  void allocate(String name, long byteCount);
+
   Mapping map(String name);
 
   default byte[] read(String name) {
@@ -80,4 +83,7 @@ public interface Disk {
    * directory empty. The files of the previous call are deleted.
    */
   void quarantine();
+
+  /** Deletes the files that {@link #quarantine} has moved aside. */
+  void deleteQuarantine();
 }

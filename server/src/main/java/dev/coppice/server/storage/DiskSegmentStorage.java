@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,12 +30,16 @@ public final class DiskSegmentStorage implements SegmentStorage {
   private static final Pattern FILE_NAME =
       Pattern.compile("segment-([0-9]{1,18})\\.(seg|tmp|dropped)");
 
+  /** What a segment must leave free on a full disk. Small compactions can then still free space. */
+  private static final long MIN_FREE_BYTES = 32 << 20;
+
   private final Disk disk;
   private final NavigableMap<Long, Long> fileSizes = new TreeMap<>();
   private final Map<Long, Disk.Mapping> mappings = new HashMap<>();
   private final Set<Long> preservedFileIds = ConcurrentHashMap.newKeySet();
   private long lastFileId;
   private long totalBytes;
+  private volatile BooleanSupplier isDiskFull = () -> false;
   private volatile LongConsumer deletionListener = this::unlink;
 
   /** Finds the existing files, and deletes those that a crash left incomplete. */
@@ -69,6 +74,24 @@ public final class DiskSegmentStorage implements SegmentStorage {
 
   public synchronized boolean contains(long fileId) {
     return fileSizes.containsKey(fileId);
+  }
+
+  /** Makes writes fail while {@code isDiskFull} holds, unless they leave most of the free space. */
+  public void setSpaceGuard(BooleanSupplier isDiskFull) {
+    this.isDiskFull = isDiskFull;
+  }
+
+  /**
+   * Makes all deletions durable.
+   *
+   * @param deletesQuarantine whether to first delete the files that were set aside as damaged
+   */
+  public void completeDeletions(boolean deletesQuarantine) {
+    if (deletesQuarantine) {
+      disk.deleteQuarantine();
+      disk.list().stream().filter(name -> name.endsWith(".dropped")).forEach(disk::delete);
+    }
+    disk.syncDirectory();
   }
 
   public long getPageFaultCount() {
@@ -216,6 +239,12 @@ public final class DiskSegmentStorage implements SegmentStorage {
     }
 
     private Disk.Writer writeBufferedParts() {
+      if (isDiskFull.getAsBoolean() && disk.getFreeBytes() - size < MIN_FREE_BYTES) {
+        String message =
+            "the disk is full: its last freeBytes=%d are reserved for the log"
+                .formatted(disk.getFreeBytes());
+        throw new UncheckedIOException(message, new IOException(message));
+      }
       if (writer == null) {
         writer = disk.create(temporaryName);
       }

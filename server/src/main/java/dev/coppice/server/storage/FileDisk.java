@@ -178,13 +178,27 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void quarantine() {
-    Path quarantineDirectory = dataDirectory.resolve("store.quarantined");
-    if (Files.exists(quarantineDirectory)) {
-      listDirectory(quarantineDirectory).forEach(FileDisk::deletePath);
-      deletePath(quarantineDirectory);
-    }
-    renamePath(storeDirectory, quarantineDirectory);
+    deleteQuarantine();
+    renamePath(storeDirectory, getQuarantineDirectory());
     createDirectoryDurably(storeDirectory);
+  }
+
+  @Override
+  public void deleteQuarantine() {
+    if (Files.exists(getQuarantineDirectory())) {
+      listDirectory(getQuarantineDirectory()).forEach(FileDisk::deletePath);
+      deletePath(getQuarantineDirectory());
+    }
+  }
+
+  private Path getQuarantineDirectory() {
+    return dataDirectory.resolve("store.quarantined");
+  }
+
+  @Override
+  public void allocate(String name, long byteCount) {
+    create(name).close();
+    Linux.allocateFile(storeDirectory.resolve(name), byteCount);
   }
 
   /** Releases the lock. */

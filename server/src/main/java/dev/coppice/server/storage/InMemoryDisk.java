@@ -202,6 +202,17 @@ public final class InMemoryDisk implements Disk {
   }
 
   @Override
+  public void allocate(String name, long byteCount) {
+    try (Writer writer = create(name)) {
+      writer.append(List.of(MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)])));
+      writer.sync();
+    }
+  }
+
+  @Override
+  public void deleteQuarantine() {}
+
+  @Override
   public synchronized void quarantine() {
     operationListener.run();
     files.clear();

@@ -71,6 +71,7 @@ public final class WriteAheadLog {
   private @Nullable LogFormat currentFile;
 
   private Executor commitExecutor;
+  private Runnable failureListener = () -> {};
   private long currentFileBytes;
   private long lastSequence;
   private long durableSequence;
@@ -162,6 +163,22 @@ public final class WriteAheadLog {
     if (sequence <= durableSequence) {
       scheduler.defer(this::runWaiters);
     }
+  }
+
+  /** Makes the next record start a new file, and returns its sequence. */
+  public long endFile() {
+    currentFile = null;
+    return lastSequence + 1;
+  }
+
+  /** Returns the sequence of the oldest record that is not deleted or about to be. */
+  public long getFirstSequence() {
+    return fileSizes.isEmpty() ? 1 : fileSizes.firstKey();
+  }
+
+  /** Sets the listener that runs when a write has failed, before its retry. */
+  public void setFailureListener(Runnable failureListener) {
+    this.failureListener = failureListener;
   }
 
   public long getLastSequence() {
@@ -275,6 +292,7 @@ public final class WriteAheadLog {
     if (!isStalled()) {
       LOGGER.error("Writes are stalled until the log can be written: {}", cause.getMessage());
     }
+    failureListener.run();
     retryDelayNanos = Math.clamp(2 * retryDelayNanos, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
     scheduler.schedule(retryDelayNanos, () -> submitBatch(batch));
   }

@@ -21,7 +21,7 @@ final class LogBackpressureTest {
   private final InMemoryDisk disk = new InMemoryDisk();
   private final WriteAheadLog wal =
       WriteAheadLog.open(disk, scheduler, scheduler, 1 << 20, _ -> {});
-  private final LogBackpressure backpressure = new LogBackpressure(wal, 1000);
+  private final LogBackpressure backpressure = new LogBackpressure(wal, 1000, () -> false);
 
   @Test
   void fullDiskRefusesWritesAndBoundsTheBacklogUntilSpaceReturns() {
