@@ -1,7 +1,9 @@
 """The client against real clusters."""
 
+import json
 import os
 import signal
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -11,7 +13,7 @@ import pytest
 from numpy.typing import NDArray
 
 import coppice
-from local_cluster import LocalCluster, run_cluster
+from local_cluster import LAUNCHER, LocalCluster, run_cluster
 
 DIMENSION = 8
 
@@ -34,6 +36,24 @@ def assert_exact(client: coppice.Client, ids: NDArray[Any], vectors: NDArray[Any
         expected_rows = np.argsort(distances)[:10]
         np.testing.assert_array_equal(result.ids[row], ids[expected_rows])
         np.testing.assert_allclose(result.distances[row], distances[expected_rows], rtol=1e-12)
+
+
+def test_max_distance_is_inclusive_on_every_path(client: coppice.Client, cluster: LocalCluster) -> None:
+    vectors = np.zeros((5, DIMENSION))
+    vectors[:, 0] = [0, 1, 2, 3, 100]
+    client.upsert(np.arange(5), vectors)
+    result = client.search(vectors[[0, 4]], max_distance=2)
+    assert result.distances.tolist() == [[0, 1, 2], [0, np.inf, np.inf]]
+    assert client.search(vectors[0] + 50, max_distance=1).ids.tolist() == []
+    assert client.search_by_id(1, max_distance=0).ids.tolist() == [1]
+    assert len(client.search_by_id(1, max_distance=np.inf).ids) == 5
+    for invalid in (-1, np.nan):
+        with pytest.raises(coppice.InvalidArgumentError, match="max_distance"):
+            client.search(vectors[0], max_distance=invalid)
+    seeds = cluster.get_nodes()[0]["address"]
+    output = subprocess.check_output([LAUNCHER, "query", "--id=0", "--max-distance=1", "--json", "--seeds", seeds])
+    assert [neighbor["id"] for neighbor in json.loads(output)["neighbors"]] == ["0", "1"]
+    client.delete(np.arange(5))
 
 
 def test_search_matches_brute_force(client: coppice.Client) -> None:

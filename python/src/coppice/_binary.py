@@ -24,9 +24,13 @@ def encode_upsert(ids: NDArray[np.uint64], vectors: NDArray[Any], client_id: str
     return b"".join((header, name, ids.astype("<u8").tobytes(), _encode_vectors(vectors)))
 
 
-def encode_queries(queries: NDArray[Any], k: int, allow_partial: bool, timeout_ms: int) -> bytes:
-    header = _QUERIES_HEADER.pack(b"CPQU", _VERSION, *queries.shape, k, allow_partial, timeout_ms)
-    return header + _encode_vectors(queries)
+def encode_queries(
+    queries: NDArray[Any], k: int, allow_partial: bool, timeout_ms: int, max_distance: float | None = None
+) -> bytes:
+    # Version 1 keeps searches without max_distance working on nodes of earlier releases.
+    version, extension = (1, b"") if max_distance is None else (2, struct.pack("<d", max_distance))
+    header = _QUERIES_HEADER.pack(b"CPQU", version, *queries.shape, k, allow_partial, timeout_ms)
+    return header + extension + _encode_vectors(queries)
 
 
 def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:

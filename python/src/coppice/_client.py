@@ -1,6 +1,8 @@
 """The public client."""
 
 import json
+import math
+import numbers
 import os
 import re
 import time
@@ -150,20 +152,28 @@ class Client:
             return None
         return np.array(fields["vector"], dtype=np.float32)
 
-    def search(self, queries: ArrayLike, k: int = 20, *, allow_partial: bool = False) -> SearchResult:
+    def search(
+        self, queries: ArrayLike, k: int = 20, *, allow_partial: bool = False, max_distance: float | None = None
+    ) -> SearchResult:
         """Returns the exact `k` nearest points of one vector, or of each row of a matrix.
 
         Args:
             allow_partial: Whether a query that needs an unavailable cell returns what the other
                 cells hold, and is listed in `SearchResult.partial`, instead of raising.
+            max_distance: The greatest distance of a neighbor. A query may then have fewer than `k`.
         """
         array = convert_vectors("queries", queries, self._dimension)
-        k = convert_integer("k", k, 1, _MAX_K)
-        results = _searcher.search_vectors(self._prepare_transport(), np.atleast_2d(array), k, bool(allow_partial))
+        options = _convert_search_options(k, allow_partial, max_distance)
+        results = _searcher.search_vectors(self._prepare_transport(), np.atleast_2d(array), options)
         return results[0].to_search_result() if array.ndim == 1 else stack_results(results)
 
     def search_by_id(
-        self, point_id: int | np.integer[Any], k: int = 20, *, allow_partial: bool = False
+        self,
+        point_id: int | np.integer[Any],
+        k: int = 20,
+        *,
+        allow_partial: bool = False,
+        max_distance: float | None = None,
     ) -> SearchResult:
         """Searches around a stored point, which is one of its own neighbors.
 
@@ -173,8 +183,7 @@ class Client:
         return _searcher.search_point(
             self._prepare_transport(),
             convert_integer("point_id", point_id, 0, MAX_ID),
-            convert_integer("k", k, 1, _MAX_K),
-            bool(allow_partial),
+            _convert_search_options(k, allow_partial, max_distance),
         ).to_search_result()
 
     def get_cluster(self) -> dict[str, Any]:
@@ -231,6 +240,13 @@ class Client:
                 if node["state"] == "UP" and self._has_allowed_scheme(node["http_url"])
             ]
             self._transport.set_discovered_urls(self._discovered_urls)
+
+
+def _convert_search_options(k: int, allow_partial: bool, max_distance: float | None) -> _searcher.SearchOptions:
+    if max_distance is not None and not (isinstance(max_distance, numbers.Real) and max_distance >= 0):
+        raise InvalidArgumentError(f"max_distance={max_distance!r} is not a number of at least 0")
+    limit = None if max_distance is None or max_distance == math.inf else float(max_distance)
+    return _searcher.SearchOptions(convert_integer("k", k, 1, _MAX_K), bool(allow_partial), limit)
 
 
 def _to_list(urls: str | Sequence[str]) -> list[str]:

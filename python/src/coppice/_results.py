@@ -26,8 +26,8 @@ class SearchResult:
     """Neighbors, sorted by distance and then by id.
 
     For one query the arrays have one axis. For a matrix of queries they have one row per query.
-    They have fewer than `k` columns if the cluster has fewer points. A row with fewer neighbors
-    than the others ends in entries with distance infinity, whose ids have no meaning.
+    They have fewer than `k` columns if the cluster has fewer points, or fewer within `max_distance`.
+    A row with fewer neighbors than the others ends in entries with distance infinity, whose ids have no meaning.
 
     Attributes:
         ids: The ids of the neighbors.

@@ -3,7 +3,9 @@
 import json
 import math
 import threading
+import time
 from concurrent.futures import CancelledError
+from dataclasses import asdict, dataclass
 from functools import partial
 from typing import Any
 
@@ -15,25 +17,33 @@ from coppice._errors import TRANSIENT_CODES, CoppiceError
 from coppice._results import QueryResult, parse_partial_info
 from coppice._transport import Transport
 
-# A node starts this many searches of a batch at once, so one timeout covers the whole batch.
 _MAX_QUERIES_PER_BATCH = 256
 _MAX_NEIGHBORS_PER_BATCH = 100_000
 _CONGESTION_CODES = ("DEADLINE_EXCEEDED", "OVERLOADED")
 _WINDOW_DIVISOR = 8
 
 
-def search_vectors(transport: Transport, queries: NDArray[Any], k: int, allow_partial: bool) -> list[QueryResult]:
-    batch_size = min(_MAX_QUERIES_PER_BATCH, _MAX_NEIGHBORS_PER_BATCH // k)
+@dataclass(frozen=True)
+class SearchOptions:
+    """The fields of a search, under their names in the HTTP API."""
+
+    k: int
+    allow_partial: bool
+    max_distance: float | None
+
+
+def search_vectors(transport: Transport, queries: NDArray[Any], options: SearchOptions) -> list[QueryResult]:
+    batch_size = min(_MAX_QUERIES_PER_BATCH, _MAX_NEIGHBORS_PER_BATCH // options.k)
     tasks = [
-        partial(_search_batch, transport, queries[start : start + batch_size], k, allow_partial)
+        partial(_search_batch, transport, queries[start : start + batch_size], options)
         for start in range(0, len(queries), batch_size)
     ]
     return [result for batch in transport.run_tasks(tasks) for result in batch]
 
 
-def search_point(transport: Transport, point_id: int, k: int, allow_partial: bool) -> QueryResult:
+def search_point(transport: Transport, point_id: int, options: SearchOptions) -> QueryResult:
     def create_body(timeout_s: float) -> bytes:
-        search = {"id": point_id, "k": k, "allow_partial": allow_partial}
+        search = {"id": point_id, **{name: value for name, value in asdict(options).items() if value is not None}}
         return json.dumps({**search, "timeout_ms": math.ceil(timeout_s * 1000)}).encode()
 
     fields = transport.read_json("POST", "/v1/search", create_body)
@@ -45,7 +55,7 @@ def search_point(transport: Transport, point_id: int, k: int, allow_partial: boo
 
 
 def _search_batch(
-    transport: Transport, queries: NDArray[Any], k: int, allow_partial: bool, stop: threading.Event
+    transport: Transport, queries: NDArray[Any], options: SearchOptions, stop: threading.Event
 ) -> list[QueryResult]:
     """Repeats the failed queries for as long as each round of attempts answers at least one."""
     results: dict[int, QueryResult] = {}
@@ -54,14 +64,17 @@ def _search_batch(
         answered_count = len(results)
         for timeout_s in transport.generate_attempts():
             rows = [row for row in range(len(queries)) if row not in results][:window_size]
-            outcomes = _send_queries(transport, queries[rows], k, allow_partial, timeout_s)
+            start_time = time.monotonic()
+            outcomes = _send_queries(transport, queries[rows], options, timeout_s)
             for row, outcome in zip(rows, outcomes, strict=True):
                 if isinstance(outcome, CoppiceError):
                     error = outcome
                 else:
                     results[row] = outcome
-            if any(isinstance(outcome, CoppiceError) and outcome.code in _CONGESTION_CODES for outcome in outcomes):
-                # Expensive queries that run together can all miss their deadline together.
+            if time.monotonic() - start_time > timeout_s or any(
+                isinstance(outcome, CoppiceError) and outcome.code in _CONGESTION_CODES for outcome in outcomes
+            ):
+                # Expensive queries can miss their deadline together, or outlast the request in sequence.
                 window_size = max(1, window_size // _WINDOW_DIVISOR)
             if len(results) > answered_count or stop.is_set():
                 break
@@ -73,10 +86,12 @@ def _search_batch(
 
 
 def _send_queries(
-    transport: Transport, queries: NDArray[Any], k: int, allow_partial: bool, timeout_s: float
+    transport: Transport, queries: NDArray[Any], options: SearchOptions, timeout_s: float
 ) -> list[QueryResult | CoppiceError]:
     """Makes one attempt. Returns the errors that a retry may avoid, and raises the others."""
-    body = _binary.encode_queries(queries, k, allow_partial, math.ceil(timeout_s * 1000))
+    body = _binary.encode_queries(
+        queries, options.k, options.allow_partial, math.ceil(timeout_s * 1000), options.max_distance
+    )
     reply = transport.send("POST", "/v1/search/batch", body, _binary.MEDIA_TYPE, timeout_s)
     if not isinstance(reply, bytes):
         if not reply.is_transient:

@@ -61,6 +61,12 @@ final class QueryCommand implements Callable<Integer> {
   private int k = 20;
 
   @Option(
+      names = "--max-distance",
+      paramLabel = "DISTANCE",
+      description = "Return only neighbors within this Euclidean distance.")
+  private double maxDistance = Double.POSITIVE_INFINITY;
+
+  @Option(
       names = "--allow-partial",
       description = "If a cell is unavailable, return a flagged partial result instead of failing.")
   private boolean isPartialAllowed;
@@ -76,6 +82,7 @@ final class QueryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Arguments.checkRange("-k", k, 1, Limits.MAX_K);
+    Limits.checkMaxDistance(maxDistance);
     try (CoppiceClient client = connection.connect()) {
       if (source.file != null) {
         searchFile(client, source.file);
@@ -98,7 +105,7 @@ final class QueryCommand implements Callable<Integer> {
   }
 
   private Query createQuery(float[] vector) {
-    return new Query(vector, k, isPartialAllowed, null);
+    return new Query(vector, k, isPartialAllowed, null, maxDistance);
   }
 
   private void searchFile(CoppiceClient client, Path file) throws IOException {

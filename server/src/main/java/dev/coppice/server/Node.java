@@ -30,7 +30,6 @@ import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeAnnouncer;
-import dev.coppice.server.membership.NodeConflictException;
 import dev.coppice.server.message.NodeMessage.Announcement;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
@@ -158,27 +157,18 @@ public final class Node {
     isIdentityDurable = true;
     ClusterMap recoveredMap = store.getMap();
     if (recoveredMap != null) {
-      checkFeatureLevel(recoveredMap);
+      NodeAnnouncer.checkFeatureLevel(recoveredMap);
       recover(recoveredMap);
       return;
     }
     Consumer<ClusterMap> onJoined =
         map -> {
-          checkFeatureLevel(map);
+          NodeAnnouncer.checkFeatureLevel(map);
           store.setMap(map);
           store.whenAllDurable(() -> rpc.getScheduler().defer(() -> recover(map)));
         };
     joiner = new ClusterJoiner(rpc, disk, self, config.seeds(), config.settings(), onJoined);
     joiner.start();
-  }
-
-  private static void checkFeatureLevel(ClusterMap map) {
-    int clusterLevel = FeatureLevel.getClusterLevel(map.getNodes());
-    if (clusterLevel > FeatureLevel.CURRENT) {
-      throw new NodeConflictException(
-          "the cluster uses featureLevel=%d, but this release supports only %d; upgrade this node"
-              .formatted(clusterLevel, FeatureLevel.CURRENT));
-    }
   }
 
   private void recover(ClusterMap map) {

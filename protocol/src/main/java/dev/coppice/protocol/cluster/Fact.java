@@ -10,7 +10,8 @@ import java.util.Arrays;
  */
 public sealed interface Fact {
   /**
-   * A node. The directory writes it.
+   * A node. The directory writes its state, and the node itself the rest; see {@code
+   * NodeAnnouncer}.
    *
    * @param machineId equal for the nodes of one machine; empty if unknown
    * @param featureLevel the {@link FeatureLevel} of the node's release

@@ -6,6 +6,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
@@ -159,7 +160,8 @@ public final class DirectoryLeader implements LeaderRole {
   private void admit(NodeRecord node) {
     List<NodeRecord> predecessors = findNodes(node.address());
     // A delayed report must not displace the node that now reports from this address.
-    if (predecessors.stream().allMatch(other -> other.state() == NodeState.DOWN)) {
+    if (predecessors.stream().allMatch(other -> other.state() == NodeState.DOWN)
+        && node.featureLevel() >= FeatureLevel.getClusterLevel(nodes.values())) {
       predecessors.forEach(other -> updateNode(other.withState(NodeState.REPLACED)));
       updateNode(node);
     }

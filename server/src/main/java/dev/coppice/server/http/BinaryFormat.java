@@ -24,7 +24,8 @@ import java.util.List;
  * upsert   "CPUP", u32 version, u32 n, u32 dimension, i64 sequence, u32 client_id_bytes,
  *          client_id (UTF-8; empty for no identity), u64 ids[n], f32 vectors[n][dimension]
  * queries  "CPQU", u32 version, u32 n, u32 dimension, u32 k, u32 allow_partial (0 or 1),
- *          u32 timeout_ms (0 for the default), f32 vectors[n][dimension]
+ *          u32 timeout_ms (0 for the default), in version 2 f64 max_distance,
+ *          f32 vectors[n][dimension]
  * results  "CPRE", u32 version, u32 n, u32 m, u64 ids[m], f64 distances[m],
  *          {u32 neighbor_count, u32 cells_visited, u32 nodes_visited}[n],
  *          a JSON array that describes each failed or partial search
@@ -34,12 +35,13 @@ final class BinaryFormat {
   static final String MEDIA_TYPE = "application/vnd.coppice.binary";
 
   private static final int VERSION = 1;
+  private static final int QUERIES_VERSION = 2;
   private static final int REQUEST_HEADER_BYTES = 28;
   private static final int RESULTS_HEADER_BYTES = 16;
   private static final SearchResult EMPTY_RESULT =
       new SearchResult.Exact(List.of(), new SearchResult.Stats(0, 0, 0));
 
-  private record Shape(int rowCount, int dimension) {
+  private record Shape(int version, int rowCount, int dimension) {
     long getVectorBytes() {
       return (long) rowCount * dimension * Float.BYTES;
     }
@@ -48,7 +50,7 @@ final class BinaryFormat {
   private BinaryFormat() {}
 
   static Write.Upsert decodeUpsert(ByteBuf body) {
-    Shape shape = readShape(body, "CPUP", Limits.MAX_POINTS_PER_REQUEST);
+    Shape shape = readShape(body, "CPUP", VERSION, Limits.MAX_POINTS_PER_REQUEST);
     long sequence = body.readLongLE();
     int clientIdBytes = readInteger(body, "client_id_bytes", 0, 4 * Limits.MAX_CLIENT_ID_LENGTH);
     checkRemainingBytes(
@@ -71,18 +73,20 @@ final class BinaryFormat {
   }
 
   static List<Search> decodeSearchBatch(ByteBuf body) {
-    Shape shape = readShape(body, "CPQU", HttpLimits.MAX_SEARCHES_PER_BATCH);
+    Shape shape = readShape(body, "CPQU", QUERIES_VERSION, HttpLimits.MAX_SEARCHES_PER_BATCH);
     int k = readInteger(body, "k", 1, Limits.MAX_K);
     boolean allowPartial = readInteger(body, "allow_partial", 0, 1) == 1;
     int timeoutMillis = readInteger(body, "timeout_ms", 0, Limits.MAX_TIMEOUT_MILLIS);
     Duration timeout = timeoutMillis == 0 ? null : Duration.ofMillis(timeoutMillis);
-    checkRemainingBytes(body, shape.getVectorBytes());
+    boolean hasMaxDistance = shape.version() >= QUERIES_VERSION;
+    checkRemainingBytes(body, (hasMaxDistance ? Double.BYTES : 0) + shape.getVectorBytes());
+    double maxDistance = hasMaxDistance ? body.readDoubleLE() : Double.POSITIVE_INFINITY;
     List<Search> searches = new ArrayList<>(shape.rowCount());
     ByteBuffer rowBuffer = createRowBuffer(shape);
     for (int row = 0; row < shape.rowCount(); row++) {
       float[] vector = new float[shape.dimension()];
       readRow(body, rowBuffer, vector, 0);
-      searches.add(new Search(vector, 0, k, allowPartial, timeout));
+      searches.add(new Search(vector, 0, k, allowPartial, timeout, maxDistance));
     }
     return searches;
   }
@@ -121,7 +125,7 @@ final class BinaryFormat {
     return bytes;
   }
 
-  private static Shape readShape(ByteBuf body, String magic, int maxRowCount) {
+  private static Shape readShape(ByteBuf body, String magic, int maxVersion, int maxRowCount) {
     if (body.readableBytes() < REQUEST_HEADER_BYTES
         || !magic.contentEquals(body.readCharSequence(magic.length(), US_ASCII))) {
       throw createInvalidArgument(
@@ -129,9 +133,10 @@ final class BinaryFormat {
               .formatted(MEDIA_TYPE, REQUEST_HEADER_BYTES, magic));
     }
     long version = body.readUnsignedIntLE();
-    if (version != VERSION) {
+    if (version < 1 || version > maxVersion) {
       throw createInvalidArgument(
-          "the body has version=%d, but the node reads version=%d".formatted(version, VERSION));
+          "the body has version=%d, but the node reads versions 1 to %d"
+              .formatted(version, maxVersion));
     }
     long rowCount = body.readUnsignedIntLE();
     int dimension = readInteger(body, "dimension", 1, Limits.MAX_DIMENSION);
@@ -142,7 +147,7 @@ final class BinaryFormat {
               .formatted(
                   rowCount, rowCount * dimension, maxRowCount, Limits.MAX_COMPONENTS_PER_REQUEST));
     }
-    return new Shape((int) rowCount, dimension);
+    return new Shape((int) version, (int) rowCount, dimension);
   }
 
   private static int readInteger(ByteBuf body, String name, int min, int max) {

@@ -123,7 +123,8 @@ final class Endpoints {
         .thenCompose(
             cluster -> {
               checkSearches(searches, cluster.getDimension());
-              return SearchBatch.runSearches(cluster, searches, request::isCancelled);
+              return SearchBatch.runSearches(
+                  cluster, searches, request::isCancelled, System::nanoTime);
             })
         .thenApplyAsync(
             outcomes ->

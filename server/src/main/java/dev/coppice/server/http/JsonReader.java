@@ -173,6 +173,13 @@ final class JsonReader {
     return parser.getString();
   }
 
+  double readNumber(String name) {
+    if (!parser.currentToken().isNumeric()) {
+      throw createTypeError(name, "a number");
+    }
+    return parser.getDoubleValue();
+  }
+
   boolean readBoolean(String name) {
     if (!parser.currentToken().isBoolean()) {
       throw createTypeError(name, "true or false");

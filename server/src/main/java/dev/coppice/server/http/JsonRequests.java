@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonRequests {
   private static final List<String> POINT_FIELDS = List.of("id", "vector");
   private static final List<String> SEARCH_FIELDS =
-      List.of("vector", "id", "k", "allow_partial", "timeout_ms");
+      List.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance");
 
   private JsonRequests() {}
 
@@ -127,6 +127,7 @@ final class JsonRequests {
     private @Nullable Long id;
     private int k = Search.DEFAULT_K;
     private boolean allowPartial;
+    private double maxDistance = Double.POSITIVE_INFINITY;
     private @Nullable Duration timeout;
 
     SearchFields(JsonReader reader) {
@@ -138,13 +139,14 @@ final class JsonRequests {
       if ((vector == null) == (id == null)) {
         throw createInvalidArgument("a search needs exactly one of the fields 'vector' and 'id'");
       }
-      return new Search(vector, id == null ? 0 : id, k, allowPartial, timeout);
+      return new Search(vector, id == null ? 0 : id, k, allowPartial, timeout, maxDistance);
     }
 
     private void readField(String field) {
       switch (field) {
         case "id" -> id = reader.readId(field);
         case "k" -> k = (int) reader.readInteger(field, 1, Limits.MAX_K);
+        case "max_distance" -> maxDistance = reader.readNumber(field);
         case "allow_partial" -> allowPartial = reader.readBoolean(field);
         case "timeout_ms" ->
             timeout = Duration.ofMillis(reader.readInteger(field, 1, Limits.MAX_TIMEOUT_MILLIS));

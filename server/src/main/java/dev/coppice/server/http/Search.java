@@ -7,7 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One decoded search: around {@code vector}, or around the point {@code id} if that is null. */
 record Search(
-    float @Nullable [] vector, long id, int k, boolean allowPartial, @Nullable Duration timeout) {
+    float @Nullable [] vector,
+    long id,
+    int k,
+    boolean allowPartial,
+    @Nullable Duration timeout,
+    double maxDistance) {
   static final int DEFAULT_K = 20;
 
   int getComponentCount() {
@@ -15,12 +20,13 @@ record Search(
   }
 
   Query createQuery(float[] queryVector) {
-    return new Query(queryVector, k, allowPartial, timeout);
+    return new Query(queryVector, k, allowPartial, timeout, maxDistance);
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless the search is valid for {@code dimension}. */
   void checkArguments(int dimension) {
     Limits.checkSearch(vector == null ? new float[dimension] : vector, k, dimension);
+    Limits.checkMaxDistance(maxDistance);
     if (timeout != null) {
       Limits.checkTimeout(timeout.toMillis());
     }

@@ -6,12 +6,19 @@ import dev.coppice.protocol.message.Limits;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
-/** Runs the searches of one batch with a bounded number in flight. Thread-safe. */
+/**
+ * Runs the searches of one batch. Thread-safe. The window of searches in flight grows with each
+ * fast answer and halves after a slow one, so that expensive searches do not take all the credits
+ * that the node's HTTP clients share.
+ */
 final class SearchBatch {
-  static final int MAX_IN_FLIGHT_COUNT = 256;
+  private static final int MIN_WINDOW_SIZE = 4;
+  private static final int INITIAL_WINDOW_SIZE = 8;
+  private static final int MAX_WINDOW_SIZE = 256;
+  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private static final SearchOutcome NOT_STARTED =
       new SearchOutcome.Failure(
@@ -24,52 +31,65 @@ final class SearchBatch {
   private final List<Search> searches;
   private final BooleanSupplier isCancelled;
   private final SearchOutcome[] outcomes;
-  private final long startNanos = System.nanoTime();
-  private final AtomicInteger nextIndex = new AtomicInteger();
-  private final AtomicInteger remainingCount;
+  private final LongSupplier clock;
+  private final long startNanos;
   private final CompletableFuture<List<SearchOutcome>> completion = new CompletableFuture<>();
+  private int windowSize = INITIAL_WINDOW_SIZE;
+  private int startedCount;
+  private int finishedCount;
 
-  private SearchBatch(Cluster cluster, List<Search> searches, BooleanSupplier isCancelled) {
+  /** Earlier searches started before the window last shrank, and do not shrink it again. */
+  private int firstIndexOfWindow;
+
+  private SearchBatch(
+      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
     this.cluster = cluster;
     this.searches = searches;
     this.isCancelled = isCancelled;
     outcomes = new SearchOutcome[searches.size()];
-    remainingCount = new AtomicInteger(searches.size());
+    this.clock = clock;
+    startNanos = clock.getAsLong();
   }
 
   /** Returns the outcomes in the order of {@code searches}. No search starts after cancellation. */
   static CompletableFuture<List<SearchOutcome>> runSearches(
-      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled) {
+      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
     if (searches.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    var batch = new SearchBatch(cluster, searches, isCancelled);
-    for (int slot = 0; slot < Math.min(MAX_IN_FLIGHT_COUNT, searches.size()); slot++) {
-      batch.startNextSearch();
-    }
+    var batch = new SearchBatch(cluster, searches, isCancelled, clock);
+    batch.startSearches();
     return batch.completion;
   }
 
-  /** Starts searches until one is in flight. A loop, so that immediate results do not recurse. */
-  private void startNextSearch() {
-    for (int next; (next = nextIndex.getAndIncrement()) < searches.size(); ) {
+  /** Fills the window. A loop, so that immediate results do not recurse. */
+  private void startSearches() {
+    for (int next; (next = takeNextIndex()) >= 0; ) {
       int index = next;
+      long searchStartNanos = clock.getAsLong();
       CompletableFuture<SearchOutcome> outcome = startSearch(searches.get(index));
-      if (!outcome.isDone()) {
+      if (outcome.isDone()) {
+        recordOutcome(index, outcome.join(), searchStartNanos);
+      } else {
         var _ =
             outcome.thenAccept(
                 value -> {
-                  recordOutcome(index, value);
-                  startNextSearch();
+                  recordOutcome(index, value, searchStartNanos);
+                  startSearches();
                 });
-        return;
       }
-      recordOutcome(index, outcome.join());
     }
   }
 
+  /** Returns the index of the search to start now, or -1. */
+  private synchronized int takeNextIndex() {
+    return startedCount < searches.size() && startedCount - finishedCount < windowSize
+        ? startedCount++
+        : -1;
+  }
+
   private CompletableFuture<SearchOutcome> startSearch(Search search) {
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(clock.getAsLong() - startNanos);
     if (isCancelled.getAsBoolean() || elapsedMillis > Limits.MAX_TIMEOUT_MILLIS) {
       return CompletableFuture.completedFuture(NOT_STARTED);
     }
@@ -80,10 +100,21 @@ final class SearchBatch {
         .exceptionally(failure -> new SearchOutcome.Failure(ApiError.fromFailure(failure)));
   }
 
-  private void recordOutcome(int index, SearchOutcome outcome) {
+  private void recordOutcome(int index, SearchOutcome outcome, long searchStartNanos) {
     outcomes[index] = outcome;
-    if (remainingCount.decrementAndGet() == 0) {
+    if (countOutcome(index, clock.getAsLong() - searchStartNanos) == searches.size()) {
       completion.complete(List.of(outcomes));
     }
+  }
+
+  /** Adjusts the window, and returns the number of finished searches. */
+  private synchronized int countOutcome(int index, long latencyNanos) {
+    if (latencyNanos < TARGET_LATENCY_NANOS) {
+      windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + 1);
+    } else if (index >= firstIndexOfWindow) {
+      windowSize = Math.max(MIN_WINDOW_SIZE, windowSize / 2);
+      firstIndexOfWindow = startedCount;
+    }
+    return ++finishedCount;
   }
 }

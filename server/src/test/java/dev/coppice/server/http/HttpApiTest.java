@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -237,8 +238,8 @@ class HttpApiTest {
     call("POST /v1/search", "{'id':2,'k':5,'timeout_ms':null}");
     assertThat(searches)
         .containsExactly(
-            new Search(null, 1, 20, true, Duration.ofMillis(70)),
-            new Search(null, 2, 5, false, null));
+            new Search(null, 1, 20, true, Duration.ofMillis(70), Double.POSITIVE_INFINITY),
+            new Search(null, 2, 5, false, null, Double.POSITIVE_INFINITY));
   }
 
   @Test
@@ -252,28 +253,41 @@ class HttpApiTest {
   }
 
   @Test
-  void boundsSearchesInFlightAndKeepsTheirOrder() {
+  void adaptsSearchesInFlightToTheirLatencyAndKeepsTheirOrder() {
     List<CompletableFuture<SearchResult>> results = new ArrayList<>();
     cluster.searchHandler =
         _ -> {
           results.add(new CompletableFuture<>());
           return results.getLast();
         };
-    int searchCount = SearchBatch.MAX_IN_FLIGHT_COUNT + 1;
+    var search = new Search(null, 1, 1, false, null, Double.POSITIVE_INFINITY);
+    var clock = new AtomicLong();
     var batch =
         SearchBatch.runSearches(
-            cluster,
-            Collections.nCopies(searchCount, new Search(null, 1, 1, false, null)),
-            () -> false);
-    assertThat(results).hasSize(SearchBatch.MAX_IN_FLIGHT_COUNT);
+            cluster, Collections.nCopies(2200, search), () -> false, clock::get);
 
-    results.get(5).complete(createResult(5));
-    for (int index = searchCount - 1; index >= 0; index--) {
-      results.get(index).complete(createResult(index));
+    // Each round answers all searches in flight, the latest first; the first six are fast.
+    List<Integer> windowSizes = new ArrayList<>();
+    for (int start = 0; !batch.isDone(); start += windowSizes.getLast()) {
+      clock.addAndGet(Duration.ofMillis(windowSizes.size() < 6 ? 1 : 30).toNanos());
+      windowSizes.add(results.size() - start);
+      for (int index = results.size() - 1; index >= start; index--) {
+        results.get(index).complete(createResult(index));
+      }
     }
-    for (int index = 0; index < searchCount; index++) {
+    assertThat(windowSizes).startsWith(8, 16, 32, 64, 128, 256, 256, 128, 64, 32, 16, 8, 4, 4);
+    for (int index = 0; index < results.size(); index++) {
       assertThat(batch.join().get(index)).isEqualTo(new SearchOutcome.Success(createResult(index)));
     }
+  }
+
+  @Test
+  void refusesInvalidMaxDistance() throws IOException {
+    assertInvalid(call("POST /v1/search", "{'id':1,'max_distance':-0.5}"), "max_distance=-0.5");
+    assertInvalid(call("POST /v1/search", "{'id':1,'max_distance':'1'}"), "a number");
+    byte[] queries = new byte[48];
+    writeHeader(queries, "CPQU").putInt(4, 2).putInt(5).putInt(0).putInt(0).putDouble(Double.NaN);
+    assertInvalid(connection.callBinary("POST /v1/search/batch", queries), "max_distance=NaN");
   }
 
   @Test
