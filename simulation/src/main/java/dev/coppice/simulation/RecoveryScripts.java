@@ -1,5 +1,8 @@
 package dev.coppice.simulation;
 
+import dev.coppice.protocol.cluster.Fact.Recovery;
+import java.util.SplittableRandom;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -45,6 +48,9 @@ final class RecoveryScripts {
   private static final DurationRange FAULT_DELAY = new DurationRange(0.5, 3000);
   private static final List<Fault> FAULTS =
       List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.MESSAGE_LOSS, Fault.HELD_MESSAGES);
+  private static final DurationRange HOLD_DURATION = new DurationRange(3000, 14000);
+  private static final List<String> HELD_TYPES =
+      List.of("CellWrite", "CellWrite", "CellWrite", "CellWriteReply", "HandoffActivate");
   private static final long RUN_TIMEOUT_NANOS = MINUTES.toNanos(5);
   private static final long READ_ONLY_NANOS = SECONDS.toNanos(126);
   private static final int MAX_RUN_COUNT = 8;
@@ -61,7 +67,6 @@ final class RecoveryScripts {
   private int remainingFaultCount;
   private boolean trustsDisks;
   private boolean isDataAtRisk;
-  private boolean isShardRebuilt;
 
   private RecoveryScripts(Simulation simulation) {
     this.simulation = simulation;
@@ -136,6 +141,7 @@ final class RecoveryScripts {
         (_, occurrence) -> {
           if (occurrence.step() == step && Ids.isCell(occurrence.groupId()) && label.get() == 0) {
             label.set(occurrence.groupId());
+            holdMessages();
             workload.sendBurst(8);
             events.schedule(
                 random.nextBoolean() ? 0 : events.draw(STEP_DELAY), () -> fail.accept(label.get()));
@@ -144,9 +150,20 @@ final class RecoveryScripts {
     boolean isReached = events.runUntil(() -> label.get() != 0, SECONDS.toNanos(3));
     cluster.unwatchSteps();
     if (!isReached) {
+      holdMessages();
+      workload.sendBurst(16);
+      events.runFor(events.draw(ORDER_INTERVAL));
       fail.accept(events.choose(cluster.getCellPlacements()).groupId());
     }
     events.runFor(events.draw(BURST_INTERVAL));
+  }
+
+  /** Keeps intents and handoffs open at the failure, and delivers their messages late. */
+  private void holdMessages() {
+    if (random.nextBoolean()) {
+      simulation.faults.holdMessages(events.choose(HELD_TYPES), events.draw(HOLD_DURATION));
+      workload.upsertAll();
+    }
   }
 
   private long chooseMetadataGroup() {
@@ -158,7 +175,7 @@ final class RecoveryScripts {
     stopMajority(groupId, /* mayStopAll= */ true);
   }
 
-  /** Prefers victims whose loss spares either all cells or all ID shards. */
+  /** Prefers victims whose loss leaves either all cells or all ID shards available. */
   private void stopMajority(long groupId, boolean mayStopAll) {
     Placement placement = cluster.getPlacements().get(groupId);
     if (placement == null) {
@@ -174,7 +191,11 @@ final class RecoveryScripts {
       Collections.shuffle(voters, random);
     } while (mayStopAll && losesBothKinds(targets) && ++attemptCount < 20);
     simulation.environment.trace("lost " + Ids.formatGroup(groupId));
-    targets.forEach(this::stopMachine);
+    // Voters that return together can form a majority of the old group.
+    boolean areTogether = random.nextBoolean();
+    long seed = random.nextLong();
+    targets.forEach(
+        target -> stopMachine(target, areTogether ? new SplittableRandom(seed) : random));
   }
 
   private boolean losesBothKinds(List<SimulatedMachine> targets) {
@@ -190,18 +211,18 @@ final class RecoveryScripts {
         && Arrays.stream(lostIds).anyMatch(Ids::isShard);
   }
 
-  private void stopMachine(SimulatedMachine machine) {
+  private void stopMachine(SimulatedMachine machine, RandomGenerator faultRandom) {
     victims.add(machine);
-    long durationNanos = MILLISECONDS.toNanos(random.nextInt(7_000, 45_000));
-    int kind = random.nextInt(3);
+    long durationNanos = MILLISECONDS.toNanos(faultRandom.nextInt(7_000, 45_000));
+    Fault fault = List.of(Fault.EMPTY_DISK, Fault.PAUSE, Fault.KILL).get(faultRandom.nextInt(3));
     // An emptied node would wait for the only seed, or become it.
-    if (kind == 0 && cluster.getSeeds().indexOf(machine.getAddress()) != 0) {
+    if (fault == Fault.EMPTY_DISK && cluster.getSeeds().indexOf(machine.getAddress()) != 0) {
       durationNanos = events.draw(FAULT_DURATION);
       machine.crash(durationNanos, /* isPowerLoss= */ false);
       erasedDisks.put(machine, machine.getDisk());
       machine.replaceDisk(new InMemoryDisk());
     } else {
-      if (kind == 1) {
+      if (fault == Fault.PAUSE) {
         machine.getProcess().pause(durationNanos);
       } else {
         machine.crash(durationNanos, /* isPowerLoss= */ random.nextBoolean());
@@ -209,8 +230,8 @@ final class RecoveryScripts {
       machine.replaceDisk(machine.getDisk());
     }
     simulation.environment.trace(
-        "victim address=%s kind=%d durationNanos=%d"
-            .formatted(machine.getAddress(), kind, durationNanos));
+        "victim address=%s fault=%s durationNanos=%d"
+            .formatted(machine.getAddress(), fault, durationNanos));
     returnNanos = Math.max(returnNanos, events.getNowNanos() + durationNanos);
   }
 
@@ -238,7 +259,7 @@ final class RecoveryScripts {
     restoreErasedDisks();
     workload.stop();
     workload.takeFailure();
-    if (isShardRebuilt) {
+    if (cluster.getReadyMachines().stream().anyMatch(each -> getRecovery(each).readOnlyGroupIds().length > 0)) {
       workload.readAll();
       events.runFor(READ_ONLY_NANOS);
       workload.takeFailure();
@@ -251,7 +272,7 @@ final class RecoveryScripts {
     }
   }
 
-  /** Each erased node in turn gets its old disk back, once the cluster can spare the node. */
+  /** An erased node gets its old disk back, once every group has all its voters again. */
   private void restoreErasedDisks() {
     if (erasedDisks.isEmpty() || random.nextBoolean()) {
       return;
@@ -313,7 +334,6 @@ final class RecoveryScripts {
     isDataAtRisk |= report.isDataAtRisk();
     for (UnavailableGroup group : report.groups()) {
       boolean isRebuilt = group.action() == Action.REBUILD;
-      isShardRebuilt |= isRebuilt && Ids.isShard(group.groupId());
       trustsDisks |= group.action() == Action.TRUST_DISKS;
       if (report.state() == State.SUCCEEDED && group.action() != Action.WAIT) {
         String kind =
@@ -333,7 +353,7 @@ final class RecoveryScripts {
     if (remainingFaultCount == 0 || !coordinator.isReady()) {
       return;
     }
-    if (!coordinator.getNode().getContext().map().getRecovery().isRunning()) {
+    if (!getRecovery(coordinator).isRunning()) {
       events.schedule(MILLISECONDS.toNanos(5), () -> watchRecovery(coordinator));
       return;
     }
@@ -348,6 +368,10 @@ final class RecoveryScripts {
             coverage.increment("faults_during_recovery");
           }
         });
+  }
+
+  private static Recovery getRecovery(SimulatedMachine machine) {
+    return machine.getNode().getContext().map().getRecovery();
   }
 
   private Message call(SimulatedMachine machine, Message request) {
