@@ -1,14 +1,12 @@
 package dev.coppice.simulation;
 
-import dev.coppice.protocol.cluster.Fact.Recovery;
-import java.util.SplittableRandom;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
@@ -30,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -259,7 +258,8 @@ final class RecoveryScripts {
     restoreErasedDisks();
     workload.stop();
     workload.takeFailure();
-    if (cluster.getReadyMachines().stream().anyMatch(each -> getRecovery(each).readOnlyGroupIds().length > 0)) {
+    if (cluster.getReadyMachines().stream()
+        .anyMatch(each -> getRecovery(each).readOnlyGroupIds().length > 0)) {
       workload.readAll();
       events.runFor(READ_ONLY_NANOS);
       workload.takeFailure();

@@ -67,7 +67,7 @@ final class RecoveryParticipant {
     switch (message.call()) {
       case InspectNode inspect -> request.reply(new RecoveryReply(inspectNode(inspect)));
       case TrustDisks trust -> {
-        streamReplicas(trust.groupIds()).forEach(Replica::trustDisk);
+        replicas.trustDisks(trust.groupIds());
         replyWhenDurable(request);
       }
       case UpdateNode update -> {
