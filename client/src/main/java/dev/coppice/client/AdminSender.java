@@ -30,6 +30,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -174,6 +175,10 @@ final class AdminSender {
           reply -> onReply.accept(reply, previous.address()));
     }
     return future;
+  }
+
+  List<TreeNode> getTreeNodes() {
+    return map.getTree().getNodes();
   }
 
   private TreeNode getRoot() {

@@ -1,6 +1,5 @@
 package dev.coppice.geometry.partition;
 
-import dev.coppice.geometry.DistanceEstimator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,9 +103,7 @@ final class ClusterFinder {
       return isBackground;
     }
     List<Enclosure> balls = components.stream().map(Enclosure::fit).toList();
-    DistanceEstimator table =
-        Vectors.createEstimator(balls.stream().map(Enclosure::center).toList());
-    double[] squaredDistances = new double[balls.size()];
+    var matrix = new DistanceMatrix(balls.stream().map(Enclosure::center).toList(), false);
     double medianRadius =
         IntStream.range(0, balls.size())
             .boxed()
@@ -117,11 +114,13 @@ final class ClusterFinder {
             .orElseThrow();
     for (int outer = 0; outer < balls.size(); outer++) {
       Enclosure ball = balls.get(outer);
-      table.estimateSquaredDistances(ball.center(), squaredDistances);
+      double[] squaredDistances = matrix.getRow(outer);
+      double squaredRadius = ball.radius() * ball.radius();
       int surroundedCount = 0;
       int surroundedSize = 0;
       for (int inner = 0; inner < balls.size(); inner++) {
-        if (2 * balls.get(inner).radius() < ball.radius()
+        if (squaredDistances[inner] < squaredRadius
+            && 2 * balls.get(inner).radius() < ball.radius()
             && ball.containsMostOf(balls.get(inner), squaredDistances[inner])) {
           surroundedCount++;
           surroundedSize += components.get(inner).size();

@@ -1,7 +1,6 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.CoverScope;
-import dev.coppice.geometry.DistanceEstimator;
 import dev.coppice.geometry.Division;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,16 +43,15 @@ final class CoverNet {
     if (sorted.isEmpty()) {
       return sorted;
     }
-    DistanceEstimator table = Vectors.createEstimator(sorted.stream().map(Ball::center).toList());
+    var matrix = new DistanceMatrix(sorted.stream().map(Ball::center).toList(), true);
     double[] fittedRadii =
         sorted.stream().mapToDouble(ball -> CoverScope.roundUpToLevel(ball.radius())).toArray();
-    double[] squaredDistances = new double[sorted.size()];
     double[] chosenRadii = new double[sorted.size()];
     Arrays.fill(chosenRadii, -1);
     List<Ball> chosen = new ArrayList<>();
     for (int index = 0; index < sorted.size(); index++) {
       Ball ball = sorted.get(index);
-      table.estimateSquaredDistances(ball.center(), squaredDistances);
+      double[] squaredDistances = matrix.getRow(index);
       double radius = fittedRadii[index];
       double raisedRadius = radius;
       double nearest = Double.POSITIVE_INFINITY;
