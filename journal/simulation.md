@@ -150,7 +150,7 @@ points made it no easier to find, because following any other point reads the ce
 - An old disk together with a power loss of all nodes lost a committed entry. Witnesses save positions within 0.6 s, so
   none had seen the rollback. That is the double fault that the guarantees exclude, and closing it would cost an fsync
   before each acknowledgment. The first reaction, to restore old disks only while all other nodes are up, also hid
-  [a loss that could be prevented](rollback-detection.md). It now applies only to block-level snapshots.
+  [a loss that could be prevented](restart-rule.md). It is gone now.
 - A latency bound on all requests failed for writes that queued behind 50 others to the same ids. It was then limited to
   queries, which was more than needed: it now exempts only writes that overlap another to the same id.
 - `SPLIT_BURST` first delayed every message to the slow node. It failed, was limited to Raft messages, and still

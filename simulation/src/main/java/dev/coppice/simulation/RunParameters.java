@@ -51,7 +51,8 @@ record RunParameters(
             isLarge ? ClusterSettings.DEFAULT_SHARD_COUNT : random.nextInt(1, 4),
             isLarge ? 12 : Math.max(12, idCount / random.nextInt(1, 6)),
             true,
-            random.nextBoolean());
+            random.nextBoolean(),
+            scenario.has(Requirement.DISK_TRUST));
     boolean hasChurn = !scenario.has(Requirement.NO_PLANNER_CHURN) && random.nextInt(3) == 0;
     boolean mayFail = !scenario.has(Requirement.AVAILABILITY);
     return new RunParameters(

@@ -1,6 +1,7 @@
 package dev.coppice.simulation;
 
 import static dev.coppice.simulation.Scenario.Requirement.AVAILABILITY;
+import static dev.coppice.simulation.Scenario.Requirement.DISK_TRUST;
 import static dev.coppice.simulation.Scenario.Requirement.DRIFT;
 import static dev.coppice.simulation.Scenario.Requirement.EXPENSIVE_SCANS;
 import static dev.coppice.simulation.Scenario.Requirement.LONG_LOG;
@@ -43,6 +44,8 @@ enum Scenario {
   LOST_DISK(40, 3, ReplicaScripts::loseDiskWhileReplicaLags, NO_PLANNER_CHURN),
   HIDDEN_ROLLBACK(20, 3, ReplicaScripts::restoreDiskWhileVoterIsAbsent, NO_PLANNER_CHURN),
   RESTORED_DISKS(60, 2, RandomFaultScripts::restoreDisks),
+  TRUSTED_DISKS(
+      15, 3, RandomFaultScripts::injectFaultsExceptRollbacks, DISK_TRUST, NO_PLANNER_CHURN),
   ABSENT_VOTER(20, 3, ReplicaScripts::restartWhileNodeIsDown, NO_PLANNER_CHURN),
   SINGLE_FAILURES(40, 3, AvailabilityScripts::failNodesInTurn, AVAILABILITY),
   CUT_LINKS(30, 3, AvailabilityScripts::cutLinksOfOneNode, AVAILABILITY),
@@ -68,6 +71,8 @@ enum Scenario {
     /** Leaders retain enough entries that a healthy follower needs no snapshot. */
     LONG_LOG,
     MANY_POINTS,
+    /** The cluster has the setting {@code --trust-disks}. */
+    DISK_TRUST,
     /** The points belong to clusters that replace each other. */
     DRIFT,
     /** The default number of ID shards, and about one cell per two nodes. */

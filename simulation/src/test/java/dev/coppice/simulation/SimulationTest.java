@@ -36,6 +36,7 @@ final class SimulationTest {
     "LOST_DISK, 8, fault_empty_disk fault_old_disk voters_demoted voters_promoted",
     "HIDDEN_ROLLBACK, 8, fault_old_disk client_requests_failed",
     "RESTORED_DISKS, 24, repeated_disk_losses disks_trusted",
+    "TRUSTED_DISKS, 4, client_acknowledged_writes",
     "ABSENT_VOTER, 12, voters_demoted fault_empty_disk fault_old_disk",
     "SINGLE_FAILURES, 8, fault_kill fault_pause",
     "CUT_LINKS, 8, client_acknowledged_writes",

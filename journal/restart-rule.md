@@ -1,0 +1,81 @@
+# Restarting from a disk that may be old
+
+## Problem
+
+Node C lags while W and X commit. X then restarts from an old disk while W is paused. X and C elect a leader that lacks
+acknowledged writes. To them this looks like a crash of X at the time of the copy.
+
+0.3.0 tried to *detect* the old disk: peers remembered each node's WAL position as witnesses, and the ctime of a marker file and of
+the newest WAL file revealed copies. Each audit found a way past it. A block-level snapshot has the right ctimes: 9 of 9 runs lost
+writes, on 3, 5 and 7 nodes, because a cell has three voters whatever the cluster's size. A witness that returned with an empty disk
+vouched for a copy. A `chown -R` was a false positive. The mistake was to keep plain Raft's availability as a requirement.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Witnesses and ctimes | Loses writes, as above |
+| A marker outside the data directory; inode numbers | A VM snapshot includes them |
+| Every restart waits for all voters | One restart while a node is down stops the cluster |
+| Recovering replicas count less in quorums | Sound, but a restart while another voter is dead waits for good |
+| **The same, and absent voters are demoted** (chosen) | Waits only where two faults overlap within about 5 s, or after a restart of all but one |
+| Trust every disk | Kept as `--trust-disks`, for clusters whose disks are never restored |
+
+The rule was first checked in Spin, completely for three voters with unlimited restarts, three terms and two entries, and at
+smaller bounds with membership changes and four or five voters. The model has no leases, reads, compaction or unsynced writes.
+
+## The rule, and what each clause prevents
+
+`RecoveryScript` has the schedules, and `simulation/mutations.toml` the removal of each clause.
+
+| Clause | Without it | Schedule |
+|---|---|---|
+| A quorum is all voters, or a majority with half of all voters recovered | A lost write, through votes or through acknowledgments | `FORGOTTEN_ENTRY`, `FORGOTTEN_TERM` |
+| Recovery ends with the commit of an entry that was created after the start | A deposed leader ends it, and commits | `FORGOTTEN_TERM` |
+| A recovering replica neither reads nor confirms reads | A stale read | `READ_ON_*` |
+| It counts only for entries and elections from after its start | With four voters, two successive rollbacks each complete a quorum | `LATE_APPEND`, `LATE_VOTE_REQUEST` |
+| No vote is repeated, and grants name the candidate's run | One member leads a term twice | `REPEATED_CANDIDACY` |
+| An uncommitted configuration also needs the previous quorum | A deposed leader demotes the only current voter | `DEMOTION_BY_DEPOSED_LEADER` |
+| Its commit is persisted | Two restarts wait for a demoted voter | `RESTARTS_AFTER_DEMOTION` |
+| An empty voter does not count toward all voters | An old and an empty disk lose a write instead of stopping | `OLD_AND_EMPTY_DISK` |
+
+## Choices in the implementation
+
+- **No `Recover` entry type.** The leader appends an empty entry and names its index, with the boot id, in each append. An entry
+  that held the boot id could be compacted into a snapshot before its subject saw it.
+- **Leases needed no change.** A lease is confirmed by recovered voters only. Every later quorum has one of them that has kept
+  running, has restarted with a term above the first and so assumes a full lease, or has recovered from a leader that knows.
+- **A demoted voter stays a voter in the placement**, so the planner cannot take it for a read replica. Only silence demotes. A
+  rule by lag would leave two voters under a burst of writes, and the loss of either would then stop the group.
+- **An emptied node does not take over member ids.** Adopting the node id of the address's last holder makes two clones whenever
+  an address is reused. An empty voter matters only to an even number of voters, so a voter whose address has a new node instead
+  counts as an empty one that agrees with everything. The leader then acknowledges nothing until it has promoted the successor.
+  A replica with a corrupt segment keeps its member id and restarts empty, with no planner order. Together they repair the
+  two-voter group that one lost disk used to stop for good.
+
+## What the simulators found
+
+The Raft simulator with rollbacks found no safety violation in 100,000 seeds, but these ways to wait for good:
+
+| Failure | Fix |
+|---|---|
+| A removed voter learned of the commit first and left; the others still needed it for the previous quorum | A voter becomes a learner before it is removed |
+| A demoted voter had the longest log and alone knew of the commit, so it refused every candidate and could not campaign | It answers with `CommitNotice` |
+| A late reply of a member's earlier run hid that it needed a snapshot | A new boot id resets the stream |
+| A split chose a node that had just died, and the new cell never had all its voters: about 0.5% of the system's seeds | A split first asks its voters; a new group does without an erased minority |
+| A replica with an old configuration did not know that its group waited, and was not released | Disks are trusted per group |
+
+Two ways to start new groups with a mere majority were rejected by reasoning. Boot ids in the first placement are stale if a
+duplicate order begins the split twice. A donor that retires the cell on an abort could retire one that another donor has filled.
+
+## Halting
+
+Beyond the fault bound, a replica can meet a leader that contradicts its committed entries. Neither history can be preferred, and
+dropping the replica would hide the loss, so the group halts durably. A snapshot may legitimately contradict a deposed leader, so a
+conflict with compacted entries counts only if the leader has committed its own entry.
+
+## Leases after a suspend
+
+`System.nanoTime` stops during a suspend, so a lease outlived its expiry. Advancing the clock by jumps of the wall clock would be
+unsafe, because a leader would stop waiting for lease holders early. Nodes read `CLOCK_BOOTTIME` instead: 46 ns per call against
+39 ns in a loop on one virtual CPU of an AMD EPYC. No real suspend was tested; `LinuxTest` compares the clock with `/proc/uptime`.
