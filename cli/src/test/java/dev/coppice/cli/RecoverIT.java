@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 /** Rebuilds a cell with {@code coppice recover}, and then lets its old voters return. */
 @Timeout(300)
 class RecoverIT {
-  private static final int NODE_COUNT = 5;
+  private static final int CLUSTER_SIZE = 5;
   private static final int POINT_COUNT = 200;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -35,7 +35,7 @@ class RecoverIT {
   @BeforeEach
   void startCluster() throws Exception {
     cluster = new TestCluster(directory);
-    cluster.create(NODE_COUNT, "--dimension", 1, "--id-shards", 4);
+    cluster.create(CLUSTER_SIZE, "--dimension", 1, "--id-shards", 4);
   }
 
   @AfterEach
@@ -50,7 +50,7 @@ class RecoverIT {
       GroupStatus cell = client.getStatus().cells().getFirst();
       List<String> lostAddresses = cell.voters().subList(0, 2);
       cluster.killNodes(
-          IntStream.range(0, NODE_COUNT)
+          IntStream.range(0, CLUSTER_SIZE)
               .filter(
                   index ->
                       lostAddresses.contains(
@@ -74,7 +74,7 @@ class RecoverIT {
       assertThat(cluster.run("recover", "--yes").checkSuccess())
           .contains("Every group is available.");
     }
-    for (int index = 0; index < NODE_COUNT; index++) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
       JsonNode node = cluster.readNodes().get(index);
       List<String> seeds = List.of(node.get("address").asString());
       try (CoppiceClient client = CoppiceClient.connect(ClientOptions.create(seeds))) {

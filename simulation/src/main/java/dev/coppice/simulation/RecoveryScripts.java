@@ -313,12 +313,16 @@ final class RecoveryScripts {
     SimulatedMachine coordinator = events.choose(candidates);
     long runId = random.nextLong();
     simulation.environment.trace("recover address=" + coordinator.getAddress());
-    Message request = new RecoverRequest(runId, false, trustsDisks, isDataAtRisk);
+    boolean acceptsDataLoss = isDataAtRisk;
+    Message request = new RecoverRequest(runId, false, trustsDisks, acceptsDataLoss);
     long deadlineNanos = events.getNowNanos() + RUN_TIMEOUT_NANOS;
     watchRecovery(coordinator);
     while (events.getNowNanos() < deadlineNanos) {
       if (!(call(coordinator, request) instanceof RecoverReply(RecoveryReport report))) {
         return null;
+      }
+      if (report.isDataAtRisk() && !acceptsDataLoss && !report.steps().isEmpty()) {
+        throw new AssertionError("a recovery risks data without consent: " + report);
       }
       recordPlan(report);
       if (report.state() == State.SUCCEEDED || report.state() == State.FAILED) {
