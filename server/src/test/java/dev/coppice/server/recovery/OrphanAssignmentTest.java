@@ -1,15 +1,15 @@
 package dev.coppice.server.recovery;
 
-import dev.coppice.geometry.Division;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import dev.coppice.geometry.RoutingTree;
-import org.junit.jupiter.api.Test;
-import dev.coppice.geometry.TreeNode;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.coppice.server.recovery.OrphanAssignment.VERSION_GAP;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+
+import dev.coppice.geometry.Division;
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class OrphanAssignmentTest {
   private static final long LIVE_LABEL = 1;

@@ -1,11 +1,11 @@
 package dev.coppice.server.recovery;
 
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.coppice.server.recovery.RecoveryVersions.createFirst;
 import static dev.coppice.server.recovery.RecoveryVersions.isSuperseded;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 class RecoveryVersionsTest {
   private final SplittableRandom random = new SplittableRandom(1);
