@@ -2,7 +2,6 @@ package dev.coppice.server.balancer;
 
 import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
 
-import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,20 +59,19 @@ final class Allocator {
   /**
    * Sets the affinities that later calls use to those of {@code group}.
    *
-   * @param ownShare the share of the scans that also need {@code group} itself: 1 for the new cell
-   *     of its split, and otherwise 0
+   * @param isSplit whether the nodes are for the new cell of a split, whose queries need {@code
+   *     group} too
    */
-  void prepareAffinities(GroupModel group, double ownShare) {
+  void prepareAffinities(GroupModel group, boolean isSplit) {
     affinities = new double[model.nodes.size()];
-    Long2DoubleMap shares = group.coVisits.getShares();
-    double total = Math.max(1, ownShare + shares.values().doubleStream().sum());
-    addAffinity(group.target.voters(), ownShare / total);
-    for (Long2DoubleMap.Entry entry : shares.long2DoubleEntrySet()) {
-      GroupModel other = model.findGroup(entry.getLongKey());
-      if (other != null) {
-        addAffinity(other.target.voters(), entry.getDoubleValue() / total);
-      }
-    }
+    addAffinity(group.target.voters(), isSplit ? 0.5 : 0);
+    group.coVisits.forEachAffinity(
+        (label, affinity) -> {
+          GroupModel other = model.findGroup(label);
+          if (other != null) {
+            addAffinity(other.target.voters(), isSplit ? affinity / 2 : affinity);
+          }
+        });
     // Read replicas need no copy, or would get the new cell as well.
     addAffinity(group.members.learners(), 1);
   }

@@ -99,7 +99,7 @@ final class ClusterModel {
   private int liveNodeCount;
   private long growthCheckNanos = NEVER;
   private long pointCountAtGrowthCheck;
-  private boolean isImporting;
+  boolean isImporting;
 
   ClusterModel(ClusterSettings settings, PlannerOptions options, RandomGenerator random) {
     this.settings = settings;
@@ -143,7 +143,7 @@ final class ClusterModel {
       node.getOrCreateReplica(report.groupId()).recordReport(report, reportNanos);
       GroupModel group = report.coVisits() == null ? null : findGroup(report.groupId());
       if (group != null && report.coVisits() != null) {
-        group.coVisits.addSample(report.coVisits(), report.scanRate());
+        group.coVisits.addSample(this, group.id, report.coVisits(), report.scanRate());
       }
     }
   }

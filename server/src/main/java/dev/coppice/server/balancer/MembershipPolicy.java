@@ -199,7 +199,7 @@ final class MembershipPolicy {
     while (target.voters().size() > desiredCount) {
       target = target.remove(findLeastUsefulVoter(target));
     }
-    allocator.prepareAffinities(group, 0);
+    allocator.prepareAffinities(group, /* isSplit= */ false);
     Predicate<NodeModel> isCandidate =
         node ->
             !Membership.includesNode(members.voters(), node)

@@ -71,9 +71,13 @@ final class MovePolicy {
     if (seeksLocality && moves.isEmpty()) {
       nextLocalitySearchNanos = model.nowNanos + model.options.retryIntervalNanos();
     }
-    moves.sort(Comparator.comparingDouble(move -> -move.gain()));
+    // Balance comes first, and then the locality that saves the most messages.
+    moves.sort(
+        Comparator.<Move>comparingDouble(move -> -Math.max(Allocator.MIN_GAIN, move.storageGain()))
+            .thenComparingDouble(move -> -move.gain() * move.group().steadyCores));
     for (Move move : moves) {
-      if (budget.canStartOptionalCopy()) {
+      if (budget.canStartOptionalCopy()
+          && (move.storageGain() >= Allocator.MIN_GAIN || budget.canOptimize())) {
         findBestMove(move.group()).ifPresent(this::startMove); // Earlier moves change the scores.
       }
     }
@@ -81,6 +85,9 @@ final class MovePolicy {
 
   /** Evens out the number of cells, and separately of ID shards, that each node leads. */
   void planLeaderTransfers() {
+    if (model.isImporting) {
+      return; // Saturated nodes lose elections, which would undo the transfers.
+    }
     // A transfer delays the group's writes briefly, so a node takes part in one per round.
     Set<NodeModel> involvedNodes = new HashSet<>();
     for (GroupModel group : model.groups) {
@@ -141,7 +148,7 @@ final class MovePolicy {
   }
 
   private Optional<Move> findBestMove(GroupModel group) {
-    allocator.prepareAffinities(group, 0);
+    allocator.prepareAffinities(group, /* isSplit= */ false);
     Move best = null;
     for (ReplicaModel source : group.members.voters()) {
       List<ReplicaModel> others = Membership.removeReplica(group.members.voters(), source);
@@ -201,11 +208,11 @@ final class MovePolicy {
     if (move.storageGain() < Allocator.MIN_GAIN) {
       return String.format(
           Locale.ROOT,
-          "%s holds %.0f%% of what the cell's queries also need, and %s holds %.0f%%.",
+          "The cell's affinity is %.2f for %s and %.2f for %s.",
+          allocator.getAffinity(source),
           source.address,
-          100 * allocator.getAffinity(source),
-          destination.address,
-          100 * allocator.getAffinity(destination));
+          allocator.getAffinity(destination),
+          destination.address);
     }
     boolean isCell = move.group().isCell();
     ToDoubleFunction<NodeModel> getAmount =

@@ -37,7 +37,6 @@ public final class Planner {
   private final ChurnPolicy churnPolicy;
   private @Nullable Long originNanos;
   private boolean isWarm;
-  private boolean isPaused;
 
   /** Whether a node has reported more demand than it can serve since the last round. */
   private boolean isRoundUrgent;
@@ -55,11 +54,6 @@ public final class Planner {
     movePolicy = new MovePolicy(model, tracker, budget, allocator);
     treePolicy = new TreePolicy(model, tracker, budget);
     churnPolicy = new ChurnPolicy(model, tracker, splitPolicy, mergePolicy, treePolicy);
-  }
-
-  /** While paused, the planner takes reports but starts and repeats no operation. */
-  public void setPaused(boolean isPaused) {
-    this.isPaused = isPaused;
   }
 
   /**
@@ -90,7 +84,7 @@ public final class Planner {
         isWarm
             || model.hasAllReports()
             || modelNanos >= WARM_UP_RETRY_INTERVALS * model.options.retryIntervalNanos();
-    if (isWarm && !isPaused) {
+    if (isWarm) {
       runPolicies(view);
     }
     return tracker.takeDecisions();
@@ -108,7 +102,7 @@ public final class Planner {
   public List<Operation> findUrgentOrders(long nodeId) {
     NodeModel node = model.findNode(nodeId);
     var orders = new ArrayList<Operation>();
-    for (GroupModel group : node == null || isPaused ? List.<GroupModel>of() : node.votedGroups) {
+    for (GroupModel group : node == null ? List.<GroupModel>of() : node.votedGroups) {
       PendingReconfiguration pending = group.reconfiguration;
       if (pending != null
           && group.isAddingReadReplicas()

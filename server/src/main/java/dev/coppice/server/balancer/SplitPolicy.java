@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits cells that a bulk import planned, that are too large, or that take too many writes. */
@@ -26,6 +27,9 @@ final class SplitPolicy {
 
   /** The eligible nodes by zone and machine, or empty until this round needs them. */
   private List<NodeModel> sortedNodes = List.of();
+
+  /** The conflicts among the voters that the allocator chooses; valid with {@link #sortedNodes}. */
+  private int minConflictCount;
 
   SplitPolicy(
       ClusterModel model, OperationTracker tracker, CopyBudget budget, Allocator allocator) {
@@ -60,12 +64,11 @@ final class SplitPolicy {
 
   /** Starts a split if the cell, the budget and the labels allow it. Returns whether it did. */
   boolean trySplit(GroupModel cell, Priority priority, ClusterView view, String reason) {
-    if (remainingSelections == 0
+    if (remainingSelections <= 0
         || (cell.isLeaderBusy() && !cell.isAddingReadReplicas())
         || !tracker.ensureLeader(cell)) {
       return false;
     }
-    remainingSelections--;
     boolean isPlanned = cell.getPlannedCellCount() > 1;
     if (isPlanned && model.cells.size() == 1) {
       cell.planPosition = new PlanPosition(0, cell.getPlannedCellCount());
@@ -80,7 +83,10 @@ final class SplitPolicy {
     // The planned splits of a bulk import precede its points, and copy nearly nothing.
     boolean isFree = isPlanned && model.getRelativeSize(cell) <= 1;
     List<NodeModel> nodes =
-        selectNodes(cell, position, node -> isFree || budget.canReceive(priority, node));
+        selectNodes(cell, position, node -> isFree || budget.canReceive(priority, node)).stream()
+            .map(voter -> voter.node)
+            .sorted(Comparator.comparingInt(node -> node.cellLeaderCount))
+            .toList();
     long label = nodes.isEmpty() ? 0 : view.allocateLabel();
     if (label == 0) {
       cell.setTarget(cell.target, cell.leader, oldWeight);
@@ -191,10 +197,41 @@ final class SplitPolicy {
         .toList();
   }
 
-  /** Returns the new cell's nodes, its leader first, or an empty list if some are out of budget. */
-  private List<NodeModel> selectNodes(
+  /** Returns the nodes of {@code position}, unless one has failed or others are more diverse. */
+  private List<ReplicaModel> selectNodes(
       GroupModel donor, @Nullable PlanPosition position, Predicate<NodeModel> hasBudget) {
-    allocator.prepareAffinities(donor, 1);
+    if (position == null || model.eligibleNodes.size() < donor.getDesiredVoterCount()) {
+      return selectByScore(donor, hasBudget);
+    }
+    if (sortedNodes.isEmpty()) {
+      sortedNodes =
+          model.eligibleNodes.stream()
+              .sorted(
+                  Comparator.<NodeModel>comparingInt(node -> node.zoneIndex)
+                      .thenComparingInt(node -> node.machineIndex))
+              .toList();
+      minConflictCount = sumConflicts(selectByScore(donor, _ -> true));
+    }
+    List<ReplicaModel> voters =
+        IntStream.range(0, donor.getDesiredVoterCount())
+            .mapToObj(index -> position.findNode(sortedNodes, index))
+            .filter(node -> model.nowNanos >= node.suspectUntilNanos)
+            .distinct()
+            .map(ReplicaModel::new)
+            .toList();
+    return voters.size() == donor.getDesiredVoterCount() && sumConflicts(voters) <= minConflictCount
+        ? voters
+        : selectByScore(donor, hasBudget);
+  }
+
+  private static int sumConflicts(List<ReplicaModel> voters) {
+    return voters.stream().mapToInt(voter -> Allocator.countConflicts(voters, voter.node)).sum();
+  }
+
+  /** Returns an empty list if some of the best nodes are out of budget. */
+  private List<ReplicaModel> selectByScore(GroupModel donor, Predicate<NodeModel> hasBudget) {
+    remainingSelections--;
+    allocator.prepareAffinities(donor, /* isSplit= */ true);
     List<ReplicaModel> voters = new ArrayList<>();
     // A node that is down counts: a cell founded on two voters would not survive one lost disk.
     int nodeCount = model.eligibleNodes.size() + model.downNodeCount;
@@ -203,30 +240,8 @@ final class SplitPolicy {
       if (node == null) {
         return List.of();
       }
-      NodeModel planned =
-          position == null ? node : position.findNode(getSortedNodes(), voters.size());
-      boolean isUsable =
-          !Membership.includesNode(voters, planned)
-              && model.nowNanos >= planned.suspectUntilNanos
-              && Allocator.countConflicts(voters, planned)
-                  <= Allocator.countConflicts(voters, node);
-      voters.add(new ReplicaModel(isUsable ? planned : node));
+      voters.add(new ReplicaModel(node));
     }
-    return voters.stream()
-        .map(voter -> voter.node)
-        .sorted(Comparator.comparingInt(node -> node.cellLeaderCount))
-        .toList();
-  }
-
-  private List<NodeModel> getSortedNodes() {
-    if (sortedNodes.isEmpty()) {
-      sortedNodes =
-          model.eligibleNodes.stream()
-              .sorted(
-                  Comparator.<NodeModel>comparingInt(node -> node.zoneIndex)
-                      .thenComparingInt(node -> node.machineIndex))
-              .toList();
-    }
-    return sortedNodes;
+    return voters;
   }
 }

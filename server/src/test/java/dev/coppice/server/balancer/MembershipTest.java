@@ -217,18 +217,6 @@ final class MembershipTest {
     assertThat(cluster.countEvents(EventKind.REPAIR)).isZero();
   }
 
-  @Test
-  void sendsNothingWhilePaused() {
-    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, 8, 6);
-    cluster.planner.setPaused(true);
-    destroyFollower(cluster.getCells().get(2));
-    cluster.runFor(30);
-    assertThat(cluster.events).isEmpty();
-    cluster.planner.setPaused(false);
-    cluster.runFor(1);
-    assertThat(cluster.countEvents(EventKind.REPAIR)).isOne();
-  }
-
   private static void destroyFollower(SimulatedGroup group) {
     findFollower(group).isDestroyed = true;
   }
