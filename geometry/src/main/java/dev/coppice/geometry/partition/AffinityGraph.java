@@ -88,7 +88,7 @@ final class AffinityGraph {
   }
 
   /** Returns the distinct counted probes that visit {@code leaves}, in no reproducible order. */
-  static Set<Probe> collectCountedVisitors(List<Region> leaves) {
+  private static Set<Probe> collectCountedVisitors(List<Region> leaves) {
     Set<Probe> probes = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Region leaf : leaves) {
       leaf.visitors.stream().filter(Probe::isCounted).forEach(probes::add);

@@ -4,13 +4,18 @@ import dev.coppice.geometry.CoverScope;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node of a {@link DraftTree}, with the probes that intersect it. Compared by identity. */
 final class Region {
+  /** Only a bulk import has more probes than this, so a node's plans use one thread. */
+  private static final int PROBES_PER_TASK = 1 << 16;
+
   /** The radius of the smallest ball that this region descends from, or infinity. */
   final double enclosingRadius;
 
@@ -68,21 +73,46 @@ final class Region {
     for (int index = 0; index < newDivision.getChildCount(); index++) {
       children.add(createChild(newDivision, index));
     }
-    RoutingTree tree = createTree(newDivision);
-    LongFunction<Region> getChild = id -> children.get((int) id - 1);
+    int chunkCount = Math.ceilDiv(visitors.size(), PROBES_PER_TASK);
+    IntStream chunks = IntStream.range(0, chunkCount);
+    List<IntList> routesByChunk =
+        (chunkCount > 1 ? chunks.parallel() : chunks)
+            .mapToObj(chunk -> routeVisitors(newDivision, chunk * PROBES_PER_TASK))
+            .toList();
+    int visitorIndex = 0;
     int memberIndex = 0;
-    for (Probe probe : visitors) {
-      // The members are a subsequence of the visitors.
-      if (memberIndex < members.size() && members.get(memberIndex).equals(probe)) {
-        memberIndex++;
-        getChild.apply(tree.findLeaf(probe.center()).id()).members.add(probe);
+    for (IntList routes : routesByChunk) {
+      for (int index = 0; index < routes.size(); index++) {
+        Probe probe = visitors.get(visitorIndex);
+        int child = routes.getInt(index);
+        if (child >= 0) {
+          children.get(child).visitors.add(probe);
+          continue;
+        }
+        visitorIndex++;
+        // The members are a subsequence of the visitors.
+        if (memberIndex < members.size() && members.get(memberIndex).equals(probe)) {
+          memberIndex++;
+          children.get(~child).members.add(probe);
+        }
       }
+    }
+    return children;
+  }
+
+  /** Lists, for each probe of one task, the children that it visits and then its own, inverted. */
+  private IntList routeVisitors(Division newDivision, int firstIndex) {
+    RoutingTree tree = createTree(newDivision);
+    IntList routes = new IntArrayList();
+    for (Probe probe :
+        visitors.subList(firstIndex, Math.min(firstIndex + PROBES_PER_TASK, visitors.size()))) {
       tree.findLeaves(
           probe.center(),
           probe.radius() * probe.radius(),
-          (leaf, _) -> getChild.apply(leaf.id()).visitors.add(probe));
+          (leaf, _) -> routes.add((int) leaf.id() - 1));
+      routes.add(~((int) tree.findLeaf(probe.center()).id() - 1));
     }
-    return children;
+    return routes;
   }
 
   /** Returns a tree of one division, in which child {@code i} has the id {@code i + 1}. */

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -27,10 +26,6 @@ public final class SplitPlanner {
 
   /** The share of the weight that a cut aims for, which is safely under half. */
   private static final double CUT_SHARE = 0.45;
-
-  private static final int MIN_LOAD_QUERY_COUNT = 32;
-  private static final double MIN_LOAD_SHARE = 0.25;
-  private static final double MAX_STRADDLING_SHARE = 0.2;
 
   private SplitPlanner() {}
 
@@ -55,39 +50,8 @@ public final class SplitPlanner {
     DraftTree draft = new DraftTree(sample, probes);
     double minShare = MIN_MOVED_SHARE * Math.min(1, (double) maxCellSize / sample.pointCount());
     double maxShare = sample.computeMaxMovedShare(points.size());
-    return findBipartition(draft, probes, minShare, maxShare, MAX_UNDIVIDED_COST, random)
+    return findBipartition(draft, probes, minShare, maxShare, random)
         .map(sides -> keepRemainder(sides, minShare * probes.size()))
-        .map(sides -> draft.buildSplit(sides.first(), sides.second(), label, firstFreeNodeId));
-  }
-
-  /**
-   * Plans a split that divides the useful queries whose centers are in the cell.
-   *
-   * @return empty unless each side gets a quarter of those queries and at most a fifth of them
-   *     visit both sides
-   */
-  public static Optional<SplitPlan> planLoadSplit(
-      CellSample sample, long label, long firstFreeNodeId, RandomGenerator random) {
-    List<Probe> queries =
-        sample.queries().stream()
-            .filter(query -> query.isUseful() && Double.isFinite(query.radius()))
-            .map(query -> Probe.fromQuery(query, true))
-            .toList();
-    if (queries.size() < MIN_LOAD_QUERY_COUNT || sample.points().length == 0) {
-      return Optional.empty();
-    }
-    List<float[]> points = sample.selectPoints(CellSample.MAX_POINT_COUNT / 2, random);
-    List<Probe> probes = new ArrayList<>(ClusterFinder.createProbes(points, false));
-    probes.addAll(queries);
-    DraftTree draft = new DraftTree(sample, probes);
-    if (Region.computeWeight(draft.listLeaves()) < MIN_LOAD_QUERY_COUNT) {
-      return Optional.empty();
-    }
-    double maxMovedCount = sample.computeMaxMovedShare(points.size()) * points.size();
-    return findBipartition(draft, probes, MIN_LOAD_SHARE, 0.5, ACCEPTABLE_COST, random)
-        .filter(sides -> computeStraddlingShare(sides) <= MAX_STRADDLING_SHARE)
-        .map(sides -> countPoints(sides.first()) <= maxMovedCount ? sides : sides.swap())
-        .filter(sides -> countPoints(sides.first()) <= maxMovedCount)
         .map(sides -> draft.buildSplit(sides.first(), sides.second(), label, firstFreeNodeId));
   }
 
@@ -101,7 +65,6 @@ public final class SplitPlanner {
       List<Probe> probes,
       double minShare,
       double maxShare,
-      double maxUndividedCost,
       RandomGenerator random) {
     Separator separator = Separator.createForSplit(probes);
     separator.encloseClusters(draft);
@@ -109,7 +72,7 @@ public final class SplitPlanner {
     Optional<Bipartition> undivided =
         new AffinityGraph(centerSeparator.groupLeaves(draft.listLeaves()))
             .findBipartition(minShare, maxShare);
-    if (undivided.isPresent() && undivided.get().cost() <= maxUndividedCost) {
+    if (undivided.isPresent() && undivided.get().cost() <= MAX_UNDIVIDED_COST) {
       return undivided;
     }
     List<List<Region>> units = centerSeparator.separate(draft.listLeaves());
@@ -142,17 +105,5 @@ public final class SplitPlanner {
     return Region.computeWeight(moved) >= minWeight
         ? new Bipartition(moved, kept, sides.cost())
         : sides;
-  }
-
-  private static double computeStraddlingShare(Bipartition sides) {
-    Set<Probe> first = AffinityGraph.collectCountedVisitors(sides.first());
-    Set<Probe> second = AffinityGraph.collectCountedVisitors(sides.second());
-    double straddlingCount = first.stream().filter(second::contains).count();
-    return straddlingCount / (first.size() + second.size() - straddlingCount);
-  }
-
-  /** Counts the sampled points, which are the uncounted probes of a load split. */
-  private static int countPoints(List<Region> leaves) {
-    return leaves.stream().mapToInt(leaf -> leaf.members.size() - leaf.computeWeight()).sum();
   }
 }

@@ -158,10 +158,6 @@ public final class ModelCluster {
     return nextLabel++;
   }
 
-  Optional<SplitPlan> planLoadSplit(long label, List<QueryBall> queries) {
-    return SplitPlanner.planLoadSplit(sampleCell(label, queries), label, nextNodeId, random);
-  }
-
   /** Lets each cell make one fan-out repair, and returns the number of repairs. */
   public int repairFanOut(List<Query> queries) {
     Map<Long, List<Query>> visitorsByLabel = new TreeMap<>();

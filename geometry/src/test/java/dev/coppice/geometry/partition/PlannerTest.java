@@ -188,28 +188,6 @@ class PlannerTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void loadSplitNeedsQueriesThatDoNotStraddle(int seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    float[] first = new float[64];
-    float[] second = createGaussian(first, 2, random);
-    ModelCluster cluster = new ModelCluster(64, 10_000, seed);
-    generate(1000, () -> createGaussian(first, 0.2, random)).forEach(cluster::insert);
-    generate(2000, () -> createGaussian(second, 0.2, random)).forEach(cluster::insert);
-    List<QueryBall> queries =
-        new ArrayList<>(
-            generate(200, () -> new QueryBall(createGaussian(second, 0.2, random), 1.8, true)));
-    assertThat(cluster.planLoadSplit(1, queries)).isEmpty();
-    assertThat(cluster.planLoadSplit(1, Collections.nCopies(200, queries.getFirst()))).isEmpty();
-
-    queries.addAll(
-        generate(250, () -> new QueryBall(createGaussian(first, 0.2, random), 1.8, true)));
-    long label = cluster.split(1, cluster.planLoadSplit(1, queries).orElseThrow());
-    assertThat(cluster.getTree().findLeaf(first).owner()).isEqualTo(label);
-    assertThat(cluster.getCellSize(label)).isEqualTo(1000);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
   void repairRemovesUselessVisitsAndStops(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     float[] first = new float[64];

@@ -153,19 +153,13 @@ final class OperationStarter {
     } else {
       int maxCellSize = context.getSettings().maxCellSize();
       long pointCount = cell.getPoints().getRowCount();
-      boolean isByLoad = split.cause() == SplitCause.QUERY_LOAD;
       planInBackground(
-          isByLoad ? Workers.Lane.BACKGROUND : Workers.Lane.COPY,
+          Workers.Lane.COPY,
           (sample, random) ->
-              isByLoad
-                  ? SplitPlanner.planLoadSplit(
-                      sample, cell.getLabel(), regions.nextNodeId(), random)
-                  : SplitPlanner.planSizeSplit(
-                      sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
+              SplitPlanner.planSizeSplit(
+                  sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
           plan -> {
-            if (!isByLoad) {
-              unsplittablePointCount = plan.isPresent() ? 0 : pointCount;
-            }
+            unsplittablePointCount = plan.isPresent() ? 0 : pointCount;
             plan.ifPresentOrElse(found -> beginToNewCell(regions, found, split), this::end);
           });
     }

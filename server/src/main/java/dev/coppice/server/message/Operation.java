@@ -49,8 +49,6 @@ public sealed interface Operation {
   enum SplitCause {
     /** Too many points or writes: divide the points. */
     SIZE,
-    /** Too many queries: divide the sampled queries. */
-    QUERY_LOAD,
     /** A bulk import reserved several cells: hand off half of them. */
     PLANNED
   }
