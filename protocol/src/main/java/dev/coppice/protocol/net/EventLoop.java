@@ -72,6 +72,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
   private long turnStartNanos;
 
   private long lastTurnNanos;
+  private long totalTurnNanos;
   private volatile boolean isClosing;
   private boolean isStopped;
 
@@ -182,6 +183,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     return lastTurnNanos;
   }
 
+  /** Returns the duration of all turns so far, including the time in which other threads ran. */
+  public long getTotalTurnNanos() {
+    return totalTurnNanos;
+  }
+
   public boolean isOwnerThread() {
     return thread.equals(Thread.currentThread());
   }
@@ -286,6 +292,7 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
       runGuarded(task);
     }
     lastTurnNanos = turnStartNanos == 0 ? 0 : nanoTime() - turnStartNanos;
+    totalTurnNanos += lastTurnNanos;
     turnStartNanos = 0;
   }
 

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures the load of a node and of its replicas, over the interval between two samples.
  *
- * <p>A scan costs its measured time plus an equal part of the event loop's other CPU time, which is
- * mostly spent on its messages. That part differs tenfold between networks, so it is measured too.
+ * <p>A scan costs its measured time plus an equal part of the event loop's other busy time, which
+ * is mostly spent on its messages. That part differs tenfold between networks, so it is measured
+ * too.
  */
 final class LoadSampler {
   /** What one written point costs a replica, its segment builds included. */
@@ -197,7 +198,7 @@ final class LoadSampler {
   }
 
   private void measureMessageCost() {
-    double loopNanos = rates.update(context.scheduler(), context.workers().getLoopCpuNanos());
+    double loopNanos = rates.update(context.scheduler(), context.workers().getLoopBusyNanos());
     double scanNanos = measureRate(Counter.SCAN_NANOS);
     double writeNanos = 1e9 * ratesByGroupId.values().stream().mapToDouble(Rates::writeCores).sum();
     double otherNanos =

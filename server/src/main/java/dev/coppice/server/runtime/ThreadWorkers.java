@@ -29,6 +29,9 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
   private volatile boolean isClosed;
+  private long loopCpuNanos;
+  private long loopTurnNanos;
+  private long loopBusyNanos;
 
   /** Sizes the lanes for the cores that the process may use. */
   public ThreadWorkers(EventLoop loop) {
@@ -131,8 +134,13 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
-  public long getLoopCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  public long getLoopBusyNanos() {
+    // The turns omit the polls of the sockets, and the CPU time omits the waits.
+    long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    loopBusyNanos += Math.max(cpuNanos - loopCpuNanos, loop.getTotalTurnNanos() - loopTurnNanos);
+    loopCpuNanos = cpuNanos;
+    loopTurnNanos = loop.getTotalTurnNanos();
+    return loopBusyNanos;
   }
 
   @Override

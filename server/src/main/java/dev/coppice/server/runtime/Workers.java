@@ -30,8 +30,11 @@ public interface Workers {
   /** Returns the CPU time that the process has used. */
   long getProcessCpuNanos();
 
-  /** Returns the CPU time of the owner thread, which must be the caller. */
-  default long getLoopCpuNanos() {
+  /**
+   * Returns for how long the owner thread, which must be the caller, has been busy: running, or
+   * waiting for a core or a collection in the middle of a turn.
+   */
+  default long getLoopBusyNanos() {
     return getProcessCpuNanos();
   }
 
