@@ -86,4 +86,13 @@ more than its busy peers report, so it probably does not keep queries away. Noth
 After 31 minutes of `--no-leases --seed 305801985` at 958a18d, a restarted node exited at every start, because a recovered checkpoint named a
 segment file that did not exist. Promises 1 to 4 held. The kind of the preceding fault was not kept. A torn WAL would explain it: the fault
 destroys synced bytes, so it can remove a checkpoint whose predecessor's files are already deleted. A premature deletion is not ruled out.
-A missing file now counts as corrupt, so the replica is dropped and copied again. The run was not repeated.
+A missing file now counts as corrupt, so the replica is dropped and copied again.
+
+A later review of every path that deletes a segment found two causes. The logs of that run are gone, so which one it met is not proven.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The `torn_wal` fault removes up to 4 KiB of synced bytes. If they hold a checkpoint, the one before it comes back, and its files are deleted. | `SegmentRetentionTest` reproduces the symptom this way. With `--churn` checkpoints are frequent, so this is the likely cause. | None: the disk has lost synced data, and dropping the replica is right. |
+| The scrubber can hold the last reference to a merged segment. Its thread then read the checkpoints' reference counts, a hash map of the event loop. A read during a change can miss the key and delete the file early. | From reading; the window is microseconds. | Workers only queue the file id, and the event loop decides. |
+
+The same test cuts the power before every disk operation of 300 random steps, and finds no checkpoint without its files.
