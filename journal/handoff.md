@@ -73,3 +73,19 @@ the writes saturate the cell's voters. Slowing the writes down would need delays
 Not built: founding the new cell on the donor's own replicas from the sealed points, as range stores do. It would copy nothing
 for a hot cell. But the pause would include an election, a replica that skips the seal by a snapshot needs a second way to start,
 and every split would be followed by three moves.
+
+## Scans during the pause
+
+Between `Seal` and `Activate` no cell served the moved leaves: 69 and 82 ms on 7 one-core nodes with 12,000 queries/s and 5,000 hot
+writes/s, and those seconds had a p99 of 71 and 42 ms. With read replicas the pause is two commits that each wait for every lease holder, so
+tuning cannot bring it under 25 ms.
+
+Frozen data can be served by both cells. The donor now only stops writes (`Freeze`), and seals after the activation. The recipient takes
+writes once the seal is reportable. Scans never wait. Writes wait for four commits instead of two, and if the donor loses its majority in
+those milliseconds the leaves stay read-only, although the recipient is healthy.
+
+With the recipient taking writes at once, as an inserted bug, the simulator finds a wrong answer in 1 of 1,464 seeds.
+
+Splitting in place was considered again and not built. It saves the stream through the recipient's log, about 15 us per write of a burst in a
+profile. But every replica would rebuild both halves, whereas the recipient's read replicas now copy finished segments, and a new
+group's first election needs all its voters.

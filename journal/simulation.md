@@ -61,7 +61,7 @@ deadline, and the lasting one was a cell without leaves. All three pass with the
 Seed 800,110 at d641ae6 was a bug of the simulator. The final comparison was the first to read a damaged segment, the node stopped
 as it may, and the check waited for that node's read. It now compares all replicas again after the restart.
 
-Seeds 5,022,423, 5,079,739 and 5,095,734 (`SPLIT_BURST`) at 44e2e48 time out a write, which is **open**. A node keeps two calls in
+Seeds 5,022,423, 5,079,739 and 5,095,734 (`SPLIT_BURST`) at 44e2e48 timed out a write. A node kept two calls in
 flight per cell, each of at most `chunkBytes`. These seeds draw 256 bytes, or 2 to 5 changes, and a call takes 0.3 s when the slow node
 holds a lease. The 13 to 33 changes per second are fewer than the clients offer, so the queue grows. Production has 512 KiB per call.
 The table shows the slowest write of each of 80 seeds, all with `chunkBytes=256`:
@@ -71,6 +71,9 @@ The table shows the slowest write of each of 80 seeds, all with `chunkBytes=256`
 | Unchanged | 2.0 s | 8 | 0 | Fail |
 | A queued step is routed again if its leaf has changed (not adopted) | 1.8 s | 3 | 1 | Two pass |
 | 2,048 bytes per call, as a control | 1.9 s | 0 | 0 | Pass |
+
+The fault was that a cell's latency limited its throughput. A full batch now leaves at once, up to 16 calls, and only a partial one
+waits, as in Nagle's algorithm. `WriteAvailabilityTest` delays a cell's messages by 150 ms: with two calls 130 of 200 ids time out, with 16 none.
 
 ## Bugs found
 
