@@ -64,6 +64,17 @@ def run_seeds(runner: str, classpath: str, seeds: range, arguments: argparse.Nam
     return min(failures, default=None)
 
 
+def find_detection(runner: str, mutant_directory: str, arguments: argparse.Namespace) -> Failure | None:
+    """Returns the lowest seed that fails with the mutant, and passes without it."""
+    seeds = range(arguments.max_seeds)
+    while seeds and (failure := run_seeds(runner, f"{mutant_directory}:{arguments.classpath}", seeds, arguments)):
+        if run_seeds(runner, arguments.classpath, range(failure.seed, failure.seed + 1), arguments) is None:
+            return failure
+        print(f"seed={failure.seed} also fails without the mutation, and is skipped", flush=True)
+        seeds = range(failure.seed + 1, seeds.stop)
+    return None
+
+
 def run_mutant(edits: list[Edit], arguments: argparse.Namespace) -> Failure | None:
     with tempfile.TemporaryDirectory() as directory:
         write_mutated_sources(edits, Path(directory))
@@ -78,12 +89,8 @@ def run_mutant(edits: list[Edit], arguments: argparse.Namespace) -> Failure | No
         if compilation.returncode != 0:
             raise ValueError(f"the mutant does not compile:\n{compilation.stderr}")
         for runner in RUNNERS:
-            failure = run_seeds(runner, f"{directory}:{arguments.classpath}", range(arguments.max_seeds), arguments)
-            if failure is None:
-                continue
-            if run_seeds(runner, arguments.classpath, range(failure.seed, failure.seed + 1), arguments) is not None:
-                raise ValueError(f"seed={failure.seed} also fails without the mutation")
-            return failure
+            if failure := find_detection(runner, directory, arguments):
+                return failure
     return None
 
 
