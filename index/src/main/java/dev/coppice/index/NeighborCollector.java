@@ -5,14 +5,19 @@ import java.util.Arrays;
 
 /**
  * Keeps the k smallest entries by (squared distance, unsigned id), with one entry per id: the
- * nearest. Entries are kept sorted, so offering them in ascending order is fastest. Allocates only
- * in its constructor and in the methods that return arrays. Not thread-safe.
+ * nearest. An offer takes constant time while offers ascend, and otherwise logarithmic time, or
+ * linear time if it repeats an id. Allocates only in its constructor and in the methods that return
+ * arrays. Not thread-safe.
  */
 public final class NeighborCollector {
   private final long[] ids;
   private final double[] squaredDistances;
   private final LongOpenHashSet idSet;
   private int size;
+
+  /** Whether the entries are a max-heap. Otherwise they are in ascending order. */
+  private boolean isHeap;
+
   private double squaredRadiusLimit = Double.POSITIVE_INFINITY;
 
   /** Creates an empty collector with an infinite radius. */
@@ -22,62 +27,98 @@ public final class NeighborCollector {
     }
     ids = new long[k];
     squaredDistances = new double[k];
-    idSet = new LongOpenHashSet(k, 0.5f);
+    idSet = new LongOpenHashSet(k + 1, 0.5f);
   }
 
   /** Returns whether an entry is within the radius and precedes the k-th one, if there is one. */
   boolean isCandidate(long id, double squaredDistance) {
     return squaredDistance <= squaredRadiusLimit
-        && (size < ids.length || precedes(id, squaredDistance, size - 1));
+        && (size < ids.length || precedes(id, squaredDistance, getMaxIndex()));
   }
 
   /** Adds an entry if it is within the radius and among the k smallest. */
   public void offer(long id, double squaredDistance) {
-    boolean isLast = size == 0 || !precedes(id, squaredDistance, size - 1);
-    if (squaredDistance > squaredRadiusLimit || (isLast && size == ids.length)) {
+    if (!isCandidate(id, squaredDistance)) {
       return;
     }
-    // The entries from the new one's index move up, over the one at `vacated`.
-    int vacated;
-    if (idSet.contains(id)) {
-      vacated = 0;
-      while (ids[vacated] != id) {
-        vacated++;
-      }
-      if (squaredDistance >= squaredDistances[vacated]) {
-        return;
-      }
+    if (!idSet.add(id)) {
+      lowerDistance(id, squaredDistance);
+    } else if (size == ids.length) {
+      convertToHeap();
+      idSet.remove(ids[0]);
+      siftDown(0, size, id, squaredDistance);
+    } else if (!isHeap && (size == 0 || !precedes(id, squaredDistance, size - 1))) {
+      setEntry(size++, id, squaredDistance);
     } else {
-      if (size == ids.length) {
-        idSet.remove(ids[--size]);
-      }
-      idSet.add(id);
-      vacated = size++;
+      convertToHeap();
+      siftUp(size++, id, squaredDistance);
     }
-    int index = isLast ? vacated : findIndex(id, squaredDistance, vacated);
-    if (index < vacated) {
-      System.arraycopy(ids, index, ids, index + 1, vacated - index);
-      System.arraycopy(squaredDistances, index, squaredDistances, index + 1, vacated - index);
-    }
-    ids[index] = id;
-    squaredDistances[index] = squaredDistance;
   }
 
-  /**
-   * Returns the first index below {@code end} whose entry the given one precedes, or {@code end}.
-   */
-  private int findIndex(long id, double squaredDistance, int end) {
-    int low = 0;
-    int high = end;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (precedes(id, squaredDistance, middle)) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
+  private void lowerDistance(long id, double squaredDistance) {
+    convertToHeap();
+    int index = 0;
+    while (ids[index] != id) {
+      index++;
     }
-    return low;
+    if (squaredDistance < squaredDistances[index]) {
+      siftDown(index, size, id, squaredDistance);
+    }
+  }
+
+  private int getMaxIndex() {
+    return isHeap ? 0 : size - 1;
+  }
+
+  /** Reverses sorted entries, since descending order is a max-heap. */
+  private void convertToHeap() {
+    for (int low = 0, high = size - 1; !isHeap && low < high; low++, high--) {
+      long id = ids[low];
+      double squaredDistance = squaredDistances[low];
+      setEntry(low, ids[high], squaredDistances[high]);
+      setEntry(high, id, squaredDistance);
+    }
+    isHeap = true;
+  }
+
+  private void sortEntries() {
+    for (int end = size - 1; isHeap && end > 0; end--) {
+      long id = ids[end];
+      double squaredDistance = squaredDistances[end];
+      setEntry(end, ids[0], squaredDistances[0]);
+      siftDown(0, end, id, squaredDistance);
+    }
+    isHeap = false;
+  }
+
+  private void siftUp(int start, long id, double squaredDistance) {
+    int index = start;
+    while (index > 0 && !precedes(id, squaredDistance, (index - 1) / 2)) {
+      int parent = (index - 1) / 2;
+      setEntry(index, ids[parent], squaredDistances[parent]);
+      index = parent;
+    }
+    setEntry(index, id, squaredDistance);
+  }
+
+  private void siftDown(int start, int end, long id, double squaredDistance) {
+    int index = start;
+    for (int child = 2 * index + 1; child < end; child = 2 * index + 1) {
+      if (child + 1 < end && precedes(ids[child], squaredDistances[child], child + 1)) {
+        child++;
+      }
+      if (!precedes(id, squaredDistance, child)) {
+        break;
+      }
+      setEntry(index, ids[child], squaredDistances[child]);
+      index = child;
+    }
+    setEntry(index, id, squaredDistance);
+  }
+
+  private void setEntry(int index, long id, double squaredDistance) {
+    ids[index] = id;
+    squaredDistances[index] = squaredDistance;
   }
 
   private boolean precedes(long id, double squaredDistance, int index) {
@@ -92,6 +133,7 @@ public final class NeighborCollector {
           "squaredRadius=%s must not be negative or NaN".formatted(squaredRadius));
     }
     squaredRadiusLimit = Math.min(squaredRadiusLimit, squaredRadius);
+    sortEntries();
     while (size > 0 && squaredDistances[size - 1] > squaredRadiusLimit) {
       idSet.remove(ids[--size]);
     }
@@ -99,7 +141,7 @@ public final class NeighborCollector {
 
   /** Returns the k-th squared distance, or the limit while there are fewer than k entries. */
   public double getSquaredRadius() {
-    return size == ids.length ? squaredDistances[size - 1] : squaredRadiusLimit;
+    return size == ids.length ? squaredDistances[getMaxIndex()] : squaredRadiusLimit;
   }
 
   /** Returns k. */
@@ -119,11 +161,13 @@ public final class NeighborCollector {
 
   /** Returns the ids, nearest first. */
   public long[] getIds() {
+    sortEntries();
     return Arrays.copyOf(ids, size);
   }
 
   /** Returns the squared distances in the order of {@link #getIds}. */
   public double[] getSquaredDistances() {
+    sortEntries();
     return Arrays.copyOf(squaredDistances, size);
   }
 }

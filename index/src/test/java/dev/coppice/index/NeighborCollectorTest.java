@@ -14,9 +14,9 @@ class NeighborCollectorTest {
     var collector = new NeighborCollector(k);
     List<Row> offered = new ArrayList<>();
     double squaredRadius = Double.POSITIVE_INFINITY;
-    for (int step = 0; step < 400; step++) {
+    for (int step = 0; step < 2000; step++) {
       int distance = random.nextInt(30);
-      if (random.nextInt(100) == 0) {
+      if (random.nextInt(500) == 0) {
         collector.limitRadius(distance * distance);
         squaredRadius = Math.min(squaredRadius, distance * distance);
       } else {
@@ -24,7 +24,10 @@ class NeighborCollectorTest {
         collector.offer(offered.getLast().id(), distance * distance);
       }
 
-      StoreFixtures.assertMatchesLinearScan(collector, offered, new float[1], squaredRadius);
+      // Reading the entries sorts them, so most offers must meet the heap of earlier ones.
+      if (random.nextInt(8) == 0) {
+        StoreFixtures.assertMatchesLinearScan(collector, offered, new float[1], squaredRadius);
+      }
     }
   }
 }
