@@ -25,6 +25,20 @@ The first run under load lost one of three Java clients for good. Its requests h
 fetched a new address before the last old one went away. A client in use now refreshes its map every 0.3 s per node of the cluster.
 A timer would also serve idle clients, but would keep 2,000 idle connections open; those rely on names among their seeds.
 
+## Rolling changes under load
+`tools/rolling_change.py`, with TLS, 200 Java requests/s and about 55 Python requests/s, on a shared machine. Each row is 3 runs, none
+with a failed request or a wrong answer.
+
+| Change | Nodes | Time for the change |
+|---|---|---|
+| New IP addresses, advertised as such | 5 | 19 to 35 s |
+| New IP addresses behind names | 5 | 21 to 26 s |
+| Upgrade | 5 | 23 to 25 s |
+| Certificates and CA, in three restarts | 3 | 37 to 39 s |
+
+The upgrade went to a scratch build with feature level 2, an `@Added` component in six messages and in the stored `Placement`, and an
+`@Added` request that every node sent to all others each second. Earlier nodes refused that request and kept the connection.
+
 ## Machines
 The kernel's boot id is shared by containers and differs between machines that boot from one image. The host name and
 `/etc/machine-id` can be wrong in both cases. It changes at a reboot, after which the node updates its record.
