@@ -123,9 +123,10 @@ class QueryBenchmark:
 
     def run_overloads(self) -> None:
         """Each overload is followed by a step that shows the recovery."""
+        options = ("--skip-load", "--warm-up=0", "--check-count=300", "--timeout=2")
         for factor in OVERLOAD_FACTORS:
             rates = f"--rate-steps={round(factor * self.max_rate)},{round(PEAK_LOAD * self.max_rate)}"
-            self.report_run(f"overload-{factor}", self.start_load("steady", PEAK_LOAD, rates, "--timeout=2"))
+            self.report_run(f"overload-{factor}", self.start_bench("steady", *options, rates))
 
     def run_interference(self) -> None:
         """Runs cheap queries beside more far queries, large results or writes than the cluster can take."""

@@ -21,6 +21,7 @@ final class CreditWindow {
   private int inFlightCount;
   private long validFromNanos;
   private long backoffNanos;
+  private long lastMarkNanos;
 
   boolean hasCredit(long nowNanos) {
     return inFlightCount + 1 <= size && nowNanos >= validFromNanos;
@@ -29,6 +30,11 @@ final class CreditWindow {
   /** Returns whether a mark on the next read would leave this client without a credit. */
   boolean isLastCredit() {
     return inFlightCount == 0;
+  }
+
+  /** Returns whether the node has recently shown congestion, as opposed to being stuck. */
+  boolean isCongested(long nowNanos) {
+    return lastMarkNanos != 0 && nowNanos - lastMarkNanos < 3 * MAX_BACKOFF_NANOS;
   }
 
   long getValidFromNanos() {
@@ -65,10 +71,11 @@ final class CreditWindow {
   }
 
   /** Halves the used part of the window per round trip of marked replies. */
-  void recordMarkedReply(long nextCreditNanos) {
+  void recordMarkedReply(long pauseNanos, long nowNanos) {
+    lastMarkNanos = nowNanos;
     size = Math.max(1, Math.min(size, 2 * inFlightCount + 1.5) - 0.5);
     if (size < 2) {
-      validFromNanos = nextCreditNanos;
+      validFromNanos = nowNanos + pauseNanos;
     }
   }
 }

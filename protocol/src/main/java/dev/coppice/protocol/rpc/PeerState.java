@@ -99,8 +99,8 @@ public final class PeerState {
    * Returns whether a coordinator lacks a credit at this peer. A peer whose load exceeds {@code
    * maxLoadNanos} gets one request at a time, with a pause that grows with that load.
    */
-  public boolean isOverloaded(long maxLoadNanos, boolean countsSilence, long nowNanos) {
-    double loadNanos = reportedLoad * 1e3 + (countsSilence ? getSilenceNanos(nowNanos) : 0);
+  public boolean isOverloaded(long maxLoadNanos, long nowNanos) {
+    double loadNanos = reportedLoad * 1e3;
     return loadNanos > maxLoadNanos
         && (!calls.isEmpty() || nowNanos - lastReceiveNanos < 2 * loadNanos);
   }
@@ -109,8 +109,14 @@ public final class PeerState {
     return isAwaited() ? nowNanos - silentSinceNanos : 0;
   }
 
+  /** A peer that has reported a long queue is expected to be slow, and has no time for pings. */
+  long getExpectedSilenceNanos() {
+    return (long) (4e3 * reportedLoad);
+  }
+
   public boolean isUnresponsive(long nowNanos) {
-    return isDisconnected || getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS;
+    return isDisconnected
+        || getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS + getExpectedSilenceNanos();
   }
 
   /** Returns the expected wait in microseconds for a request that is sent now. */

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.Limits;
@@ -10,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reads of one client that wait for a credit of any replica of one group.
  *
- * <p>While the queue grows, the newest read goes first: most answers then stay fast, and the others
- * follow once the group has more replicas. A queue that has stopped growing belongs to a fixed
- * number of callers, and is served in order. A read that has waited for half of its timeout shows a
- * lasting overload, during which reads fail after a short wait (journal/admission.md).
+ * <p>A short queue is served in order, and so is a steady one, which belongs to a fixed number of
+ * callers. In a long and growing queue the newest read goes first: most answers then stay fast, and
+ * the others follow once the group has more replicas. A read that has waited for half of its
+ * timeout shows a lasting overload, during which reads fail after a short wait
+ * (journal/admission.md).
  */
 final class ReadQueue {
   /** How long growth, and the failure of a read, determine the order of service. */
@@ -21,6 +23,12 @@ final class ReadQueue {
 
   /** The interval of {@link #checkWaiters}, and the longest wait during an overload. */
   private static final long CHECK_INTERVAL_NANOS = HedgePolicy.MIN_DELAY_NANOS;
+
+  /** A queue is short while its oldest read has waited less than this. */
+  private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(50);
+
+  /** An overload lasts while at least one of this many reads fails. */
+  private static final int READS_PER_FAILURE = 16;
 
   /** Bounds the memory. A longer queue is an overload as well. */
   private static final int MAX_LENGTH = 200_000;
@@ -38,8 +46,13 @@ final class ReadQueue {
   private int peakLength;
   private long growthEndNanos;
   private long overloadEndNanos;
+  private long answerEndNanos;
   private long lastUseNanos;
   private int demandCount;
+
+  /** The reads since the overload was last extended, less those that its failures account for. */
+  private long readCountSinceFailures;
+
   private boolean isCheckScheduled;
 
   ReadQueue(GroupCaller caller, long groupId) {
@@ -78,6 +91,7 @@ final class ReadQueue {
   void recordRead(long nowNanos) {
     lastUseNanos = nowNanos;
     demandCount++;
+    readCountSinceFailures++;
   }
 
   /** Returns the reads that have started since the previous call, whether sent or not. */
@@ -85,6 +99,15 @@ final class ReadQueue {
     int count = Math.min(demandCount, Limits.MAX_DEMAND_COUNT);
     demandCount = 0;
     return count;
+  }
+
+  void recordAnswer(long nowNanos) {
+    answerCountSinceDial++;
+    answerEndNanos = nowNanos + MEMORY_NANOS;
+  }
+
+  boolean hasRecentAnswer(long nowNanos) {
+    return nowNanos < answerEndNanos;
   }
 
   boolean hasWaiters() {
@@ -130,9 +153,15 @@ final class ReadQueue {
       }
     }
     while (!waiters.isEmpty() && isExpired(waiters.element(), nowNanos)) {
-      // Half the memory, so that reads may wait again soon after the overload.
-      overloadEndNanos = nowNanos + MEMORY_NANOS / 2;
-      waiters.remove().failAfterWait(nowNanos);
+      if (!waiters.remove().failAfterWait(nowNanos)) {
+        continue;
+      }
+      if (!isOverloaded(nowNanos) || readCountSinceFailures <= 0) {
+        // Half the memory, so that reads may wait again soon after the overload.
+        overloadEndNanos = nowNanos + MEMORY_NANOS / 2;
+        readCountSinceFailures = READS_PER_FAILURE;
+      }
+      readCountSinceFailures -= READS_PER_FAILURE;
     }
     if (!waiters.isEmpty()) {
       caller.synchronizer.refresh(null);
@@ -146,9 +175,11 @@ final class ReadQueue {
 
   /** Sends waiting reads to any node that can take them now. */
   void dispatchWaiters(long nowNanos) {
-    for (ReplicaCall call; (call = pollWaiter(nowNanos)) != null; ) {
+    while (!waiters.isEmpty()) {
+      boolean isNewest = isNewestFirst(nowNanos);
+      ReplicaCall call = isNewest ? waiters.removeLast() : waiters.removeFirst();
       if (!call.tryLeaveQueue(nowNanos)) {
-        if (isNewestFirst(nowNanos)) {
+        if (isNewest) {
           waiters.addLast(call);
         } else {
           waiters.addFirst(call);
@@ -159,7 +190,10 @@ final class ReadQueue {
   }
 
   private boolean isNewestFirst(long nowNanos) {
-    return nowNanos < growthEndNanos || isOverloaded(nowNanos);
+    return isOverloaded(nowNanos)
+        || (nowNanos < growthEndNanos
+            && !waiters.isEmpty()
+            && waiters.element().getAgeNanos(nowNanos) > SHORT_WAIT_NANOS);
   }
 
   private boolean isExpired(ReplicaCall call, long nowNanos) {

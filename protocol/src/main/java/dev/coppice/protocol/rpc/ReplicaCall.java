@@ -1,6 +1,7 @@
 package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Ids;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaCall {
   /** A coordinator that is cut off from the cells answers pings, but may use the whole timeout. */
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /** A read that stays longer at a proxy may wait for another cell, and must not block others. */
+  private static final long PROXY_CREDIT_NANOS = MILLISECONDS.toNanos(200);
 
   private final GroupCaller caller;
   private final ReadQueue queue;
@@ -48,10 +52,12 @@ final class ReplicaCall {
     final long sentNanos;
     final boolean isProxy;
     boolean holdsCredit = true;
+    boolean holdsProxyCredit;
 
     Attempt(PeerState peer, boolean isProxy, long sentNanos) {
       this.peer = peer;
       this.isProxy = isProxy;
+      holdsProxyCredit = isProxy;
       this.sentNanos = sentNanos;
     }
   }
@@ -207,6 +213,12 @@ final class ReplicaCall {
         peer.window.recordUnmarkedReply(true);
         ReadQueue.useCredits(caller, peer);
       }
+      if (attempt.holdsProxyCredit && nowNanos - attempt.sentNanos > PROXY_CREDIT_NANOS) {
+        releaseProxyCredit(attempt);
+        if (queue.hasRecentAnswer(nowNanos)) {
+          queue.proxyWindow.recordUnmarkedReply(true);
+        }
+      }
     }
     Attempt last = openAttempts.getLast();
     boolean isLate =
@@ -237,6 +249,13 @@ final class ReplicaCall {
     }
   }
 
+  private void releaseProxyCredit(Attempt attempt) {
+    if (attempt.holdsProxyCredit) {
+      attempt.holdsProxyCredit = false;
+      queue.proxyWindow.releaseCredit();
+    }
+  }
+
   private void handleReply(Attempt attempt, Message reply) {
     long nowNanos = caller.scheduler.nanoTime();
     PeerState peer = attempt.peer;
@@ -245,7 +264,7 @@ final class ReplicaCall {
     updateWindow(peer.window, peer, reply, nowNanos);
     ReadQueue.useCredits(caller, peer);
     if (attempt.isProxy) {
-      queue.proxyWindow.releaseCredit();
+      releaseProxyCredit(attempt);
       updateWindow(queue.proxyWindow, peer, reply, nowNanos);
       if (reply instanceof SearchReply search && search.pauseMicros() == 0) {
         caller.selector.dialReplica(queue, nowNanos);
@@ -271,16 +290,15 @@ final class ReplicaCall {
     switch (reply) {
       case BusyReply busy ->
           window.recordMarkedReply(
-              nowNanos
-                  + Math.max(
-                      MICROSECONDS.toNanos(busy.pauseMicros()), window.increaseBackoff(random)));
+              Math.max(MICROSECONDS.toNanos(busy.pauseMicros()), window.increaseBackoff(random)),
+              nowNanos);
       // As in TCP, a loss is a sign of congestion.
       case NoReply _ when !peer.isDisconnected ->
-          window.recordMarkedReply(nowNanos + random.nextLong(2 * CreditWindow.MAX_BACKOFF_NANOS));
+          window.recordMarkedReply(random.nextLong(2 * CreditWindow.MAX_BACKOFF_NANOS), nowNanos);
       case NoReply _, ErrorReply _ -> {}
       case SearchReply search when search.pauseMicros() > 0 -> {
         window.resetBackoff();
-        window.recordMarkedReply(nowNanos + MICROSECONDS.toNanos(search.pauseMicros()));
+        window.recordMarkedReply(MICROSECONDS.toNanos(search.pauseMicros()), nowNanos);
       }
       default -> {
         window.resetBackoff();
@@ -307,7 +325,7 @@ final class ReplicaCall {
         yield true;
       }
       default -> {
-        queue.answerCountSinceDial++;
+        queue.recordAnswer(nowNanos);
         if (target != ReadTarget.RANDOM_NODE) {
           caller.hedgePolicy.recordAnswer(nowNanos - attempt.sentNanos);
         }
@@ -332,13 +350,19 @@ final class ReplicaCall {
     }
   }
 
-  /** Ends a read that got no credit in time. */
-  void failAfterWait(long nowNanos) {
-    if (caller.selector.chooseReplica(queue, List.of(), false, nowNanos) == null) {
-      finish(caller.createTimeoutError(queue.groupId, true), null);
-    } else {
+  /** Ends a read that got no credit in time, and returns whether congestion was the cause. */
+  boolean failAfterWait(long nowNanos) {
+    PeerState replica = caller.selector.chooseReplica(queue, List.of(), false, nowNanos);
+    boolean isCongested =
+        replica == null
+            ? queue.isOverloaded(nowNanos)
+            : replica.window.isCongested(nowNanos) || queue.hasRecentAnswer(nowNanos);
+    if (isCongested) {
       failAsOverloaded();
+    } else {
+      finish(caller.createTimeoutError(queue.groupId, true), null);
     }
+    return isCongested;
   }
 
   private void failAsOverloaded() {

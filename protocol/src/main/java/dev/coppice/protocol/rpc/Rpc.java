@@ -211,10 +211,11 @@ public final class Rpc implements Transport.Listener {
     long intervalNanos =
         peer.isDisconnected
             ? PING_INTERVAL_NANOS
-            : Math.clamp(
-                peer.getSilenceNanos(peer.lastPingNanos) * 2,
-                PING_INTERVAL_NANOS,
-                MAX_PING_INTERVAL_NANOS);
+            : peer.getExpectedSilenceNanos()
+                + Math.clamp(
+                    peer.getSilenceNanos(peer.lastPingNanos) * 2,
+                    PING_INTERVAL_NANOS,
+                    MAX_PING_INTERVAL_NANOS);
     if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos) {
       peer.lastPingNanos = nowNanos;
       peer.silentSinceNanos = Math.min(peer.silentSinceNanos, nowNanos);
@@ -331,14 +332,15 @@ public final class Rpc implements Transport.Listener {
       return;
     }
     long nowNanos = scheduler.nanoTime();
-    long silenceNanos = peer.getSilenceNanos(nowNanos);
+    long silenceNanos = peer.getSilenceNanos(nowNanos) - peer.getExpectedSilenceNanos();
     // A peer that has shown life since the last request is only slow, and is asked less often.
     long quietNanos =
         peer.isAwaited()
             ? 0
             : Math.min(peer.lastReceiveNanos - peer.lastCallNanos, MAX_PING_INTERVAL_NANOS);
     if (!isLocal(peer.address)
-        && nowNanos - peer.lastReceiveNanos >= Math.max(quietNanos, WATCH_INTERVAL_NANOS)) {
+        && nowNanos - Math.max(peer.lastReceiveNanos, peer.isAwaited() ? peer.silentSinceNanos : 0)
+            >= Math.max(quietNanos, WATCH_INTERVAL_NANOS / 2 + peer.getExpectedSilenceNanos())) {
       ping(peer);
     }
     watch(peer);

@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.message.Departure;
 import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;
@@ -51,6 +52,10 @@ final class LeafCoverage {
     read.lowerBound = lowerBound;
     read.inFlightScanNumber = ++scanCount;
     return read;
+  }
+
+  void recordFailure(long label, ErrorReply failure) {
+    reads.computeIfAbsent(label, CellRead::new).failure = failure;
   }
 
   @Nullable CellRead getRead(long label) {
@@ -134,7 +139,7 @@ final class LeafCoverage {
     return neededCells;
   }
 
-  private boolean hasFailedRead() {
+  boolean hasFailedRead() {
     for (CellRead read : reads.values()) {
       if (read.failure != null) {
         return true;

@@ -97,9 +97,7 @@ final class NodeCover {
                   == LocalScanner.Readiness.NOT_READY)) {
         continue;
       }
-      // The home scan is a query's first work, so nothing is lost by refusing it early.
-      boolean isHome = read.inFlightScanNumber == 1;
-      if (!isLocal && peer.isOverloaded(Admission.MAX_QUERY_DELAY_NANOS, isHome, nowNanos)) {
+      if (!isLocal && peer.isOverloaded(Admission.MAX_QUERY_DELAY_NANOS, nowNanos)) {
         read.hasOverloadedReplica = true;
         continue;
       }

@@ -12,7 +12,6 @@ import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapSynchronizer;
-import dev.coppice.server.message.NodeMessage.CellOutcome;
 import dev.coppice.server.message.NodeMessage.ScanReply;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -156,7 +155,11 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private void scanHomeCell() {
     homeLabel = context.map().getTree().findLeaf(message.vector()).owner();
     queryNanos = getScanNanos();
-    dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), startNanos);
+    if (coverage.getRead(homeLabel) == null) {
+      dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), startNanos);
+    } else {
+      advance();
+    }
     demandCount = Math.min(demandCount, MAX_SECONDARY_DEMAND_COUNT);
   }
 
@@ -190,13 +193,13 @@ final class QueryExecution implements ScanDispatcher.Owner {
     neighbors.addNeighbors(reply.ids(), reply.squaredDistances());
     vectorsScanned += reply.vectorsScanned();
     maxDelayNanos = Math.max(maxDelayNanos, reply.delayNanos());
-    for (CellOutcome outcome : reply.cells()) {
-      if (outcome.failure() == null) {
-        scannedCellCount++;
-        hasDepartureGap |= (nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
-      }
-    }
+    scannedCellCount += reply.cells().size();
     reply.departures().forEach(coverage::recordDeparture);
+  }
+
+  @Override
+  public void checkDepartures(ScanReply reply, long nowNanos) {
+    hasDepartureGap |= (nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
   }
 
   @Override
@@ -257,7 +260,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
   /** Reads the nearest of {@code labels}, which are sorted by their lower bounds. */
   private void startRound(LongList labels, Long2DoubleMap lowerBounds, long nowNanos) {
     int count = Math.min(labels.size(), MAX_ROUND_CELL_COUNT);
-    if (neighbors.isUnbounded() || (!hasProbed && count > MAX_UNPROBED_CELL_COUNT)) {
+    // Each round may wait for another unavailable cell, so a failure ends the probing.
+    boolean isProbe = neighbors.isUnbounded() || (!hasProbed && count > MAX_UNPROBED_CELL_COUNT);
+    if (isProbe && (count > MAX_UNPROBED_CELL_COUNT || !coverage.hasFailedRead())) {
       // Without a radius each scan reads its whole cell, so the rounds only double.
       hasProbed = true;
       count = Math.min(count, Math.max(PROBE_CELL_COUNT, coverage.getScanCount()));
@@ -318,17 +323,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private void finish(Long2DoubleMap missingCells) {
     isDone = true;
     dispatcher.close();
-    // One scan is an atomic read; several need the departures since the query started. A dropped
-    // ball enlarges other leaves, which a read from before that does not cover.
-    boolean hasOutdatedReads =
-        (hasDepartureGap && coverage.getScanCount() > 1)
-            || context
-                .map()
-                .getTree()
-                .hasEnlargedLeaves(
-                    startBallChangeCount, message.vector(), neighbors.getSquaredRadius());
+    // One scan is an atomic read; several need the departures since the query started.
+    boolean hasOutdatedReads = (hasDepartureGap && coverage.getScanCount() > 1) || hasDroppedBall();
     if (hasOutdatedReads && (missingCells.isEmpty() || isPartialPossible)) {
-      restart();
+      restart(missingCells);
       return;
     }
     if (missingCells.isEmpty()) {
@@ -343,6 +341,14 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
   }
 
+  /** A dropped ball enlarges other leaves, which a read from before that does not cover. */
+  private boolean hasDroppedBall() {
+    return context
+        .map()
+        .getTree()
+        .hasEnlargedLeaves(startBallChangeCount, message.vector(), neighbors.getSquaredRadius());
+  }
+
   private ErrorReply findFailure(Long2DoubleMap missingCells) {
     for (long label : missingCells.keySet()) {
       CellRead read = coverage.getRead(label);
@@ -353,27 +359,34 @@ final class QueryExecution implements ScanDispatcher.Owner {
     return createDeadlineError();
   }
 
-  private void restart() {
+  /** The new attempt does not wait again for the cells that this one found unavailable. */
+  private void restart(Long2DoubleMap missingCells) {
     if (context.nanoTime() >= deadlineNanos) {
       fail(createDeadlineError());
       return;
     }
     context.counters().increment(Counter.QUERY_RESTARTS);
     long newSlackNanos = Math.min(4 * slackNanos, ScanDispatcher.CELL_TIMEOUT_NANOS);
-    context
-        .scheduler()
-        .schedule(
-            MILLISECONDS.toNanos(1),
-            () ->
-                new QueryExecution(
-                        context,
-                        localScanner,
-                        message,
-                        deadlineNanos,
-                        newSlackNanos,
-                        listener,
-                        context.nanoTime())
-                    .scanHomeCell());
+    Runnable start =
+        () -> {
+          var next =
+              new QueryExecution(
+                  context,
+                  localScanner,
+                  message,
+                  deadlineNanos,
+                  newSlackNanos,
+                  listener,
+                  context.nanoTime());
+          for (long label : missingCells.keySet()) {
+            CellRead read = coverage.getRead(label);
+            if (read != null && read.failure != null) {
+              next.coverage.recordFailure(label, read.failure);
+            }
+          }
+          next.scanHomeCell();
+        };
+    context.scheduler().schedule(MILLISECONDS.toNanos(1), start);
   }
 
   private void replyWithNeighbors(Long2DoubleMap missingCells) {

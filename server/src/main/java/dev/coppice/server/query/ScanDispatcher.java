@@ -38,6 +38,9 @@ final class ScanDispatcher {
     /** Takes the neighbors and departures of a reply, whichever reads it ends. */
     void mergeReply(ScanReply reply, long nowNanos);
 
+    /** Checks that the departures of a reply that covers a cell reach back to the query's start. */
+    void checkDepartures(ScanReply reply, long nowNanos);
+
     /** Continues after reads may have ended. */
     void advance();
 
@@ -258,7 +261,7 @@ final class ScanDispatcher {
     for (CellRead read : reads) {
       if (nowNanos >= read.deadlineNanos) {
         hasExpiredRead = true;
-        endRead(read, null, caller.createTimeoutError(read.label, false));
+        endRead(read, null, caller.createTimeoutError(read.label, nowNanos < deadlineNanos));
       }
     }
     reads.removeIf(read -> read.inFlightScanNumber == 0);
@@ -316,6 +319,7 @@ final class ScanDispatcher {
       if (failure == null) {
         // Without an outcome, the reply's neighbors have excluded the cell.
         if (outcome != null) {
+          owner.checkDepartures((ScanReply) reply, nowNanos);
           read.leafIds = outcome.leafIds();
           read.scanNumber = read.inFlightScanNumber;
         }

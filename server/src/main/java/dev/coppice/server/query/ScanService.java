@@ -13,6 +13,8 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -75,6 +77,7 @@ public final class ScanService implements LocalScanner {
     if (isRefused) {
       context.counters().increment(Counter.SCANS_SHED);
     }
+    IntSet blockedIndexes = new IntArraySet();
     for (int cellIndex = 0; cellIndex < message.labels().length; cellIndex++) {
       long label = message.labels()[cellIndex];
       Replica replica = replicas.getServing(label);
@@ -89,10 +92,32 @@ public final class ScanService implements LocalScanner {
       } else if (replica.tryReadUnderLease()) {
         enqueue(replica, scan, cellIndex);
       } else {
-        awaitBarrier(replica, scan, cellIndex, nowNanos);
+        blockedIndexes.add(cellIndex);
+        awaitBarrier(replica, scan, cellIndex, blockedIndexes, nowNanos);
       }
     }
+    watchBlockedScans(scan, blockedIndexes);
     return scan::cancel;
+  }
+
+  /** Keeps a cell without a majority from holding back the results of the request's other cells. */
+  private void watchBlockedScans(NodeScan scan, IntSet blockedIndexes) {
+    long[] labels = scan.request.labels();
+    if (blockedIndexes.isEmpty() || labels.length == 1) {
+      return;
+    }
+    Runnable check =
+        () -> {
+          if (blockedIndexes.size() == labels.length) {
+            watchBlockedScans(scan, blockedIndexes);
+            return;
+          }
+          for (int cellIndex : blockedIndexes.toIntArray()) {
+            deferFailure(scan, cellIndex, replicas.createRedirect(labels[cellIndex]));
+          }
+          blockedIndexes.clear();
+        };
+    context.scheduler().schedule(2 * STALL_NANOS, check);
   }
 
   private void deferFailure(NodeScan scan, int cellIndex, Message failure) {
@@ -104,7 +129,8 @@ public final class ScanService implements LocalScanner {
     return wait != null && nowNanos - wait.progressNanos > STALL_NANOS;
   }
 
-  private void awaitBarrier(Replica replica, NodeScan scan, int cellIndex, long nowNanos) {
+  private void awaitBarrier(
+      Replica replica, NodeScan scan, int cellIndex, IntSet blockedIndexes, long nowNanos) {
     BarrierWait wait = barrierWaits.computeIfAbsent(replica, _ -> new BarrierWait());
     if (wait.scanCount++ == 0) {
       wait.progressNanos = nowNanos;
@@ -116,6 +142,11 @@ public final class ScanService implements LocalScanner {
           }
           if (isReady) {
             wait.progressNanos = context.nanoTime();
+          }
+          if (!blockedIndexes.remove(cellIndex)) {
+            return;
+          }
+          if (isReady) {
             enqueue(replica, scan, cellIndex);
           } else {
             deferFailure(scan, cellIndex, replica.createReadFailure());
