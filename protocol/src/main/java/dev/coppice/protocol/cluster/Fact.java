@@ -1,5 +1,8 @@
 package dev.coppice.protocol.cluster;
 
+import java.util.BitSet;
+import java.util.stream.LongStream;
+
 import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -85,6 +88,43 @@ public sealed interface Fact {
 
     public boolean isRetired() {
       return version == Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * The retired cells among {@value #BLOCK_SIZE} consecutive labels, which replace their
+   * placements. A cell cannot be forgotten altogether, because a node that was absent for any time
+   * could bring its old placement back. The directory writes it, and copies merge by union.
+   *
+   * @param words one bit per label, as {@link BitSet#toLongArray} returns them
+   */
+  record RetiredCells(long blockIndex, long[] words) implements Fact {
+    public static final int BLOCK_SIZE = 1024;
+
+    /** Returns the record that lists only {@code label}. */
+    public static RetiredCells of(long label) {
+      var bits = new BitSet();
+      bits.set((int) (label % BLOCK_SIZE));
+      return new RetiredCells(label / BLOCK_SIZE, bits.toLongArray());
+    }
+
+    /** {@code label} must lie in this block. */
+    public boolean contains(long label) {
+      return BitSet.valueOf(words).get((int) (label % BLOCK_SIZE));
+    }
+
+    public LongStream streamLabels() {
+      return BitSet.valueOf(words).stream().mapToLong(index -> blockIndex * BLOCK_SIZE + index);
+    }
+
+    public int getCount() {
+      return BitSet.valueOf(words).cardinality();
+    }
+
+    public RetiredCells unite(RetiredCells other) {
+      BitSet bits = BitSet.valueOf(words);
+      bits.or(BitSet.valueOf(other.words));
+      return new RetiredCells(blockIndex, bits.toLongArray());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.coppice.protocol.rpc;
 
+import dev.coppice.protocol.cluster.Ids;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
@@ -10,6 +12,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.cluster.Fact.RetiredCells;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.ClientMessage.MapPage;
@@ -49,7 +52,8 @@ public final class ClusterMap {
     NODE,
     PLACEMENT,
     REGION,
-    RECOVERY
+    RECOVERY,
+    RETIRED_CELLS
   }
 
   /** Identifies the subject of a fact. */
@@ -60,6 +64,7 @@ public final class ClusterMap {
   private final RoutingTree tree;
   private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Placement> placements = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<RetiredCells> retiredCellsByBlockIndex = new Long2ObjectLinkedOpenHashMap<>();
   private final LongArrayList nodeIds = new LongArrayList();
 
   /** For an unpublished fact, the negated {@link #mergeCount} at which this map learned it. */
@@ -157,10 +162,29 @@ public final class ClusterMap {
   }
 
   public @Nullable Placement getPlacement(long groupId) {
-    return placements.get(groupId);
+    Placement placement = placements.get(groupId);
+    if (placement != null || !Ids.isCell(groupId)) {
+      return placement;
+    }
+    RetiredCells block = retiredCellsByBlockIndex.get(groupId / RetiredCells.BLOCK_SIZE);
+    return block != null && block.contains(groupId) ? Placement.createRetired(groupId) : null;
   }
 
-  /** Returns all placements, those of retired cells included. */
+  Collection<RetiredCells> getRetiredCells() {
+    return retiredCellsByBlockIndex.values();
+  }
+
+  /** Returns the facts that replace the placements of retired cells, once they are published. */
+  public List<RetiredCells> summarizeRetiredCells() {
+    Map<Long, RetiredCells> blocks = new TreeMap<>();
+    placements.values().stream()
+        .filter(placement -> placement.isRetired() && Ids.isCell(placement.groupId()))
+        .map(placement -> RetiredCells.of(placement.groupId()))
+        .forEach(block -> blocks.merge(block.blockIndex(), block, RetiredCells::unite));
+    return List.copyOf(blocks.values());
+  }
+
+  /** Returns all placements, those of cells that have just retired included. */
   Collection<Placement> getPlacements() {
     return placements.values();
   }
@@ -202,7 +226,7 @@ public final class ClusterMap {
   /** Returns whether {@code fact} is newer than the record that the map holds for its key. */
   public boolean isNewer(Fact fact) {
     Fact current = getFact(getKey(fact));
-    return current == null || getFactVersion(fact) > getFactVersion(current);
+    return current == null || getFactVersion(uniteWithCurrent(fact)) > getFactVersion(current);
   }
 
   /** Returns whether the directory has published the record that the map holds for this key. */
@@ -250,6 +274,18 @@ public final class ClusterMap {
     return new MapDelta(clusterId, settings, deltaVersion, facts, versions);
   }
 
+  private Fact uniteWithCurrent(Fact fact) {
+    return fact instanceof RetiredCells block
+        ? block.unite(retiredCellsByBlockIndex.getOrDefault(block.blockIndex(), block))
+        : fact;
+  }
+
+  private void addRetiredCells(RetiredCells block) {
+    retiredCellsByBlockIndex.put(block.blockIndex(), block);
+    block.streamLabels().forEach(placements::remove);
+    block.streamLabels().forEach(label -> removeKey(new Key(Kind.PLACEMENT, label)));
+  }
+
   private void mergeFacts(List<? extends Fact> facts, IntToLongFunction getPublishedVersion) {
     mergeCount++;
     var changedFacts = new ArrayList<Fact>();
@@ -261,6 +297,8 @@ public final class ClusterMap {
         changedFacts.add(fact);
         if (fact instanceof Placement placement) {
           placements.put(placement.groupId(), placement);
+        } else if (uniteWithCurrent(fact) instanceof RetiredCells block) {
+          addRetiredCells(block);
         } else if (fact instanceof Recovery newRecovery) {
           recovery = newRecovery;
         } else if (fact instanceof NodeRecord node && nodes.put(node.nodeId(), node) == null) {
@@ -276,7 +314,7 @@ public final class ClusterMap {
     }
     changedFacts.forEach(fact -> removeKey(getKey(fact)));
     for (int index = 0; index < facts.size(); index++) {
-      recordPublication(facts.get(index), getPublishedVersion.applyAsLong(index));
+      recordPublication(uniteWithCurrent(facts.get(index)), getPublishedVersion.applyAsLong(index));
     }
     if (!changedFacts.isEmpty()) {
       changeListener.accept(changedFacts);
@@ -286,7 +324,9 @@ public final class ClusterMap {
   private void recordPublication(Fact fact, long publishedVersion) {
     Key key = getKey(fact);
     Fact current = getFact(key);
-    if (current == null || getFactVersion(current) != getFactVersion(fact)) {
+    if (current == null
+        || getFactVersion(current) != getFactVersion(fact)
+        || (key.kind() == Kind.PLACEMENT && !placements.containsKey(key.id()))) {
       return;
     }
     Long previous = publishedVersions.get(key);
@@ -312,7 +352,8 @@ public final class ClusterMap {
   private @Nullable Fact getFact(Key key) {
     return switch (key.kind()) {
       case NODE -> nodes.get(key.id());
-      case PLACEMENT -> placements.get(key.id());
+      case PLACEMENT -> getPlacement(key.id());
+      case RETIRED_CELLS -> retiredCellsByBlockIndex.get(key.id());
       case RECOVERY -> recovery;
       case REGION -> {
         TreeNode node = tree.getNode(key.id());
@@ -327,6 +368,7 @@ public final class ClusterMap {
       case Placement placement -> new Key(Kind.PLACEMENT, placement.groupId());
       case Region region -> new Key(Kind.REGION, region.node().id());
       case Recovery _ -> new Key(Kind.RECOVERY, 0);
+      case RetiredCells block -> new Key(Kind.RETIRED_CELLS, block.blockIndex());
     };
   }
 
@@ -336,6 +378,7 @@ public final class ClusterMap {
       case Placement placement -> placement.version();
       case Region region -> region.node().version();
       case Recovery state -> state.version();
+      case RetiredCells block -> block.getCount();
     };
   }
 }

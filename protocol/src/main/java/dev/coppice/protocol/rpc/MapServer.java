@@ -106,6 +106,7 @@ public final class MapServer {
     int rootIndex = facts.size();
     map.getTree().getNodes().forEach(node -> facts.add(new Region(node)));
     map.getPlacements().stream().filter(group -> Ids.isCell(group.groupId())).forEach(facts::add);
+    facts.addAll(map.getRetiredCells());
     var pages = new ArrayList<MapDelta>();
     int firstIndex = 0;
     long byteCount = 0;

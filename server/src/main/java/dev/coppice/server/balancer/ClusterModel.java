@@ -325,7 +325,7 @@ final class ClusterModel {
   private void refreshGroup(GroupModel group) {
     if (group.isCell()) {
       group.steadyCores +=
-          (group.scanCores - group.steadyCores)
+          ((group.servingCount == 0 ? 0 : group.getServableCores()) - group.steadyCores)
               * elapsedNanos
               / (elapsedNanos + options.settleTimeNanos() + 1.0);
       if (group.getPlannedCellCount() > 1 || (group.isPlanned && isImporting)) {

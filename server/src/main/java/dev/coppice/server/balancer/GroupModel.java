@@ -140,6 +140,11 @@ final class GroupModel {
         && (reconfiguration == null || (isAddingReadReplicas() && !isRepairing()));
   }
 
+  /** Returns the demand up to what the members can serve. Beyond that it is an extrapolation. */
+  double getServableCores() {
+    return Math.min(scanCores, members.getSize() * members.getMember(0).node.getCores());
+  }
+
   /** Returns whether the demand is under half of what the read replicas were added for. */
   boolean hasLostDemand() {
     return 2 * scanCores < provisionedCores;

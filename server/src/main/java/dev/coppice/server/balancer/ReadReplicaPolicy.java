@@ -145,7 +145,7 @@ final class ReadReplicaPolicy {
   }
 
   private void addReplicas(HotSet set, GroupModel cell, Membership target) {
-    cell.provisionedCores = Math.max(cell.provisionedCores, cell.scanCores);
+    cell.provisionedCores = Math.max(cell.provisionedCores, cell.getServableCores());
     cell.surplusTimer.reset();
     String reason =
         String.format(
@@ -176,9 +176,9 @@ final class ReadReplicaPolicy {
         || !cell.isReady()) {
       return;
     }
-    // The demand that is left gets its part of the replicas, and at least a margin of each.
+    // The demand that is left gets its part of the replicas, and one to two margins of each.
     double demandCores = Math.max(cell.scanCores, cell.steadyCores);
-    double coresPerReplica = Math.max(cell.provisionedCores / size, model.loadMargin);
+    double coresPerReplica = Math.clamp(cell.provisionedCores / size, model.loadMargin, 2 * model.loadMargin);
     int keptCount =
         Math.clamp(
             (long) Math.ceil(demandCores / coresPerReplica) - cell.members.voters().size(),

@@ -186,7 +186,8 @@ final class SplitPolicy {
    * the donor's nodes: their load stays as it was, and one node can answer a whole query.
    */
   private List<NodeModel> selectLearners(GroupModel donor, List<NodeModel> voterNodes) {
-    if (donor.target.learners().isEmpty() || donor.hasLostDemand()) {
+    boolean isLight = donor.scanCores <= model.loadMargin * donor.members.sumVoterCores();
+    if (donor.target.learners().isEmpty() || (isLight && donor.hasLostDemand())) {
       return List.of();
     }
     return donor

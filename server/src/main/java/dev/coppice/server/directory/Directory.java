@@ -1,5 +1,7 @@
 package dev.coppice.server.directory;
 
+import java.util.ArrayList;
+
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -75,16 +77,22 @@ public final class Directory implements StateMachine {
               List.of(),
               new long[0]));
     }
+    boolean hasRetiredCell = false;
     for (Fact fact : update.facts()) {
       if (fact instanceof Placement placement
           && Ids.isCell(placement.groupId())
           && map.isNewer(placement)) {
         countChange(placement);
         map.publish(List.of(placement));
+        hasRetiredCell |= placement.isRetired();
       }
     }
     if (!update.facts().isEmpty()) {
-      map.publish(update.facts());
+      var facts = new ArrayList<>(update.facts());
+      if (hasRetiredCell) {
+        facts.addAll(map.summarizeRetiredCells());
+      }
+      map.publish(facts);
     }
     labelLimit = Math.max(labelLimit, update.labelLimit());
     drainingNodeIds = Objects.requireNonNullElse(update.drainingNodeIds(), drainingNodeIds);

@@ -218,7 +218,13 @@ final class Rebuild {
   /** Returns the highest known label below {@code limit}, those of retired cells included. */
   private long findMaxLabel(long limit) {
     return map.createDelta(0).facts().stream()
-        .mapToLong(fact -> fact instanceof Placement placement ? placement.groupId() : 0)
+        .flatMapToLong(
+            fact ->
+                switch (fact) {
+                  case Placement placement -> LongStream.of(placement.groupId());
+                  case Fact.RetiredCells block -> block.streamLabels();
+                  default -> LongStream.empty();
+                })
         .filter(groupId -> groupId < limit)
         .reduce(Ids.FIRST_LABEL, Math::max);
   }
