@@ -2,20 +2,28 @@ package dev.coppice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.simulation.HotspotSimulation.Second;
+import dev.coppice.simulation.MeteredCluster.Second;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HotspotReliefTest {
-  @Test
-  void relievesACellThatIsOfferedTenTimesItsCapacity() {
-    var simulation = new HotspotSimulation(/* costFactor= */ 10, /* seed= */ 1);
+  /** Everything takes ten times as long as on the machines whose costs are modelled. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void addsAllReplicasAtOnceAndThenServesTheWholeDemand(long seed) {
+    var simulation = new HotspotSimulation(/* serverCount= */ 32, /* costFactor= */ 10, seed);
+    Second before = simulation.runSecond();
     simulation.startHotQueries();
+    List<Second> seconds = Stream.generate(simulation::runSecond).limit(14).toList();
 
-    List<Second> seconds = Stream.generate(simulation::runSecond).limit(15).toList();
-
-    assertThat(seconds.getLast().readReplicaCount()).isGreaterThanOrEqualTo(24);
-    assertThat(seconds.subList(12, 15)).allMatch(second -> second.failedQueryCount() == 0);
+    assertThat(before.readReplicaCount()).isZero();
+    assertThat(seconds.get(2).readReplicaCount()).isGreaterThanOrEqualTo(6);
+    assertThat(seconds.getLast().readReplicaCount()).isLessThan(20);
+    assertThat(seconds.subList(12, 14))
+        .allMatch(
+            second ->
+                second.failedQueryCount() == 0 && second.answerCount() > 5 * before.answerCount());
   }
 }

@@ -11,13 +11,13 @@ import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.message.NodeMessage.ChunkReply;
 import dev.coppice.server.runtime.Workers;
+import dev.coppice.server.runtime.Workers.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -45,9 +45,6 @@ final class MeteredHost implements Transport, Workers {
   }
 
   final SimulatedProcess process;
-
-  /** The received messages by type, and the handshakes. */
-  final Map<String, Integer> receivedCounts = new TreeMap<>();
 
   private final Network network;
   private final EventQueue events;
@@ -89,12 +86,6 @@ final class MeteredHost implements Transport, Workers {
     return Math.max(0, busyUntilNanos - events.getNowNanos());
   }
 
-  private void count(String type) {
-    if (role == Role.NODE) {
-      receivedCounts.merge(type, 1, Integer::sum);
-    }
-  }
-
   @Override
   public void setListener(Listener listener) {
     this.listener = listener;
@@ -105,7 +96,6 @@ final class MeteredHost implements Transport, Workers {
         count < NettyTransport.MAX_ACCEPT_COUNT_PER_TURN && !listenQueue.isEmpty();
         count++) {
       charge(HANDSHAKE_NANOS);
-      count("Handshake");
       Socket socket = listenQueue.remove();
       socket.isAccepted = true;
       socket.read();
@@ -224,7 +214,6 @@ final class MeteredHost implements Transport, Workers {
       charge(SOCKET_CALL_NANOS);
       for (Envelope envelope : input) {
         charge(getCostNanos(envelope.message()));
-        count(envelope.message().getClass().getSimpleName());
         listener.onEnvelope(this, envelope);
       }
       input.clear();

@@ -1,11 +1,10 @@
 package dev.coppice.protocol.cluster;
 
-import java.util.BitSet;
-import java.util.stream.LongStream;
-
 import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.LongStream;
 
 /**
  * One record of the cluster map. Each key has a single writer at a time, so copies merge by keeping

@@ -1,7 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import dev.coppice.protocol.cluster.Ids;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.RoutingTree;
@@ -13,6 +11,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Fact.RetiredCells;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.ClientMessage.MapPage;
@@ -64,7 +63,8 @@ public final class ClusterMap {
   private final RoutingTree tree;
   private final Long2ObjectMap<NodeRecord> nodes = new Long2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectMap<Placement> placements = new Long2ObjectLinkedOpenHashMap<>();
-  private final Long2ObjectMap<RetiredCells> retiredCellsByBlockIndex = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<RetiredCells> retiredCellsByBlockIndex =
+      new Long2ObjectLinkedOpenHashMap<>();
   private final LongArrayList nodeIds = new LongArrayList();
 
   /** For an unpublished fact, the negated {@link #mergeCount} at which this map learned it. */

@@ -1,10 +1,11 @@
 package dev.coppice.protocol.rpc;
 
-import dev.coppice.protocol.cluster.ClusterSettings;
-import java.util.List;
-import dev.coppice.protocol.cluster.Fact.Placement;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 final class RetiredCellsTest {
   private static final ClusterSettings SETTINGS = new ClusterSettings(2, 1, 1000, true, true);
@@ -24,7 +25,8 @@ final class RetiredCellsTest {
     }
     nodeMap.merge(directoryMap.createDelta(nodeMap.getVersion()));
 
-    for (ClusterMap map : List.of(directoryMap, nodeMap, ClusterMap.create(nodeMap.createDelta(0)))) {
+    for (ClusterMap map :
+        List.of(directoryMap, nodeMap, ClusterMap.create(nodeMap.createDelta(0)))) {
       assertThat(map.createDelta(0).facts()).hasSize(4);
       assertThat(map.getUnpublishedFacts()).isEmpty();
       assertThat(map.getActivePlacements()).extracting(Placement::groupId).containsExactly(77L);

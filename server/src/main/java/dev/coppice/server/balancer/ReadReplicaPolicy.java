@@ -178,7 +178,8 @@ final class ReadReplicaPolicy {
     }
     // The demand that is left gets its part of the replicas, and one to two margins of each.
     double demandCores = Math.max(cell.scanCores, cell.steadyCores);
-    double coresPerReplica = Math.clamp(cell.provisionedCores / size, model.loadMargin, 2 * model.loadMargin);
+    double coresPerReplica =
+        Math.clamp(cell.provisionedCores / size, model.loadMargin, 2 * model.loadMargin);
     int keptCount =
         Math.clamp(
             (long) Math.ceil(demandCores / coresPerReplica) - cell.members.voters().size(),

@@ -1,7 +1,5 @@
 package dev.coppice.server.directory;
 
-import java.util.ArrayList;
-
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -18,6 +16,7 @@ import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;

@@ -1,0 +1,226 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.Query;
+import dev.coppice.index.StoreOptions;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.server.Node;
+import dev.coppice.server.NodeConfig;
+import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.server.storage.InMemoryDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * A filled cluster of {@link MeteredHost}s and its clients, for tests of the reaction to load. Each
+ * data cluster has about a cell of its own. Nothing costs CPU time until {@link #setCostFactor}.
+ */
+final class MeteredCluster {
+  private static final int DIMENSION = 16;
+  private static final int SHARD_COUNT = 16;
+  private static final int CLUSTER_SIZE = 1000;
+
+  /** The requests that ended in one second. */
+  record Second(
+      long answerCount,
+      int failedQueryCount,
+      int failedWriteCount,
+      double p99Millis,
+      int readReplicaCount) {}
+
+  private record Client(SimulatedProcess process, CompletableFuture<ClientCore> core) {}
+
+  final EventQueue events;
+
+  private final MeteredHost.Network network = new MeteredHost.Network();
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Client> clients = new ArrayList<>();
+  private final float[][] centers;
+  private final Histogram latencyNanos = new Histogram(2);
+  private int failedQueryCount;
+  private int failedWriteCount;
+
+  MeteredCluster(
+      int serverCount, int clientCount, int clusterCount, boolean isBalancerEnabled, long seed) {
+    centers = new float[clusterCount][];
+    events = new EventQueue(seed);
+    var environment =
+        new Environment(
+            createParameters(serverCount, isBalancerEnabled),
+            events,
+            new SimulatedNetwork(events),
+            new Coverage(),
+            _ -> {});
+    List<String> seeds = List.of("server0:1", "server1:1", "server2:1");
+    for (int index = 0; index < serverCount; index++) {
+      startNode(environment, "server" + index + ":1", seeds);
+    }
+    events.runFor(SECONDS.toNanos(15));
+    for (int index = 0; index < clientCount; index++) {
+      startClient(environment, "client" + index, seeds);
+    }
+    events.runFor(SECONDS.toNanos(1));
+    for (int cluster = 0; cluster < centers.length; cluster++) {
+      centers[cluster] = drawVector(new float[DIMENSION], 30);
+      upsertPoints(LongStream.range(0, CLUSTER_SIZE).toArray(), cluster);
+      events.runFor(MILLISECONDS.toNanos(700));
+    }
+    events.runFor(SECONDS.toNanos(10));
+  }
+
+  /** Multiplies every cost, so that fewer requests, and so fewer events, fill the nodes. */
+  void setCostFactor(int costFactor) {
+    network.costFactor = costFactor;
+  }
+
+  int chooseCluster() {
+    return events.getRandom().nextInt(centers.length);
+  }
+
+  Second runSecond() {
+    latencyNanos.reset();
+    failedQueryCount = 0;
+    failedWriteCount = 0;
+    events.runFor(SECONDS.toNanos(1));
+    return new Second(
+        latencyNanos.getTotalCount(),
+        failedQueryCount,
+        failedWriteCount,
+        latencyNanos.getValueAtPercentile(99) / 1e6,
+        nodes.getFirst().getContext().map().getActivePlacements().stream()
+            .map(Placement::learnerNodeIds)
+            .mapToInt(learners -> learners.length)
+            .sum());
+  }
+
+  /** A cell of this size is copied in about as many chunks as a production cell. */
+  private RunParameters createParameters(int serverCount, boolean isBalancerEnabled) {
+    NodeTuning defaults = NodeTuning.createDefault();
+    return new RunParameters(
+        serverCount,
+        0,
+        centers.length * CLUSTER_SIZE,
+        VectorDistribution.DRIFTING,
+        Duration.ofSeconds(10),
+        0.0005,
+        0,
+        new ClusterSettings(DIMENSION, SHARD_COUNT, CLUSTER_SIZE * 3 / 2, isBalancerEnabled, true),
+        new NodeTuning(
+            defaults.raft(),
+            new StoreOptions(512, 4096),
+            defaults.walFileBytes(),
+            defaults.minWalBytes(),
+            16 << 10,
+            defaults.scrubIntervalNanos(),
+            defaults.writeMemoryBytes()),
+        PlannerOptions.createDefault());
+  }
+
+  private void startNode(Environment environment, String address, List<String> seeds) {
+    RunParameters parameters = environment.parameters();
+    var config =
+        new NodeConfig(
+            address,
+            "",
+            "",
+            seeds,
+            parameters.settings(),
+            parameters.tuning(),
+            parameters.planner(),
+            1);
+    var host = new MeteredHost(environment, network, address, Role.NODE);
+    host.process.execute(
+        () -> nodes.add(new Node(config, host.process, host, host, new InMemoryDisk(), () -> {})));
+  }
+
+  private void startClient(Environment environment, String address, List<String> seeds) {
+    var host = new MeteredHost(environment, network, address, Role.READ_WRITE);
+    Duration timeout = environment.parameters().requestTimeout();
+    host.process.execute(
+        () ->
+            clients.add(
+                new Client(host.process, ClientCore.connect(host.process, host, seeds, timeout))));
+  }
+
+  /** Runs {@code task} as a Poisson process. */
+  void repeat(double ratePerClient, Runnable task) {
+    double intervalSeconds = events.getRandom().nextExponential() / ratePerClient / clients.size();
+    events.schedule(
+        (long) (intervalSeconds * 1e9),
+        () -> {
+          task.run();
+          repeat(ratePerClient, task);
+        });
+  }
+
+  void search(int cluster) {
+    Query query = Query.create(drawVector(centers[cluster], 1), 20);
+    long startNanos = events.getNowNanos();
+    send(
+        core -> core.search(query),
+        () -> latencyNanos.recordValue(events.getNowNanos() - startNanos),
+        () -> failedQueryCount++);
+  }
+
+  /** Writes {@code costFactor} points, so that the planner sees the full write rate. */
+  void upsert(int cluster) {
+    upsertPoints(drawIndexesOfOneShard(cluster), cluster);
+  }
+
+  private long[] drawIndexesOfOneShard(int cluster) {
+    int shardIndex = events.getRandom().nextInt(SHARD_COUNT);
+    return events
+        .getRandom()
+        .longs(0, CLUSTER_SIZE)
+        .filter(
+            index ->
+                Ids.findShardIndex(index * centers.length + cluster, SHARD_COUNT) == shardIndex)
+        .distinct()
+        .limit(network.costFactor)
+        .toArray();
+  }
+
+  private void upsertPoints(long[] indexes, int cluster) {
+    long[] ids = LongStream.of(indexes).map(index -> index * centers.length + cluster).toArray();
+    float[] vectors = new float[ids.length * DIMENSION];
+    for (int row = 0; row < ids.length; row++) {
+      System.arraycopy(drawVector(centers[cluster], 1), 0, vectors, row * DIMENSION, DIMENSION);
+    }
+    send(core -> core.upsert(ids, vectors, null), () -> {}, () -> failedWriteCount++);
+  }
+
+  private void send(
+      Function<ClientCore, CompletableFuture<?>> request, Runnable onSuccess, Runnable onFailure) {
+    Client client = events.choose(clients);
+    client
+        .process()
+        .execute(
+            () -> {
+              var _ =
+                  request
+                      .apply(client.core().resultNow())
+                      .whenComplete(
+                          (_, failure) -> (failure == null ? onSuccess : onFailure).run());
+            });
+  }
+
+  float[] drawVector(float[] center, double deviation) {
+    float[] vector = center.clone();
+    for (int index = 0; index < DIMENSION; index++) {
+      vector[index] += (float) events.getRandom().nextGaussian(0, deviation);
+    }
+    return vector;
+  }
+}
