@@ -86,6 +86,6 @@ those milliseconds the leaves stay read-only, although the recipient is healthy.
 
 With the recipient taking writes at once, as an inserted bug, the simulator finds a wrong answer in 1 of 1,464 seeds.
 
-Splitting in place was considered again and not built. It saves the stream through the recipient's log, about 15 us per write of a burst in a
+Splitting in place was considered again and not built. It saves the stream through the recipient's log, whose threads took 15 us per write of a burst in a
 profile. But every replica would rebuild both halves, whereas the recipient's read replicas now copy finished segments, and a new
 group's first election needs all its voters.
