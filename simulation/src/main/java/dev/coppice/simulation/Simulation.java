@@ -20,6 +20,9 @@ final class Simulation {
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long STARTUP_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
+  /** In one of this many seeds the nodes prefetch, as if their files exceeded the page cache. */
+  private static final int UNCACHED_SEED_PERIOD = 8;
+
   final Environment environment;
   final EventQueue events;
   final SimulatedCluster cluster;
@@ -59,6 +62,9 @@ final class Simulation {
    */
   static Coverage run(Scenario scenario, long seed, Consumer<String> traceOutput) {
     var simulation = new Simulation(scenario, seed, traceOutput);
+    if (seed % UNCACHED_SEED_PERIOD == UNCACHED_SEED_PERIOD - 1) {
+ simulation.reportPageFaults();
+}
     try {
       simulation.runScript(scenario);
       simulation.checkRecovery();
@@ -67,6 +73,11 @@ final class Simulation {
       throw e;
     }
     return simulation.collectCoverage(scenario);
+  }
+
+  private void reportPageFaults() {
+    cluster.getMachines().forEach(machine -> machine.getDisk().recordPageFault());
+    events.schedule(SECONDS.toNanos(5), this::reportPageFaults);
   }
 
   private void cutPowerDuringFounding() {

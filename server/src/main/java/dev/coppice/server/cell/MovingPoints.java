@@ -102,7 +102,7 @@ public final class MovingPoints {
     isSelectionInUse = true;
     // A merge from before the handoff replaces segments, which then need classifying again.
     boolean areSegmentsFinal = !store.isLargeRewriteRunning();
-    runTask(Workers.Lane.COPY, current::precompute, () -> onClassified(areSegmentsFinal));
+    runTask(Workers.Lane.PLANNING, current::precompute, () -> onClassified(areSegmentsFinal));
   }
 
   private void onClassified(boolean areSegmentsFinal) {

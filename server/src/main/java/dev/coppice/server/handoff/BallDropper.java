@@ -72,7 +72,7 @@ final class BallDropper {
     var sampler = new CellSampler(collector.context(), cell);
     var createTree = sampler.captureTree();
     sampler.<T>submit(
-        Workers.Lane.COPY,
+        Workers.Lane.PLANNING,
         SAMPLE_SIZE,
         (sample, _, _) ->
             Optional.of(planner.apply(new UnusedBalls(sample, createTree.get(), cell.getLabel()))),

@@ -61,7 +61,7 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
     int maxCellSize = context.getSettings().maxCellSize();
     new CellSampler(context, cell)
         .<BulkPlan>submit(
-            Workers.Lane.COPY,
+            Workers.Lane.PLANNING,
             getSampleSize(context, cell),
             (sample, _, random) ->
                 Optional.of(

@@ -154,7 +154,7 @@ final class OperationStarter {
       int maxCellSize = context.getSettings().maxCellSize();
       long pointCount = cell.getPoints().getRowCount();
       planInBackground(
-          Workers.Lane.COPY,
+          Workers.Lane.PLANNING,
           (sample, random) ->
               SplitPlanner.planSizeSplit(
                   sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),

@@ -65,7 +65,7 @@ final class SubtreeRebuilder {
     int maxCellSize = context.getSettings().maxCellSize();
     new CellSampler(context, cell)
         .<Message>submit(
-            Workers.Lane.COPY,
+            Workers.Lane.PLANNING,
             LeafCollector.getSampleSize(context, cell),
             (sample, snapshot, random) -> {
               var searcher = new Searcher();
@@ -123,7 +123,7 @@ final class SubtreeRebuilder {
     context
         .workers()
         .submit(
-            Workers.Lane.COPY,
+            Workers.Lane.PLANNING,
             () ->
                 RebuildEstimate.compute(
                     createTree.get(),

@@ -25,6 +25,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService logThread;
   private final ExecutorService backgroundPool;
   private final ExecutorService copyPool;
+  private final ExecutorService planningPool;
   private final ExecutorService prefetchPool;
   private final OperatingSystemMXBean operatingSystem =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -49,16 +50,20 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     prefetchPool =
         Executors.newFixedThreadPool(
             getParallelism(Lane.PREFETCH), createThreadFactory("prefetch-"));
-    ThreadFactory backgroundThreads = createThreadFactory("background-");
-    backgroundPool =
-        Executors.newFixedThreadPool(
-            getParallelism(Lane.BACKGROUND),
-            task ->
-                backgroundThreads.newThread(
-                    () -> {
-                      ProcessPriority.lowerCurrentThread();
-                      task.run();
-                    }));
+    backgroundPool = createLowPriorityPool(getParallelism(Lane.BACKGROUND), "background-");
+    planningPool = createLowPriorityPool(getParallelism(Lane.PLANNING), "planning-");
+  }
+
+  private static ExecutorService createLowPriorityPool(int threadCount, String namePrefix) {
+    ThreadFactory threads = createThreadFactory(namePrefix);
+    return Executors.newFixedThreadPool(
+        threadCount,
+        task ->
+            threads.newThread(
+                () -> {
+                  ProcessPriority.lowerCurrentThread();
+                  task.run();
+                }));
   }
 
   private static ThreadFactory createThreadFactory(String namePrefix) {
@@ -80,6 +85,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
           case LOG -> logThread;
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
+ case PLANNING -> planningPool;
           case PREFETCH -> prefetchPool;
         };
     executeUnlessClosed(
@@ -116,7 +122,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     return switch (lane) {
       case SCAN -> coreCount;
       case LOG -> 1;
-      case COPY -> 4;
+      case COPY, PLANNING -> 4;
       case PREFETCH -> 16;
       // At least two, so that file I/O does not wait behind a build.
       case BACKGROUND -> Math.max(2, coreCount);
@@ -152,7 +158,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    List.of(scanPool, logThread, backgroundPool, copyPool, prefetchPool)
+    List.of(scanPool, logThread, backgroundPool, copyPool, planningPool, prefetchPool)
         .forEach(ExecutorService::close);
   }
 }

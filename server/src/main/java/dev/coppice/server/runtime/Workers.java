@@ -13,8 +13,10 @@ public interface Workers {
     LOG,
     /** Segment builds and scrubbing, at a lower priority than queries. */
     BACKGROUND,
-    /** Split planning, copies and exports, which must not queue behind a build. */
+    /** Copies, exports and the balancer, which must not queue behind a build. */
     COPY,
+    /** The geometry of splits and rebuilds. It has the low priority of a build, in its own queue. */
+    PLANNING,
     /** Short reads that wait for the disk, so that the owner thread finds their pages cached. */
     PREFETCH
   }
