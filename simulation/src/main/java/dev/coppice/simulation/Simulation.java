@@ -63,8 +63,8 @@ final class Simulation {
   static Coverage run(Scenario scenario, long seed, Consumer<String> traceOutput) {
     var simulation = new Simulation(scenario, seed, traceOutput);
     if (seed % UNCACHED_SEED_PERIOD == UNCACHED_SEED_PERIOD - 1) {
- simulation.reportPageFaults();
-}
+      simulation.reportPageFaults();
+    }
     try {
       simulation.runScript(scenario);
       simulation.checkRecovery();

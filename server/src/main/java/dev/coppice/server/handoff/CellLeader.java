@@ -59,8 +59,8 @@ public final class CellLeader implements LeaderRole {
   private final OperationStarter starter;
   private @Nullable DonorDriver driver;
 
-  /** The read replicas that the last order asked for in its new cell. */
-  private long[] newLearnerNodeIds = new long[0];
+  /** The read replicas that the last order asked for in its new cell; null if it was no split. */
+  private long @Nullable [] newLearnerNodeIds;
 
   private long lastStagingNanos;
   private boolean isInquiring;
@@ -114,7 +114,7 @@ public final class CellLeader implements LeaderRole {
       case OperationOrder order -> {
         if (!isBusy()) {
           newLearnerNodeIds =
-              order.operation() instanceof Split split ? split.learnerNodeIds() : new long[0];
+              order.operation() instanceof Split split ? split.learnerNodeIds() : null;
           starter.start(order.operation());
         }
       }
@@ -156,7 +156,7 @@ public final class CellLeader implements LeaderRole {
 
   private void startTransfer(Request request, long collectorLabel, SplitPlan plan) {
     if (!isBusy()) {
-      newLearnerNodeIds = new long[0];
+      newLearnerNodeIds = null;
       starter.startTransfer(plan, collectorLabel);
     }
     request.reply(new OkReply());

@@ -116,8 +116,11 @@ final class DonorDriver {
     return reply instanceof HandoffReply handoffReply && handoffReply.status() == status;
   }
 
-  /** Runs a handoff that this leader began, and gives a new cell {@code learnerNodeIds}. */
-  void start(long[] learnerNodeIds) {
+  /**
+   * Runs a handoff that this leader began, and gives a new cell at least {@code learnerNodeIds},
+   * which is null for any other recipient.
+   */
+  void start(long @Nullable [] learnerNodeIds) {
     if (handoff.recipient().version() == 1) {
       for (long nodeId : handoff.recipient().voterNodeIds()) {
         context.sendToNode(nodeId, new CreateGroup(handoff.recipient()));

@@ -34,14 +34,18 @@ public final class HandoffWarmUp {
   private final NodeContext context;
   private final Cell donor;
   private final Placement recipient;
-  private final long[] learnerNodeIds;
+
+  /** The read replicas that the planner chose for a new cell; null for any other recipient. */
+  private final long @Nullable [] learnerNodeIds;
+
   private final long startScanCount;
   private final ReadinessPoll recipientPoll;
   private final ReadinessPoll donorPoll;
   private long deadlineNanos = Long.MAX_VALUE;
   private boolean areLearnersOrdered;
 
-  HandoffWarmUp(NodeContext context, Cell donor, Placement recipient, long[] learnerNodeIds) {
+  HandoffWarmUp(
+      NodeContext context, Cell donor, Placement recipient, long @Nullable [] learnerNodeIds) {
     this.context = context;
     this.donor = donor;
     this.recipient = recipient;
@@ -61,9 +65,9 @@ public final class HandoffWarmUp {
     return new HandoffReply(isReady ? HandoffStatus.ACCEPTED : HandoffStatus.REFUSED);
   }
 
-  /** Returns whether the handoff should take longer to spare the donor's queries. */
+  /** Returns whether the handoff should take longer to protect the donor's queries. */
   boolean isNeeded() {
-    return (learnerNodeIds.length > 0 || donor.getLoad().getOfferedScanCount() > startScanCount)
+    return (selectLearners().length > 0 || donor.getLoad().getOfferedScanCount() > startScanCount)
         && donor.getPoints().getRowCount() < MAX_DONOR_SIZE * context.getSettings().maxCellSize();
   }
 
@@ -92,22 +96,33 @@ public final class HandoffWarmUp {
     return donorPoll.advance(new HandoffReadiness(donor.getLabel(), 0));
   }
 
-  private void orderLearners() {
-    if (learnerNodeIds.length == 0) {
-      return;
+  /**
+   * The queries of a hot cell mostly need both halves, so the new cell goes to every node of a
+   * donor with read replicas, including those that were added after the split was ordered.
+   */
+  private long[] selectLearners() {
+    if (learnerNodeIds == null) {
+      return new long[0];
     }
-    // The donor may have been given more read replicas since the split was ordered.
     var nodeIds = new LongLinkedOpenHashSet(learnerNodeIds);
     Placement placement = context.map().getPlacement(donor.getLabel());
-    if (placement != null) {
+    if (placement != null && placement.learnerNodeIds().length > 0) {
+      nodeIds.addAll(LongArrayList.wrap(placement.voterNodeIds()));
       nodeIds.addAll(LongArrayList.wrap(placement.learnerNodeIds()));
     }
     nodeIds.removeAll(LongArrayList.wrap(recipient.voterNodeIds()));
-    recipientPoll.addNodes(nodeIds.toLongArray());
+    return nodeIds.toLongArray();
+  }
+
+  private void orderLearners() {
+    long[] nodeIds = selectLearners();
+    if (nodeIds.length == 0) {
+      return;
+    }
+    recipientPoll.addNodes(nodeIds);
     var order =
         new OperationOrder(
-            new Reconfigure(
-                recipient.groupId(), recipient.voterNodeIds(), nodeIds.toLongArray(), 0));
+            new Reconfigure(recipient.groupId(), recipient.voterNodeIds(), nodeIds, 0));
     for (long nodeId : recipient.voterNodeIds()) {
       context.sendToNode(nodeId, order); // Only the leader acts on it.
     }

@@ -85,7 +85,7 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
           case LOG -> logThread;
           case BACKGROUND -> backgroundPool;
           case COPY -> copyPool;
- case PLANNING -> planningPool;
+          case PLANNING -> planningPool;
           case PREFETCH -> prefetchPool;
         };
     executeUnlessClosed(

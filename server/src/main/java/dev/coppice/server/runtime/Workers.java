@@ -15,7 +15,9 @@ public interface Workers {
     BACKGROUND,
     /** Copies, exports and the balancer, which must not queue behind a build. */
     COPY,
-    /** The geometry of splits and rebuilds. It has the low priority of a build, in its own queue. */
+    /**
+     * The geometry of splits and rebuilds. It has the low priority of a build, in its own queue.
+     */
     PLANNING,
     /** Short reads that wait for the disk, so that the owner thread finds their pages cached. */
     PREFETCH

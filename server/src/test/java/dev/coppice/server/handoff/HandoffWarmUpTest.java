@@ -41,11 +41,20 @@ final class HandoffWarmUpTest {
     assertThat(orders).isEmpty();
     unreadyReplicas.remove(voter);
     assertThat(runFor(warmUp, 1000)).isFalse();
-    assertThat(orders.getFirst().learnerNodeIds()).containsExactly(1, 7, 8);
+    assertThat(orders.getFirst().learnerNodeIds()).containsExactlyInAnyOrder(1, 2, 3, 7, 8);
     unreadyReplicas.remove(learner);
     assertThat(runFor(warmUp, 1000)).isFalse();
     unreadyReplicas.remove(donorLearner);
     assertThat(runFor(warmUp, 1000)).isTrue();
+  }
+
+  @Test
+  void followsReadReplicasThatTheDonorGotAfterTheOrder() {
+    HandoffWarmUp warmUp = createWarmUp();
+    fixture.placeDonor(7);
+
+    assertThat(runFor(warmUp, 1000)).isTrue();
+    assertThat(orders.getFirst().learnerNodeIds()).containsExactly(1, 2, 3, 7);
   }
 
   @Test
