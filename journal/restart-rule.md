@@ -74,6 +74,9 @@ Beyond the fault bound, a replica can meet a leader that contradicts its committ
 dropping the replica would hide the loss, so the group halts durably. A snapshot may legitimately contradict a deposed leader, so a
 conflict with compacted entries counts only if the leader has committed its own entry.
 
+With trusted disks, the two histories often elected leaders of the same term. Their entries then matched by index and term, and an
+ID shard threw while applying the mixture. Such clusters now advance terms by a random amount of up to 2^20.
+
 ## Leases after a suspend
 
 `System.nanoTime` stops during a suspend, so a lease outlived its expiry. Advancing the clock by jumps of the wall clock would be

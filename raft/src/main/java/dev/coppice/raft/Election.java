@@ -25,6 +25,8 @@ final class Election {
   /** After a leader's failure is known, voters start this fraction of a timeout apart. */
   private static final int STAGGER_DIVISOR = 8;
 
+  private static final long MAX_RANDOM_TERM_INCREMENT = 1 << 20;
+
   final Ballot ballot;
 
   private final Replica replica;
@@ -40,6 +42,7 @@ final class Election {
   private long lastPingNanos = Long.MIN_VALUE;
   private long lastContactNanos = Long.MIN_VALUE;
   private boolean isPingUnanswered;
+  private boolean areTermsRandom;
 
   Election(Replica replica, RandomGenerator random) {
     this.replica = replica;
@@ -59,6 +62,10 @@ final class Election {
    */
   boolean canCampaign() {
     return replica.isQuorumVoter(replica.memberId);
+  }
+
+  void randomizeTerms() {
+    areTermsRandom = true;
   }
 
   void probeLeader() {
@@ -146,7 +153,8 @@ final class Election {
 
   void startElection(long nowNanos) {
     replica.counters.increment(Event.ELECTION_STARTED);
-    replica.advanceTerm(replica.getTerm() + 1);
+    replica.advanceTerm(
+        replica.getTerm() + (areTermsRandom ? random.nextLong(1, MAX_RANDOM_TERM_INCREMENT) : 1));
     replica.recordVote(replica.memberId);
     // The new term may depose a leader, so this member is responsible for finding the next one.
     isProbing = true;

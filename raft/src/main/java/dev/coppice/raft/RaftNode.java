@@ -185,6 +185,15 @@ public final class RaftNode {
   }
 
   /**
+   * Makes this member skip a random number of terms in each election. Where disks are trusted, a
+   * rollback can otherwise give one term two leaders, whose entries log matching cannot tell apart,
+   * so that the two histories are mixed instead of {@linkplain #isHalted halted}.
+   */
+  public void randomizeTerms() {
+    roles.election.randomizeTerms();
+  }
+
+  /**
    * Returns whether this member has yet to see the commit of an entry that was created after its
    * start. Until then its reads wait, it takes no lease, and it counts less in a {@link Quorum}.
    */

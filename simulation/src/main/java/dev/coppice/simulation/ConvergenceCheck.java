@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.geometry.CoverInvariants;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -33,6 +34,7 @@ final class ConvergenceCheck {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final Map<Replica, SimulatedProcess> pendingReplicas = new LinkedHashMap<>();
+  private boolean hasFoundCorruption;
 
   ConvergenceCheck(Environment environment, SimulatedCluster cluster, Workload workload) {
     this.environment = environment;
@@ -61,8 +63,7 @@ final class ConvergenceCheck {
    * chose. A read that starts after {@code deadlineNanos} must succeed.
    */
   void checkReplicas(long deadlineNanos) {
-    List<SimulatedProcess> processes =
-        cluster.getMachines().stream().map(SimulatedMachine::getProcess).toList();
+    hasFoundCorruption = false;
     for (SimulatedMachine machine : cluster.getMachines()) {
       for (Replica replica : machine.getReplicas()) {
         if (replica.getGroupId() != Ids.DIRECTORY) {
@@ -79,8 +80,7 @@ final class ConvergenceCheck {
                     ? "a replica's read has not ended"
                     : null,
             TIMEOUT_NANOS);
-    if (!processes.stream().allMatch(SimulatedProcess::isAlive)) {
-      // The check itself can be the first to read a damaged segment, which stops the node.
+    if (hasFoundCorruption) {
       waitUntilConverged();
       checkReplicas(deadlineNanos);
     }
@@ -92,7 +92,7 @@ final class ConvergenceCheck {
         isCurrent -> {
           pendingReplicas.remove(replica);
           if (isCurrent) {
-            checkPoints(machine, replica);
+            checkPointsOrDrop(machine, replica);
           } else if (!replica.isClosed() && mayRetry) {
             pendingReplicas.put(replica, machine.getProcess());
             machine.getProcess().execute(() -> checkAfterRead(machine, replica, deadlineNanos));
@@ -100,6 +100,19 @@ final class ConvergenceCheck {
             throw new AssertionError(describe(machine, replica) + " cannot read");
           }
         });
+  }
+
+  /** The check can be the first to read a damaged segment. It then acts as the node would. */
+  private void checkPointsOrDrop(SimulatedMachine machine, Replica replica) {
+    try {
+      checkPoints(machine, replica);
+    } catch (CorruptSegmentException corruption) {
+      if (environment.coverage().getCount("fault_corrupt_open_segment") == 0) {
+        throw corruption;
+      }
+      hasFoundCorruption = true;
+      replica.dropAsCorrupt(corruption);
+    }
   }
 
   private void checkPoints(SimulatedMachine machine, Replica replica) {

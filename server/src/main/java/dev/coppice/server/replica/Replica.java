@@ -72,6 +72,7 @@ public final class Replica {
             context.scheduler().getRandom());
     if (context.getSettings().isDiskTrusted()) {
       raft.trustDisk();
+      raft.randomizeTerms();
     }
     readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
     proposals = new ProposalQueue(context.scheduler(), raft);
