@@ -20,6 +20,7 @@ import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.Operator.Order;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -47,6 +48,7 @@ final class RecoveryScripts {
   private static final DurationRange FAULT_DELAY = new DurationRange(0.5, 3000);
   private static final List<Fault> FAULTS =
       List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE, Fault.MESSAGE_LOSS, Fault.HELD_MESSAGES);
+  private static final DurationRange CALL_DELAY = new DurationRange(10, 400);
   private static final DurationRange HOLD_DURATION = new DurationRange(3000, 14000);
   private static final List<String> HELD_TYPES =
       List.of("CellWrite", "CellWrite", "CellWrite", "CellWriteReply", "HandoffActivate");
@@ -81,6 +83,15 @@ final class RecoveryScripts {
       events.runFor(events.draw(ORDER_INTERVAL));
     }
     simulation.convergence.waitUntilConverged();
+    if (random.nextBoolean()) {
+      // Slow steps leave time for handoffs, requests and faults between them.
+      simulation
+          .environment
+          .network()
+          .addRule(
+              (_, _, type) -> type.equals("RecoveryRequest") ? events.draw(CALL_DELAY) : 0,
+              RUN_TIMEOUT_NANOS);
+    }
   }
 
   static void loseCell(Simulation simulation) {
@@ -133,6 +144,10 @@ final class RecoveryScripts {
 
   /** Passes a cell to {@code fail}, usually right after it has taken a step of a handoff. */
   private void runUntilStep(LongConsumer fail) {
+    if (random.nextInt(4) == 0) {
+      failDuringWrites(fail);
+      return;
+    }
     startTraffic();
     Step step = events.choose(List.of(Step.values()));
     var label = new AtomicLong();
@@ -154,6 +169,22 @@ final class RecoveryScripts {
       events.runFor(events.draw(ORDER_INTERVAL));
       fail.accept(events.choose(cluster.getCellPlacements()).groupId());
     }
+    events.runFor(events.draw(BURST_INTERVAL));
+  }
+
+  /** Without handoffs the leaves stay, so the cells would accept the writes that arrive late. */
+  private void failDuringWrites(LongConsumer fail) {
+    workload.start(BURST_INTERVAL);
+    long releaseNanos = events.getNowNanos() + events.draw(HOLD_DURATION);
+    simulation.faults.addRule(
+        (_, _, type) ->
+            type.equals("CellWrite") && random.nextInt(4) > 0
+                ? releaseNanos - events.getNowNanos()
+                : 0,
+        releaseNanos - events.getNowNanos());
+    workload.upsertAll();
+    events.runFor(events.draw(ORDER_INTERVAL));
+    fail.accept(events.choose(cluster.getCellPlacements()).groupId());
     events.runFor(events.draw(BURST_INTERVAL));
   }
 
@@ -227,11 +258,28 @@ final class RecoveryScripts {
         machine.crash(durationNanos, /* isPowerLoss= */ random.nextBoolean());
       }
       machine.replaceDisk(machine.getDisk());
+      delayEviction(machine, durationNanos);
     }
     simulation.environment.trace(
         "victim address=%s fault=%s durationNanos=%d"
             .formatted(machine.getAddress(), fault, durationNanos));
     returnNanos = Math.max(returnNanos, events.getNowNanos() + durationNanos);
+  }
+
+  /** A returning victim finds no old message, and hears its clients and fellow victims first. */
+  private void delayEviction(SimulatedMachine victim, long absenceNanos) {
+    long endNanos = events.getNowNanos() + absenceNanos;
+    simulation.faults.addRule(
+        (source, destination, _) -> {
+          if (!destination.equals(victim.getAddress())
+              || cluster.getMachines().stream()
+                  .noneMatch(
+                      other -> other.getAddress().equals(source) && !victims.contains(other))) {
+            return 0;
+          }
+          return events.getNowNanos() < endNanos ? Rule.DROP : MILLISECONDS.toNanos(400);
+        },
+        absenceNanos + SECONDS.toNanos(1));
   }
 
   private void haltReplica(long groupId) {

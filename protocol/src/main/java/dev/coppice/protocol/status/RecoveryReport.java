@@ -5,8 +5,7 @@ import java.util.List;
 /**
  * The plan and the progress of one recovery.
  *
- * @param absentNodes the addresses of the nodes that do not answer, or that have lost their
- *     identity; a rebuild evicts them
+ * @param absentNodes the addresses of the nodes that do not answer; a rebuild evicts them
  * @param groups the unavailable groups
  * @param isDataAtRisk a cell and an ID shard are both lost
  * @param steps what the recovery has done so far

@@ -44,10 +44,13 @@ final class RecoveryRun {
     if (plan == null) {
       return new RecoveryReport(state, List.of(), List.of(), false, List.of(), error);
     }
+    List<String> presentAddresses =
+        plan.getPresentNodes().stream().map(NodeRecord::address).toList();
     List<String> absentAddresses =
         plan.getAbsentNodes().stream()
             .filter(node -> node.state() != NodeState.REPLACED)
             .map(NodeRecord::address)
+            .filter(address -> !presentAddresses.contains(address))
             .sorted()
             .toList();
     return new RecoveryReport(

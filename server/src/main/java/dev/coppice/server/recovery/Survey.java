@@ -46,7 +46,8 @@ final class Survey {
   private final ClusterMap map;
   private final Set<String> askedAddresses = new HashSet<>();
   private final Map<Long, NodeRecord> presentNodesById = new TreeMap<>();
-  private final NavigableSet<Long> unavailableGroupIds = new TreeSet<>();
+  private final NavigableSet<Long> unavailableGroupIds =
+      new TreeSet<>(Comparator.comparing(Ids::isCell).thenComparingLong(Math::abs));
   private final Map<Long, List<Holder>> holdersByGroupId = new HashMap<>();
   private Recovery recovery = Recovery.NONE;
   private List<NodeRecord> absentNodes = List.of();
