@@ -29,6 +29,9 @@ final class HotSet {
   /** For each node that holds or will hold some of the cells: one bit per index of those cells. */
   private final Map<NodeModel, BitSet> cellIndexesByNode = new LinkedHashMap<>();
 
+  /** For each cell: the number of those nodes. */
+  private final int[] nodeCounts;
+
   HotSet(ClusterModel model, GroupModel first, Predicate<GroupModel> canJoin) {
     cells.add(first);
     first.coVisits.getShares().long2DoubleEntrySet().stream()
@@ -39,10 +42,12 @@ final class HotSet {
         .sorted(Comparator.comparingDouble(cell -> -cell.scanCores))
         .limit(Priority.RELIEF.maxCopiesPerNode - 1)
         .forEach(cells::add);
+    nodeCounts = new int[cells.size()];
     for (int index = 0; index < cells.size(); index++) {
       for (ReplicaModel member : cells.get(index).target.streamMembers().toList()) {
         if (member.node.isLive) {
           cellIndexesByNode.computeIfAbsent(member.node, _ -> new BitSet()).set(index);
+          nodeCounts[index]++;
         }
       }
     }
@@ -90,46 +95,55 @@ final class HotSet {
   List<GroupModel> addNode(NodeModel node) {
     List<GroupModel> addedCells = new ArrayList<>(cells);
     addedCells.removeAll(streamCells(node).toList());
-    addedCells.forEach(cell -> node.plannedCores += cell.writeCores);
+    for (GroupModel cell : addedCells) {
+      node.plannedCores += cell.writeCores;
+      nodeCounts[cells.indexOf(cell)]++;
+    }
     cellIndexesByNode.computeIfAbsent(node, _ -> new BitSet()).set(0, cells.size());
     return addedCells;
   }
 
-  /** Returns whether the demand of every cell fits on its nodes below {@code utilization}. */
-  boolean fits(double utilization) {
-    return Arrays.stream(computeSupplyRatios(utilization)).allMatch(ratio -> ratio >= 1);
+  /**
+   * Returns whether {@code factor} times the demand fits on the nodes below {@code utilization}.
+   */
+  boolean fits(double utilization, double factor) {
+    return Arrays.stream(sumShares(utilization, factor)).allMatch(share -> share >= 1);
   }
 
-  /** Returns the set's scans to the nodes' planned load, in proportion to their room. */
+  /** Returns the set's scans to the nodes' planned load, in proportion to what each can take. */
   void assignDemand(double utilization) {
-    double[] ratios = computeSupplyRatios(utilization);
+    double[] sums = sumShares(utilization, 1);
     cellIndexesByNode.forEach(
-        (node, indexes) -> {
-          double nodeRatio = computeSupplyRatio(node, indexes, utilization);
-          node.plannedCores +=
-              indexes.stream()
-                  .mapToDouble(index -> cells.get(index).scanCores * nodeRatio / ratios[index])
-                  .sum();
-        });
+        (node, indexes) ->
+            node.plannedCores +=
+                indexes.stream()
+                    .mapToDouble(
+                        index ->
+                            cells.get(index).scanCores
+                                * computeShare(node, index, utilization, 1)
+                                / sums[index])
+                    .sum());
   }
 
-  /** Returns, for each cell, its part of its nodes' room divided by its demand. */
-  private double[] computeSupplyRatios(double utilization) {
-    double[] ratios = new double[cells.size()];
+  private double[] sumShares(double utilization, double factor) {
+    double[] sums = new double[cells.size()];
     cellIndexesByNode.forEach(
-        (node, indexes) -> {
-          double nodeRatio = computeSupplyRatio(node, indexes, utilization);
-          indexes.stream().forEach(index -> ratios[index] += nodeRatio);
-        });
-    return ratios;
+        (node, indexes) ->
+            indexes.stream()
+                .forEach(index -> sums[index] += computeShare(node, index, utilization, factor)));
+    return sums;
   }
 
-  /** The cells of a node share its room by their demand. The ratio is positive. */
-  private double computeSupplyRatio(NodeModel node, BitSet indexes, double utilization) {
+  /**
+   * Returns the positive share of one cell's demand that {@code node} can take. The cells of a node
+   * divide its room by their demand. Callers compare two random replicas, so none gets more than
+   * twice an even share.
+   */
+  private double computeShare(NodeModel node, int cellIndex, double utilization, double factor) {
     double roomCores =
         Math.max(Float.MIN_NORMAL, utilization * node.getCores() - node.plannedCores);
-    double demandCores = indexes.stream().mapToDouble(index -> cells.get(index).scanCores).sum();
-    return roomCores / Math.max(Float.MIN_NORMAL, demandCores);
+    double demandCores = factor * streamCells(node).mapToDouble(cell -> cell.scanCores).sum();
+    return Math.min(roomCores / demandCores, 2.0 / nodeCounts[cellIndex]);
   }
 
   private Stream<GroupModel> streamCells(NodeModel node) {

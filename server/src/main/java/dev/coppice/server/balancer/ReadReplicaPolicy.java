@@ -17,6 +17,12 @@ import java.util.Set;
  * fits within one margin. The difference is the hysteresis.
  */
 final class ReadReplicaPolicy {
+  /**
+   * Saturated replicas serve large batches, so the same queries cost this much more once they are
+   * spread. A second step would come a copy time later (journal/balancer.md).
+   */
+  private static final double BATCHING_FACTOR = 1.5;
+
   private final ClusterModel model;
   private final OperationTracker tracker;
   private final CopyBudget budget;
@@ -105,17 +111,28 @@ final class ReadReplicaPolicy {
             node ->
                 isOverloaded(node)
                     && (node.isOverloadSustained
-                        || 2 * set.getOfferedCores(node) >= node.offeredCores
+                        || isDominatedBy(node, set)
                         || node.offeredCores > 2 * model.getLimitUtilization() * node.getCores()));
   }
 
+  private static boolean isDominatedBy(NodeModel node, HotSet set) {
+    return 2 * set.getOfferedCores(node) >= node.offeredCores;
+  }
+
   private void expand(HotSet set) {
+    GroupModel first = set.cells.getFirst();
+    boolean isBatched =
+        first.members.learners().stream().noneMatch(ReplicaModel::isServing)
+            && first.members.voters().stream().anyMatch(voter -> isDominatedBy(voter.node, set));
+    double factor = isBatched ? BATCHING_FACTOR : 1;
     set.withdrawDemand();
     double utilization = model.getTargetUtilization();
-    if (!set.fits(model.getLimitUtilization())) {
+    // The reports of the first replicas are followed by others, which add to the same copy.
+    boolean isRevised = isBatched && first.isAddingReadReplicas();
+    if (!(isRevised ? set.fits(utilization, factor) : set.fits(model.getLimitUtilization(), 1))) {
       Map<GroupModel, Membership> targets = new LinkedHashMap<>();
       for (NodeModel node : rankDestinations(set, utilization)) {
-        if (set.fits(utilization)) {
+        if (set.fits(utilization, factor)) {
           break;
         }
         for (GroupModel cell : set.addNode(node)) {
@@ -150,8 +167,9 @@ final class ReadReplicaPolicy {
     String reason =
         String.format(
             Locale.ROOT,
-            "The cell needs %.2f cores, and %.2f with the %d that share its queries, at a mean load"
-                + " of %.0f%%. It goes from %d to %d replicas.",
+            "The cell's %.0f scans/s need %.2f cores, and %.2f with the %d that share its queries,"
+                + " at a mean load of %.0f%%. It goes from %d to %d replicas.",
+            cell.scanRate,
             cell.scanCores,
             set.getDemandCores(),
             set.cells.size() - 1,

@@ -43,6 +43,7 @@ final class TreePolicy {
     private double unsearchedWriteCount;
 
     private double uncheckedWriteCount;
+    private long checkedPointCount;
     private int minLeafCount = Integer.MAX_VALUE;
     private int remainingCheckCount;
     private long lastCheckNanos = ClusterModel.NEVER;
@@ -174,6 +175,9 @@ final class TreePolicy {
   /** The rows of a bulk import do not count: its plan was made for them. */
   private void recordWrites(GroupModel cell) {
     History history = cell.treeHistory;
+    if (cell.leaderReport == null) {
+      return;
+    }
     if (model.isBeingImported(cell) || cell.getPlannedCellCount() > 1) {
       history.minLeafCount = Integer.MAX_VALUE;
       history.remainingCheckCount = 0;
@@ -182,10 +186,17 @@ final class TreePolicy {
     double writeCount = cell.writeRate * model.elapsedNanos / 1e9;
     history.unsearchedWriteCount += writeCount;
     history.uncheckedWriteCount += writeCount;
+    if (history.minLeafCount == Integer.MAX_VALUE) {
+      history.checkedPointCount = cell.pointCount;
+    }
     history.minLeafCount = Math.min(history.minLeafCount, cell.leafCount);
-    if (2 * history.uncheckedWriteCount > cell.pointCount
-        || cell.leafCount - history.minLeafCount >= MIN_CHECKED_LEAF_COUNT) {
+    // Only removals empty a ball. They are half of the writes that have not added to the size.
+    double removalCount =
+        (history.uncheckedWriteCount - cell.pointCount + history.checkedPointCount) / 2;
+    if (removalCount > ClusterModel.SMALL_CELL_SIZE * cell.pointCount
+        || cell.leafCount >= 2L * history.minLeafCount + MIN_CHECKED_LEAF_COUNT) {
       history.uncheckedWriteCount = 0;
+      history.checkedPointCount = cell.pointCount;
       history.minLeafCount = cell.leafCount;
       history.remainingCheckCount = CHECK_COUNT;
     }

@@ -20,7 +20,7 @@ final class PlannerBenchmark {
     cluster.demandCores = 0.4 * nodeCount;
     cluster.runFor(10);
     measure(cluster, "steady");
-    cluster.setHotspot(96, Math.max(4, cells.size() / 200), 0.4);
+    cluster.setHotspotOnNode(nodeCount / 2, 0.4);
     measure(cluster, "hotspot");
   }
 

@@ -24,7 +24,7 @@ final class QueryLoadTest {
     cluster.setHotspot(10, hotCellCount, 0.4);
     cluster.runFor(6);
     assertThat(cluster.runFor(30)).isLessThan(1.3 * MEAN_UTILIZATION);
-    assertThat(cluster.countReadReplicas()).isBetween(1, 20);
+    assertThat(cluster.countReadReplicas()).isBetween(1, 12 * (1 + hotCellCount));
 
     cluster.clearHistory();
     cluster.runFor(330);
@@ -58,6 +58,18 @@ final class QueryLoadTest {
     for (SimulatedGroup cell : hotCells) {
       assertThat(hotCells.getFirst().getNodes(false)).allMatch(node -> node.groups.contains(cell));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void relievesHotspotOfManyCellsThatShareTheirNodes(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 60, 1200);
+    cluster.demandCores = 24;
+    cluster.runFor(5);
+    cluster.setHotspotOnNode(30, 0.4);
+    cluster.runFor(4);
+    assertThat(cluster.runFor(10)).isLessThan(0.9);
+    assertThat(cluster.countReadReplicas()).isLessThan(6 * 60);
   }
 
   @Test

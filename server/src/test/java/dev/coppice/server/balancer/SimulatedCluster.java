@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -167,6 +168,13 @@ final class SimulatedCluster implements ClusterView {
     List<SimulatedGroup> cells = getCells();
     cells.forEach(cell -> cell.hotspotPopularity = 0);
     cells.subList(firstIndex, firstIndex + cellCount).forEach(cell -> cell.hotspotPopularity = 1);
+    hotspotShare = share;
+  }
+
+  /** Sends {@code share} of the queries to the cells of one node. */
+  void setHotspotOnNode(long nodeId, double share) {
+    Set<SimulatedGroup> hotGroups = nodes.get(nodeId).groups;
+    getCells().forEach(cell -> cell.hotspotPopularity = hotGroups.contains(cell) ? 1 : 0);
     hotspotShare = share;
   }
 
