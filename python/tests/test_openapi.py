@@ -23,10 +23,12 @@ REQUESTS: list[tuple[str, str, str, Any, int]] = [
     ("post", "/v1/points/delete", "", {"ids": [ID], "client_id": "openapi", "sequence": 1}, 200),
     ("get", "/v1/points/{id}", ID, None, 404),
     ("get", "/v1/cluster", "", None, 200),
+    ("get", "/v1/cluster/summary", "", None, 200),
     ("get", "/metrics", "", None, 200),
     ("get", "/openapi.json", "", None, 200),
     ("get", "/healthz", "", None, 200),
     ("get", "/readyz", "", None, 200),
+    ("get", "/readyz/cluster", "", None, 200),
     ("get", "/", "", None, 200),
     ("get", "/dashboard/{name}", "main.js", None, 200),
 ]

@@ -6,7 +6,6 @@ import dev.coppice.cli.format.Json;
 import dev.coppice.cli.format.PartWriter;
 import dev.coppice.cli.format.PointWriter;
 import dev.coppice.client.CoppiceClient;
-import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -123,7 +122,6 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private static ProgressBar startProgress(CoppiceClient client) {
-    return ProgressBars.start(
-        "Exporting", client.getStatus().cells().stream().mapToLong(GroupStatus::pointCount).sum());
+    return ProgressBars.start("Exporting", client.getStatusSummary().cellCounts().pointCount());
   }
 }

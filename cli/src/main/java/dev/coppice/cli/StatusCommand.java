@@ -7,11 +7,14 @@ import dev.coppice.cli.format.Table;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.Event;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import dev.coppice.protocol.status.ClusterStatus.GroupState;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
+import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.http.ClusterStatusJson;
 import java.io.PrintWriter;
@@ -19,6 +22,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,24 +31,25 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "status",
-    description = "Show the nodes, the hottest cells and the recent rebalancing decisions.",
+    description =
+        "Show the health, the nodes, the hottest cells and the recent decisions. The exit code is 0"
+            + " if the cluster is healthy, 3 if it is degraded and 4 if a group is unavailable.",
     footer = {"  coppice status", "  coppice status --seeds db1:7400 --json"})
-final class StatusCommand implements Runnable {
+final class StatusCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
 
   @Option(
       names = "--limit",
       paramLabel = "N",
-      description =
-          "The number of outages, cells and decisions to show (default: ${DEFAULT-VALUE}).")
+      description = "The number of cells and decisions to show (default: ${DEFAULT-VALUE}).")
   private int rowLimit = 10;
 
   @Option(names = "--json", description = "Print the whole status as JSON.")
   private boolean isJson;
 
   @Override
-  public void run() {
+  public Integer call() {
     Arguments.checkRange("--limit", rowLimit, 0, Integer.MAX_VALUE);
     ClusterStatus status;
     try (CoppiceClient client = connection.connect()) {
@@ -53,15 +58,24 @@ final class StatusCommand implements Runnable {
     PrintWriter output = spec.commandLine().getOut();
     if (isJson) {
       output.println(ClusterStatusJson.format(status));
-      return;
+    } else {
+      printTables(status, output);
+    }
+    return switch (status.health().getLevel()) {
+      case HEALTHY -> 0;
+      case DEGRADED -> 3;
+      case UNAVAILABLE -> 4;
+    };
+  }
+
+  private void printTables(ClusterStatus status, PrintWriter output) {
+    output.printf("The cluster is %s.%n", status.health().getLevel());
+    for (Problem problem : status.health().problems()) {
+      output.printf("  %s: %s.%n", problem.kind(), problem.message());
     }
     printSummary(status, output);
-    if (!status.outages().isEmpty()) {
-      output.printf("%nOutages%n");
-      status.outages().stream().limit(rowLimit).forEach(outage -> output.println(outage + "."));
-    }
-    output.printf("%nNodes%n%s", formatNodes(status.nodes()));
-    output.printf("%nHottest cells%n%s", formatCells(status.cells()));
+    output.printf("%nNodes%n%s", formatNodes(status));
+    output.printf("%nCells, unavailable and hottest first%n%s", formatCells(status.cells()));
     if (!status.events().isEmpty()) {
       output.printf("%nRecent decisions%n%s", formatEvents(status.events()));
     }
@@ -70,14 +84,15 @@ final class StatusCommand implements Runnable {
   private static void printSummary(ClusterStatus status, PrintWriter output) {
     output.printf(
         "%s of dimension %d in %s; %d of %d nodes are up.%n",
-        formatCount(status.cells().stream().mapToLong(GroupStatus::pointCount).sum(), "point"),
+        status.cellCounts().isPointCountKnown()
+            ? formatCount(status.cellCounts().pointCount(), "point")
+            : "An unknown number of points",
         status.settings().dimension(),
         formatCount(status.cells().size(), "cell"),
         status.nodes().stream().filter(node -> node.state() == NodeState.UP).count(),
         status.nodes().stream().filter(node -> node.state() != NodeState.REPLACED).count());
     if (!status.isDirectoryAvailable()) {
-      output.println(
-          "The directory is unavailable: rebalancing is paused, and counts and load are missing.");
+
       return;
     }
     ClusterStatus.Totals totals = status.totals();
@@ -90,7 +105,7 @@ final class StatusCommand implements Runnable {
         formatCount(status.pendingOperationCount(), "operation"));
   }
 
-  private static Table formatNodes(List<NodeStatus> nodes) {
+  private static Table formatNodes(ClusterStatus status) {
     var table =
         new Table(
             "ADDRESS",
@@ -100,23 +115,31 @@ final class StatusCommand implements Runnable {
             ">LEADERS",
             ">POINTS",
             ">MIB",
+            ">FREE MIB",
             ">CPU",
             ">QUERIES/S",
             ">SHED/S",
+            ">FAILED/S",
             ">WRITES/S",
             ">P99 MS");
-    for (NodeStatus node :
-        nodes.stream().sorted(Comparator.comparing(NodeStatus::address)).toList()) {
+    for (NodeStatus node : status.nodes()) {
       table.addRow(
-          node.address(), node.zone(), node.state(), node.replicaCount(), node.leaderCount());
+          node.address(),
+          node.zone(),
+          node.state(),
+          node.replicaCount(),
+          formatIfKnown(node.leaderCount(), status.isDirectoryAvailable()));
       NodeLoad load = node.load();
-      if (load != null) {
+      NodeHealth health = node.health();
+      if (load != null && health != null) {
         table.extendRow(
             load.storedPointCount(),
             load.storedBytes() >> 20,
-            Math.round(100 * load.cpuUtilization()) + "%",
+            health.freeDiskBytes() >> 20,
+            Math.round(100 * load.getCapacityUtilization()) + "%",
             Math.round(load.queryRate()),
             Math.round(load.shedRate()),
+            Math.round(Math.max(health.failedRate(), health.httpFailedRate())),
             Math.round(load.writeRate()),
             "%.1f".formatted(load.queryP99Millis()));
       }
@@ -128,6 +151,7 @@ final class StatusCommand implements Runnable {
     var table =
         new Table(
             ">LABEL",
+            "STATE",
             ">POINTS",
             ">SCANS/S",
             ">CORES",
@@ -137,7 +161,8 @@ final class StatusCommand implements Runnable {
             "VOTERS");
     cells.stream()
         .sorted(
-            Comparator.comparingDouble(GroupStatus::scanCores)
+            Comparator.comparing((GroupStatus cell) -> cell.state() == GroupState.UNAVAILABLE)
+                .thenComparingDouble(GroupStatus::scanCores)
                 .thenComparingLong(GroupStatus::pointCount)
                 .reversed())
         .limit(rowLimit)
@@ -145,14 +170,19 @@ final class StatusCommand implements Runnable {
             cell ->
                 table.addRow(
                     Long.toString(cell.groupId()),
-                    cell.pointCount(),
-                    Math.round(cell.scanRate()),
-                    "%.2f".formatted(cell.scanCores()),
-                    Math.round(cell.writeRate()),
+                    cell.state(),
+                    formatIfKnown(cell.pointCount(), cell.hasLoad()),
+                    formatIfKnown(Math.round(cell.scanRate()), cell.hasLoad()),
+                    formatIfKnown("%.2f".formatted(cell.scanCores()), cell.hasLoad()),
+                    formatIfKnown(Math.round(cell.writeRate()), cell.hasLoad()),
                     cell.readReplicas().size(),
-                    requireNonNullElse(cell.leader(), ""),
+                    requireNonNullElse(cell.leader(), "?"),
                     String.join(",", cell.voters())));
     return table;
+  }
+
+  private static Object formatIfKnown(Object value, boolean isKnown) {
+    return isKnown ? value : "?";
   }
 
   private Table formatEvents(List<Event> events) {

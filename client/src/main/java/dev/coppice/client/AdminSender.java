@@ -65,13 +65,14 @@ final class AdminSender {
     lastRefreshNanos = rpc.getScheduler().nanoTime();
   }
 
-  CompletableFuture<ClusterStatus> getStatus() {
-    var future = new CompletableFuture<ClusterStatus>();
+  CompletableFuture<ClusterStatus> getStatus(boolean isSummary) {
+    var future = new CompletableFuture<StatusReply>();
     callAnyNode(
-        new StatusRequest(),
+        new StatusRequest(isSummary),
         createDeadline(),
-        reply -> Replies.complete(future, reply, StatusReply.class, StatusReply::status));
-    return future;
+        reply -> Replies.complete(future, reply, StatusReply.class, status -> status));
+    // The status of a large cluster has megabytes, which would delay the client's other requests.
+    return future.thenApplyAsync(StatusReply::decode);
   }
 
   CompletableFuture<NodeStats> getNodeStats(String address) {

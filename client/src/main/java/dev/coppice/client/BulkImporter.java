@@ -95,8 +95,7 @@ public final class BulkImporter {
     int previousCellCount = 0;
     int unchangedPollCount = 0;
     while (System.nanoTime() < deadlineNanos && unchangedPollCount < MAX_UNCHANGED_POLL_COUNT) {
-      int cellCount =
-          (int) client.getStatus().cells().stream().filter(cell -> cell.leafCount() > 0).count();
+      int cellCount = client.getStatusSummary().cellCounts().leafOwnerCount();
       if (cellCount >= plan.leafGroups().size()) {
         return;
       }

@@ -230,7 +230,16 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   public CompletableFuture<ClusterStatus> getStatusAsync() {
-    return submitAdmin(AdminSender::getStatus);
+    return submitAdmin(admin -> admin.getStatus(false));
+  }
+
+  /** Returns the status without the lists of cells and ID shards. Prefer it for polling. */
+  public ClusterStatus getStatusSummary() {
+    return callBlocking(() -> getStatusSummaryAsync());
+  }
+
+  public CompletableFuture<ClusterStatus> getStatusSummaryAsync() {
+    return submitAdmin(admin -> admin.getStatus(true));
   }
 
   public CompletableFuture<NodeStats> getNodeStatsAsync(String address) {

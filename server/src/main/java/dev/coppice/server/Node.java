@@ -27,7 +27,10 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.server.health.HealthMonitor;
+import dev.coppice.server.health.ProcessHealth;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.NodeMessage.Announcement;
@@ -61,6 +64,7 @@ public final class Node {
   private final NodeStore store;
   private final NodeRecord self;
   private final Runnable onEvicted;
+  private final ProcessHealth processHealth = new ProcessHealth();
   private @Nullable NodeContext context;
   private volatile @Nullable NodeServices services;
   private @Nullable ClusterJoiner joiner;
@@ -119,6 +123,22 @@ public final class Node {
   public boolean isRecovered() {
     NodeServices current = services;
     return current != null && current.recoveryMonitor.isRecovered();
+  }
+
+  /** See {@link HealthMonitor#isIsolated}. Thread-safe. */
+  boolean isIsolated() {
+    NodeServices current = services;
+    return current != null && current.health.isIsolated();
+  }
+
+  /** Returns the node's copy of the health, or null if it is not ready. Thread-safe. */
+  public @Nullable ClusterHealth getClusterHealth() {
+    NodeServices current = services;
+    return current == null ? null : current.health.getClusterHealth();
+  }
+
+  ProcessHealth getProcessHealth() {
+    return processHealth;
   }
 
   /** Returns the id of the node's cluster, or 0 if it has none yet. Thread-safe. */
@@ -197,7 +217,8 @@ public final class Node {
 
     context = newContext;
 
-    var newServices = new NodeServices(newContext, store, self, config, onEvicted);
+    var newServices =
+        new NodeServices(newContext, store, self, config, disk, processHealth, onEvicted);
     List<ReplicaCheckpoint> checkpoints = store.takeRecoveredReplicas();
     Runnable serve =
         () -> {

@@ -14,6 +14,7 @@ import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.http.HttpServer;
@@ -39,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,8 +134,9 @@ public final class NodeProcess implements AutoCloseable {
         AddressProbe.checkAddressIsFree(loop, transport, options.advertiseAddress());
       }
       transport.listen(options.listenAddress());
-      return new Run(
-          loop, workers, transport, loop.call(() -> createNode(loop, transport, workers)));
+      Node node = loop.call(() -> createNode(loop, transport, workers));
+      node.getProcessHealth().setCertificateExpiry(security.getCertificateExpiryMillis());
+      return new Run(loop, workers, transport, node);
     } catch (RuntimeException e) {
       loop.close();
       throw e;
@@ -214,6 +217,21 @@ public final class NodeProcess implements AutoCloseable {
     @Override
     public boolean isRecovered() {
       return run.node().isRecovered();
+    }
+
+    @Override
+    public boolean isIsolated() {
+      return run.node().isIsolated();
+    }
+
+    @Override
+    public @Nullable ClusterHealth getClusterHealth() {
+      return run.node().getClusterHealth();
+    }
+
+    @Override
+    public void recordFailure() {
+      run.node().getProcessHealth().recordHttpFailure();
     }
 
     @Override

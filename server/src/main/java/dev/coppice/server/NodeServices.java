@@ -26,15 +26,17 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.directory.Directory;
 import dev.coppice.server.directory.DirectoryLeader;
-import dev.coppice.server.directory.StatusBuilder;
 import dev.coppice.server.handoff.CellLeader;
 import dev.coppice.server.handoff.HandoffWarmUp;
+import dev.coppice.server.health.HealthMonitor;
+import dev.coppice.server.health.MeasuredWrite;
+import dev.coppice.server.health.ProcessHealth;
+import dev.coppice.server.health.StatusSurvey;
 import dev.coppice.server.idshard.CellWriter;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.ShardLeader;
@@ -68,6 +70,7 @@ import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.replica.SnapshotServer;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.storage.Disk;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -78,6 +81,8 @@ final class NodeServices implements GroupFactory {
 
   final ReplicaSet replicas;
   final RecoveryMonitor recoveryMonitor;
+  final HealthMonitor health;
+  private final StatusSurvey statusSurvey;
   private final LoadReporter reporter;
   private final NodeContext context;
   private final PlannerOptions plannerOptions;
@@ -95,11 +100,15 @@ final class NodeServices implements GroupFactory {
       NodeStore store,
       NodeRecord self,
       NodeConfig config,
+      Disk disk,
+      ProcessHealth processHealth,
       Runnable onEvicted) {
     this.context = context;
     plannerOptions = config.plannerOptions();
     replicas = new ReplicaSet(context, store, this);
     recoveryMonitor = new RecoveryMonitor(replicas, self);
+    health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
+    statusSurvey = new StatusSurvey(context);
     cellWriter = new CellWriter(context, replicas.getContacts());
     var scanScheduler = new ScanScheduler(context, replicas);
     var admission = new Admission(context.scheduler(), scanScheduler);
@@ -109,7 +118,8 @@ final class NodeServices implements GroupFactory {
     snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
     purger = new Purger(replicas);
     mapServer = new MapServer(context.map(), context.scheduler());
-    reporter = new LoadReporter(context, store, self, replicas, coordinator, config.cpuCapacity());
+    reporter =
+        new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
     recovery = new RecoveryService(context, store, self, replicas, this::dispatch, onEvicted);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(admission::getLoad);
@@ -132,6 +142,7 @@ final class NodeServices implements GroupFactory {
 
   /** Starts the periodic work, and the replicas that the founding of the cluster gave this node. */
   void start() {
+    health.start();
     recovery.tick();
     for (Placement placement : context.map().getActivePlacements()) {
       if (placement.groupId() <= Ids.FIRST_LABEL) {
@@ -163,7 +174,7 @@ final class NodeServices implements GroupFactory {
   }
 
   NodeStats getStats() {
-    return reporter.getStats(recoveryMonitor.isRecovered());
+    return health.createStats(reporter.getLoad());
   }
 
   void dispatch(Request request) {
@@ -180,7 +191,9 @@ final class NodeServices implements GroupFactory {
       case ReplacementNotice notice -> replicas.getContacts().recordReplacement(notice);
       case StateLossNotice notice -> recoveryMonitor.handleNotice(notice);
       case WriteRequest write ->
-          replicas.handleLeaderRequest(Ids.getShardGroupId(write.shardIndex()), request);
+          replicas.handleLeaderRequest(
+              Ids.getShardGroupId(write.shardIndex()),
+              new MeasuredWrite(context, request, context.nanoTime()));
 
       case LeaderRequest leaderRequest ->
           replicas.handleLeaderRequest(leaderRequest.groupId(), request);
@@ -194,8 +207,7 @@ final class NodeServices implements GroupFactory {
       case MapPageRequest page -> request.reply(mapServer.getPage(page));
       case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));
-      case StatusRequest status ->
-          callDirectory(status, reply -> request.reply(completeStatus(reply)));
+      case StatusRequest status -> getStatus(status, request);
       case PurgeRequest purge -> request.reply(purger.handleRequest(purge.purgeId()));
       case DrainRequest drain -> callDirectory(drain, request::reply);
       case HandoffReadiness readiness ->
@@ -213,13 +225,16 @@ final class NodeServices implements GroupFactory {
     }
   }
 
-  /** Only the nodes of a waiting group know what it waits for. */
-  private StatusReply completeStatus(Message directoryReply) {
-    ClusterStatus status =
-        directoryReply instanceof StatusReply reply
-            ? reply.status()
-            : StatusBuilder.buildWithoutDirectory(context.map());
-    return new StatusReply(status.withOutages(recoveryMonitor.describeOutages()));
+  private void getStatus(StatusRequest status, Request request) {
+    callDirectory(
+        status,
+        reply -> {
+          if (reply instanceof StatusReply) {
+            request.reply(reply);
+          } else {
+            statusSurvey.addRequest(status.isSummary(), request::reply);
+          }
+        });
   }
 
   private void callDirectory(ClientMessage message, Consumer<Message> onReply) {
@@ -238,6 +253,7 @@ final class NodeServices implements GroupFactory {
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());
+    health.tick();
     reporter.scheduleReport();
   }
 }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.status.ClusterHealth.Level;
+import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.util.ArrayList;
@@ -53,9 +55,12 @@ final class RestartRuleTest {
 
     assertThat(target.isReady()).isTrue();
     assertThat(target.isRecovered()).isFalse();
-    assertThat(fetchOutages(other))
-        .hasSameSizeAs(other.getReplicas())
-        .allSatisfy(outage -> assertThat(outage).contains(absent.getAddress(), "--trust-disks"));
+    List<Problem> outages = fetchOutages(other);
+    assertThat(outages.stream().mapToLong(Problem::count).sum())
+        .isEqualTo(other.getReplicas().size());
+    assertThat(outages)
+        .allSatisfy(
+            outage -> assertThat(outage.message()).contains(absent.getAddress(), "--trust-disks"));
     simulation.workload.upsertAll();
     assertThat(simulation.workload.takeFailure()).contains(absent.getAddress(), "coppice recover");
 
@@ -149,11 +154,14 @@ final class RestartRuleTest {
     simulation.events.runFor(SECONDS.toNanos(3));
   }
 
-  private List<String> fetchOutages(SimulatedMachine machine) {
+  private List<Problem> fetchOutages(SimulatedMachine machine) {
     var replies = new ArrayList<Message>();
-    simulation.operator.call(machine.getAddress(), new StatusRequest(), replies::add);
+    simulation.operator.call(machine.getAddress(), new StatusRequest(true), replies::add);
     simulation.events.runUntil(() -> !replies.isEmpty(), SECONDS.toNanos(5));
-    return ((StatusReply) replies.getFirst()).status().outages();
+    return ((StatusReply) replies.getFirst())
+        .decode().health().problems().stream()
+            .filter(problem -> problem.kind().getLevel() == Level.UNAVAILABLE)
+            .toList();
   }
 
   private void writePoints() {

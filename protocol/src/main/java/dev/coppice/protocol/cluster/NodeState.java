@@ -8,5 +8,7 @@ public enum NodeState {
   /** The node serves while its replicas move away. */
   DRAINING,
   /** The node is not expected to return: it was drained, or a new node has its address. */
-  REPLACED
+  REPLACED,
+  /** Only in a status: the node does not answer, and the directory has not declared it down. */
+  UNKNOWN
 }

@@ -4,6 +4,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
@@ -157,11 +158,21 @@ public sealed interface ClientMessage extends Message {
   /** One page. {@code cursorId} is valid on the same node, and is 0 after the last page. */
   record ExportReply(long cursorId, long[] ids, float[] vectors) implements ClientMessage {}
 
-  /** Asks for the state of the cluster. */
-  record StatusRequest() implements ClientMessage {}
+  /** Asks for the state of the cluster. A summary does not grow with the cell count. */
+  record StatusRequest(boolean isSummary) implements ClientMessage {}
 
-  /** The state of the cluster. */
-  record StatusReply(ClusterStatus status) implements ClientMessage {}
+  /** The state of the cluster. It is encoded separately, so that no event loop need do that. */
+  record StatusReply(byte[] encodedStatus) implements ClientMessage {
+    private static final RecordCodec<ClusterStatus> CODEC = RecordCodec.of(ClusterStatus.class);
+
+    public static StatusReply encode(ClusterStatus status) {
+      return new StatusReply(CODEC.encode(status));
+    }
+
+    public ClusterStatus decode() {
+      return CODEC.decode(encodedStatus);
+    }
+  }
 
   /** Asks for the counters of the receiving node. */
   record StatsRequest() implements ClientMessage {}

@@ -7,13 +7,20 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProtocols;
+import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.EnumMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.SSLException;
@@ -31,7 +38,10 @@ public final class TransportSecurity {
 
   /** What only a node has. */
   private record ServerCredentials(
-      SslContext binaryContext, SslContext httpContext, Map<Role, byte[]> tokens) {}
+      SslContext binaryContext,
+      SslContext httpContext,
+      Map<Role, byte[]> tokens,
+      long expiryMillis) {}
 
   private final @Nullable SslContext clientContext;
   private final String ownToken;
@@ -74,7 +84,28 @@ public final class TransportSecurity {
     SslContext clientContext =
         buildContext(createClientBuilder(caCertificate.toPath()).keyManager(certificate, key));
     return new TransportSecurity(
-        clientContext, "", new ServerCredentials(binaryContext, httpContext, tokens));
+        clientContext,
+        "",
+        new ServerCredentials(
+            binaryContext,
+            httpContext,
+            tokens,
+            Math.min(readExpiry(certificate, false), readExpiry(caCertificate, true))));
+  }
+
+  /** A chain ends with its first certificate to expire, and a set of CAs with its last. */
+  private static long readExpiry(File file, boolean isAnyEnough) {
+    try (InputStream input = new FileInputStream(file)) {
+      LongSummaryStatistics expiries =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .mapToLong(
+                  entry -> ((X509Certificate) entry).getNotAfter().toInstant().toEpochMilli())
+              .summaryStatistics();
+      return isAnyEnough ? expiries.getMax() : expiries.getMin();
+    } catch (IOException | CertificateException cause) {
+      throw new IllegalArgumentException(
+          "cannot read the certificates in %s: %s".formatted(file, cause), cause);
+    }
   }
 
   /**
@@ -103,6 +134,11 @@ public final class TransportSecurity {
 
   public boolean isPlaintext() {
     return clientContext == null;
+  }
+
+  /** Returns when a node's certificate or its CA expires, or 0 if this is not a node with TLS. */
+  public long getCertificateExpiryMillis() {
+    return server == null ? 0 : server.expiryMillis();
   }
 
   /** Returns the context for a node's HTTPS server, which asks for no client certificate. */

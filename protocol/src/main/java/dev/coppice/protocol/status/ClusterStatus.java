@@ -3,21 +3,20 @@ package dev.coppice.protocol.status;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.NodeState;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a cluster. Members are given as addresses.
  *
- * @param isDirectoryAvailable if false, the status comes from one node's map and has no load
- *     figures
  * @param pendingOperationCount the structural changes that are in progress or due
+ * @param cells empty in a summary, as is {@code idShards}
  * @param events the most recent decisions, oldest first
- * @param outages why groups are unavailable, and the remedies
+ * @param history in a summary, up to five minutes, oldest first
  */
 public record ClusterStatus(
     ClusterSettings settings,
-    boolean isDirectoryAvailable,
+    ClusterHealth health,
+    CellCounts cellCounts,
     int pendingOperationCount,
     int treeNodeCount,
     List<NodeStatus> nodes,
@@ -26,25 +25,27 @@ public record ClusterStatus(
     GroupStatus directory,
     List<Event> events,
     Totals totals,
-    List<String> outages) {
+    List<Sample> history) {
 
-  /** Returns a copy that lists {@code firstOutages} before its own. */
-  public ClusterStatus withOutages(List<String> firstOutages) {
-    return new ClusterStatus(
-        settings,
-        isDirectoryAvailable,
-        pendingOperationCount,
-        treeNodeCount,
-        nodes,
-        cells,
-        idShards,
-        directory,
-        events,
-        totals,
-        Stream.concat(firstOutages.stream(), outages.stream()).toList());
+  /** If false, the operation count, the leader counts, the events and the totals are unknown. */
+  public boolean isDirectoryAvailable() {
+    return !health.hasProblem(ClusterHealth.Kind.DIRECTORY_UNAVAILABLE);
   }
 
-  /** One node. {@code load} is null until the node has reported. */
+  /**
+   * Sums over the cells.
+   *
+   * @param leafOwnerCount the cells that are known to own a leaf
+   * @param isPointCountKnown if false, {@code pointCount} omits some cells
+   */
+  public record CellCounts(
+      int cellCount,
+      int leafOwnerCount,
+      int readReplicaCount,
+      long pointCount,
+      boolean isPointCountKnown) {}
+
+  /** One node. {@code load} and {@code health} are null if they are unknown. */
   public record NodeStatus(
       long nodeId,
       String address,
@@ -53,18 +54,32 @@ public record ClusterStatus(
       NodeState state,
       int replicaCount,
       int leaderCount,
-      @Nullable NodeLoad load) {}
+      @Nullable NodeLoad load,
+      @Nullable NodeHealth health) {}
+
+  /** Whether a group can commit. */
+  public enum GroupState {
+    HEALTHY,
+    /** A voter is absent or demoted, or there are fewer than the nodes permit, up to three. */
+    UNDER_REPLICATED,
+    /** A majority of the voters is absent, or the group cannot elect a leader. */
+    UNAVAILABLE,
+    UNKNOWN
+  }
 
   /**
    * One Raft group. Cells are listed in the depth-first order of the routing tree.
    *
    * @param groupId the label, for a cell
+   * @param hasLoad if false, the counts and rates are unknown
    * @param demotedVoters the part of {@code voters} that is absent, and counts in no quorum
    * @param scanRate the scans per second offered to all replicas
    * @param scanCores the cores that those scans need
    */
   public record GroupStatus(
       long groupId,
+      GroupState state,
+      boolean hasLoad,
       long pointCount,
       int leafCount,
       @Nullable String leader,
@@ -74,6 +89,23 @@ public record ClusterStatus(
       double scanRate,
       double scanCores,
       double writeRate) {}
+
+  /**
+   * The traffic of the nodes that answer. Rates are per second.
+   *
+   * @param shedRate the queries that clients offer beyond those that the nodes take
+   * @param meanUtilization the nodes' mean {@link NodeLoad#getCapacityUtilization}
+   */
+  public record Sample(
+      long timeMillis,
+      double queryRate,
+      double writeRate,
+      double shedRate,
+      double failedRate,
+      double meanP50Millis,
+      double maxP99Millis,
+      double meanUtilization,
+      double maxUtilization) {}
 
   /** One decision of the planner, with its reason. */
   public record Event(long timeMillis, EventKind kind, long groupId, String reason) {}

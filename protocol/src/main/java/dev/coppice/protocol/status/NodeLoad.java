@@ -19,4 +19,9 @@ public record NodeLoad(
     double queryP99Millis,
     long storedPointCount,
     long storedBytes,
-    double capacityCores) {}
+    double capacityCores) {
+  /** Returns the CPU time as a share of {@code capacityCores}. */
+  public double getCapacityUtilization() {
+    return cpuUtilization * coreCount / capacityCores;
+  }
+}

@@ -6,11 +6,13 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.message.Operation;
+import dev.coppice.server.runtime.Invariants;
 import dev.coppice.server.runtime.Workers;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
@@ -78,13 +80,33 @@ public final class PlannerRunner {
           return planner.plan(view, nowNanos);
         },
         decisions -> {
-          isRoundRunning = false;
           nextLabel = view.nextLabel;
-          while (!waitingTasks.isEmpty()) {
-            waitingTasks.remove().accept(planner);
-          }
+          finishRound();
           onDecisions.accept(decisions);
         });
+  }
+
+  /**
+   * Passes the planner and its copy of the map to {@code read} on a worker, in place of a round,
+   * and runs the result on the owner thread. Call it from {@code onDecisions}.
+   */
+  public void inspect(BiFunction<Planner, ClusterMap, Runnable> read) {
+    Invariants.checkState(!isRoundRunning, "a round of the planner is running");
+    isRoundRunning = true;
+    workers.submit(
+        Workers.Lane.COPY,
+        () -> read.apply(planner, mapCopy),
+        onDone -> {
+          finishRound();
+          onDone.run();
+        });
+  }
+
+  private void finishRound() {
+    isRoundRunning = false;
+    while (!waitingTasks.isEmpty()) {
+      waitingTasks.remove().accept(planner);
+    }
   }
 
   private static final class View implements ClusterView {

@@ -10,7 +10,6 @@ import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
-import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -21,6 +20,7 @@ import dev.coppice.server.balancer.Decision;
 import dev.coppice.server.balancer.Planner;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.balancer.PlannerRunner;
+import dev.coppice.server.health.DirectoryStatus;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.NodeMessage.DirectoryRequest;
 import dev.coppice.server.message.NodeMessage.NodeReport;
@@ -61,6 +61,7 @@ public final class DirectoryLeader implements LeaderRole {
   private final Directory directory;
   private final PlannerRunner plannerRunner;
   private final FailureDetector failureDetector;
+  private final DirectoryStatus status;
   private final Set<Long> completelyReportedNodeIds = new HashSet<>();
 
   /** The newest fact per key, since many nodes report the same ones until they are published. */
@@ -83,6 +84,7 @@ public final class DirectoryLeader implements LeaderRole {
     var planner = new Planner(context.getSettings(), options, random);
     plannerRunner =
         new PlannerRunner(context.workers(), planner, directory.map, directory.labelLimit);
+    status = new DirectoryStatus(context, directory.map, plannerRunner);
     failureDetector = new FailureDetector(context.nanoTime());
     directory.map.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
     drainingNodeIds = new LongLinkedOpenHashSet(directory.drainingNodeIds);
@@ -94,8 +96,8 @@ public final class DirectoryLeader implements LeaderRole {
     switch (request.getMessage()) {
       case NodeReport report -> request.reply(recordReport(report));
       case DirectoryRequest(DrainRequest drain) -> drain(drain, request);
-      case DirectoryRequest(StatusRequest _) ->
-          plannerRunner.runBetweenRounds(planner -> request.reply(createStatusReply(planner)));
+      case DirectoryRequest(StatusRequest(boolean isSummary)) ->
+          status.addRequest(isSummary, request::reply);
       default ->
           request.replyError(
               ErrorCode.INVALID_ARGUMENT, "the directory does not handle this request");
@@ -105,12 +107,6 @@ public final class DirectoryLeader implements LeaderRole {
   @Override
   public void close() {
     isClosed = true;
-  }
-
-  private Message createStatusReply(Planner planner) {
-    return new StatusReply(
-        StatusBuilder.build(
-            directory.map, planner, List.copyOf(directory.events), directory.totals));
   }
 
   private Message recordReport(NodeReport report) {
@@ -127,6 +123,7 @@ public final class DirectoryLeader implements LeaderRole {
     }
     register(report.node());
     failureDetector.recordReport(nodeId);
+    status.recordReport(nodeId, report.load(), report.health());
     long nowNanos = context.nanoTime();
     plannerRunner.runBetweenRounds(
         planner ->
@@ -139,7 +136,8 @@ public final class DirectoryLeader implements LeaderRole {
     return new ReportReply(
         directory.map.createDelta(report.mapVersion()),
         !completelyReportedNodeIds.contains(nodeId),
-        plannerRunner.findUrgentOrders(nodeId));
+        plannerRunner.findUrgentOrders(nodeId),
+        status.getHealth());
   }
 
   private void register(NodeRecord reported) {
@@ -273,6 +271,7 @@ public final class DirectoryLeader implements LeaderRole {
         recordEvent(decision.kind(), decision.operation().groupId(), decision.reason());
       }
     }
+    status.evaluateIfDue(directory.events, directory.totals);
     proposePending();
   }
 

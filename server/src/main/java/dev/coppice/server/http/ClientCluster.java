@@ -37,8 +37,8 @@ record ClientCluster(CoppiceClient client) implements Cluster {
   }
 
   @Override
-  public CompletableFuture<ClusterStatus> getStatus() {
-    return client.getStatusAsync();
+  public CompletableFuture<ClusterStatus> getStatus(boolean isSummary) {
+    return isSummary ? client.getStatusSummaryAsync() : client.getStatusAsync();
   }
 
   @Override

@@ -16,7 +16,7 @@ interface Cluster extends AutoCloseable {
 
   CompletableFuture<Optional<float[]>> getVector(long id);
 
-  CompletableFuture<ClusterStatus> getStatus();
+  CompletableFuture<ClusterStatus> getStatus(boolean isSummary);
 
   @Override
   void close();

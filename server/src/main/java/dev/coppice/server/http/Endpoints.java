@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.coppice.client.WriteException;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.status.ClusterHealth;
+import dev.coppice.protocol.status.ClusterHealth.Kind;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +31,14 @@ final class Endpoints {
   private static final int BYTES_PER_WRITTEN_ID = 256;
 
   private static final int STATS_TIMEOUT_SECONDS = 5;
+
+  /** With one of these, stopping a node can make a group unavailable. */
+  private static final List<Kind> REPLICATION_PROBLEMS =
+      List.of(
+          Kind.DIRECTORY_UNAVAILABLE,
+          Kind.GROUPS_UNAVAILABLE,
+          Kind.GROUPS_UNDER_REPLICATED,
+          Kind.GROUPS_UNKNOWN);
 
   private final NodeAccess node;
   private final ClusterConnector connector;
@@ -69,38 +79,56 @@ final class Endpoints {
               executor);
       case DELETE -> write(request, decodeJson(request, JsonRequests::decodeDelete), executor);
       case GET_POINT -> getPoint(JsonReader.parseId("id", request.getParameter()), executor);
-      case CLUSTER ->
-          connector
-              .getCluster()
-              .thenCompose(Cluster::getStatus)
-              .thenApplyAsync(
-                  status ->
-                      reserveResponse(
-                          request, Response.createJson(ClusterStatusJson.encode(status))),
-                  workers);
+      case CLUSTER -> getStatus(request, false);
+      case CLUSTER_SUMMARY -> getStatus(request, true);
       case METRICS ->
           node.getStats()
               .copy()
               .orTimeout(STATS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-              .thenApplyAsync(stats -> metrics.createResponse(stats, node.isReady()), workers);
+              .thenApplyAsync(metrics::createResponse, workers);
       case HEALTH -> completedFuture(createOkResponse());
-      case READINESS -> checkReadiness();
+      case READINESS -> checkReadiness(false);
+      case CLUSTER_READINESS -> checkReadiness(true);
       case OPENAPI -> loadAsset("openapi.json");
       case DASHBOARD -> loadAsset("dashboard/index.html");
       case DASHBOARD_ASSET -> loadAsset("dashboard/" + request.getParameter());
     };
   }
 
-  private CompletableFuture<Response> checkReadiness() {
-    if (node.isRecovered()) {
-      return completedFuture(createOkResponse());
+  private CompletableFuture<Response> getStatus(Request request, boolean isSummary) {
+    return connector
+        .getCluster()
+        .thenCompose(cluster -> cluster.getStatus(isSummary))
+        .thenApplyAsync(
+            status ->
+                reserveResponse(
+                    request, Response.createJson(ClusterStatusJson.encode(status, isSummary))),
+            workers);
+  }
+
+  /**
+   * The plain probe ignores the outages of other nodes, or a load balancer would remove every node
+   * for one unavailable cell. It needs no token, so its errors name no node or group.
+   */
+  private CompletableFuture<Response> checkReadiness(boolean includesCluster) {
+    ClusterHealth health = node.getClusterHealth();
+    if (health == null || !node.isReady()) {
+      throw ClusterConnector.createNotReadyException();
     }
-    return CompletableFuture.failedFuture(
-        node.isReady()
-            ? new CoppiceException(
-                ErrorCode.UNAVAILABLE,
-                "the node serves, but some of its replicas are still recovering")
-            : ClusterConnector.createNotReadyException());
+    if (node.isIsolated()) {
+      throw new CoppiceException(
+          ErrorCode.UNAVAILABLE, "the node reaches no majority of any of its groups");
+    }
+    if (!node.isRecovered()) {
+      throw new CoppiceException(
+          ErrorCode.UNAVAILABLE, "the node serves, but some of its replicas are still recovering");
+    }
+    for (Kind kind : includesCluster ? REPLICATION_PROBLEMS : List.<Kind>of()) {
+      if (health.hasProblem(kind)) {
+        throw new CoppiceException(ErrorCode.UNAVAILABLE, "the cluster has the problem " + kind);
+      }
+    }
+    return completedFuture(createOkResponse());
   }
 
   private CompletableFuture<Response> search(Request request, Search search, Executor executor) {

@@ -76,7 +76,7 @@ public final class HttpServer implements AutoCloseable {
     connectionTable = new ConnectionTable(limits.maxConnectionCount());
     filter = new RequestFilter(address.getHostString(), security, node, limits.maxBodyBytes());
     budget = new MemoryBudget(limits.memoryBudgetBytes());
-    metrics = new Metrics(budget);
+    metrics = new Metrics(budget, node);
     connector = new ClusterConnector(node, connectBlocking);
     endpoints = new Endpoints(node, connector, metrics, workers);
     ChannelFuture binding =

@@ -2,8 +2,10 @@ package dev.coppice.server.http;
 
 import dev.coppice.client.ClientOptions;
 import dev.coppice.protocol.rpc.PauseDetector;
+import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What the HTTP server needs from its node. Every method is thread-safe and does not block. */
 public interface NodeAccess {
@@ -12,6 +14,15 @@ public interface NodeAccess {
 
   /** Returns whether the node counts fully in all its groups, so that another may be stopped. */
   boolean isRecovered();
+
+  /** Returns whether the node reaches neither the directory nor a majority of any of its groups. */
+  boolean isIsolated();
+
+  /** Returns the node's copy of the cluster's health, or null if the node is not ready. */
+  @Nullable ClusterHealth getClusterHealth();
+
+  /** Counts a request for data that failed through no fault of its caller. */
+  void recordFailure();
 
   /** Returns the id of the node's cluster, or 0 if it has not joined one. */
   long getClusterId();

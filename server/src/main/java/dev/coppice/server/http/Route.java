@@ -18,10 +18,12 @@ enum Route {
   DELETE(POST, "/v1/points/delete", Role.READ_WRITE),
   GET_POINT(GET, "/v1/points/{id}", Role.READ_ONLY),
   CLUSTER(GET, "/v1/cluster", Role.READ_ONLY),
+  CLUSTER_SUMMARY(GET, "/v1/cluster/summary", Role.READ_ONLY),
   METRICS(GET, "/metrics", Role.READ_ONLY),
   OPENAPI(GET, "/openapi.json", Role.READ_ONLY),
   HEALTH(GET, "/healthz", null),
   READINESS(GET, "/readyz", null),
+  CLUSTER_READINESS(GET, "/readyz/cluster", null),
   DASHBOARD(GET, "/", null),
   DASHBOARD_ASSET(GET, "/dashboard/{name}", null);
 
@@ -68,6 +70,10 @@ enum Route {
 
   boolean hasBody() {
     return !methodName.equals(GET.name());
+  }
+
+  boolean isDataRequest() {
+    return hasBody() || this == GET_POINT;
   }
 
   boolean isWrite() {

@@ -7,18 +7,16 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
-import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.protocol.status.NodeLoad;
+import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.message.NodeMessage.NodeReport;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.ReportReply;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.replica.ReplicaSet;
-import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * Reports the node's load to the directory, and merges the map delta in the reply. A surge of scans
@@ -36,6 +34,7 @@ public final class LoadReporter {
   private final NodeRecord self;
   private final LoadSampler sampler;
   private final ReportFilter filter;
+  private final HealthMonitor health;
   private boolean isScheduled;
   private boolean isInFlight;
   private boolean hasReported;
@@ -48,7 +47,9 @@ public final class LoadReporter {
       NodeRecord self,
       ReplicaSet replicas,
       QueryCoordinator coordinator,
+      HealthMonitor health,
       double cpuCapacity) {
+    this.health = health;
     this.context = context;
     this.self = self;
     sampler = new LoadSampler(context, store, replicas, coordinator, cpuCapacity);
@@ -60,22 +61,8 @@ public final class LoadReporter {
     return hasReported;
   }
 
-  public NodeStats getStats(boolean isRecovered) {
-    List<NodeStats.Counter> counters =
-        Arrays.stream(Counter.values())
-            .filter(counter -> counter != Counter.COPIED_BYTES)
-            .map(
-                counter ->
-                    new NodeStats.Counter(
-                        counter.name().toLowerCase(Locale.ROOT), context.counters().get(counter)))
-            .toList();
-    return new NodeStats(
-        context.nodeId(),
-        isRecovered,
-        context.workers().getProcessCpuNanos(),
-        context.counters().get(Counter.COPIED_BYTES),
-        sampler.getLoad(),
-        counters);
+  public NodeLoad getLoad() {
+    return sampler.getLoad();
   }
 
   public void scheduleReport() {
@@ -136,6 +123,7 @@ public final class LoadReporter {
         new NodeReport(
             self,
             sampler.getLoad(),
+            health.getNodeHealth(),
             selection.replicas(),
             selection.isComplete(),
             map.getVersion(),
@@ -153,6 +141,9 @@ public final class LoadReporter {
               if (outcome.reply() instanceof ReportReply reply) {
                 map.merge(reply.delta());
                 hasReported = true;
+                if (reply.health() != null) {
+                  health.updateClusterHealth(reply.health());
+                }
                 reply
                     .orders()
                     .forEach(

@@ -10,6 +10,8 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.status.ClusterHealth;
+import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.SnapshotMetadata;
@@ -217,6 +219,7 @@ public sealed interface NodeMessage extends Message {
   record NodeReport(
       NodeRecord node,
       NodeLoad load,
+      NodeHealth health,
       List<ReplicaReport> replicas,
       boolean isComplete,
       long mapVersion,
@@ -234,7 +237,11 @@ public sealed interface NodeMessage extends Message {
    * @param orders urgent orders that the node has not carried out. An overloaded node may be slow
    *     to accept the directory's connection, whereas the report's connection is known to work.
    */
-  record ReportReply(MapDelta delta, boolean needsCompleteReport, List<Operation> orders)
+  record ReportReply(
+      MapDelta delta,
+      boolean needsCompleteReport,
+      List<Operation> orders,
+      @Nullable ClusterHealth health)
       implements NodeMessage {}
 
   /**

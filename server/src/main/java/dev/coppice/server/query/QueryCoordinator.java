@@ -3,6 +3,7 @@ package dev.coppice.server.query;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.BusyReply;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
@@ -36,6 +37,7 @@ public final class QueryCoordinator {
   /** Runs a query that has been validated. */
   public void search(SearchRequest message, Request request) {
     context.counters().increment(Counter.QUERIES);
+    context.counters().add(Counter.QUERIES_OFFERED, message.demandCount());
     long nowNanos = context.nanoTime();
     var query = new ActiveQuery(message, request, nowNanos);
     long scanNanos = CostClass.estimateScanNanos(0, message.k());
@@ -80,7 +82,13 @@ public final class QueryCoordinator {
       if (reply instanceof BusyReply) {
         context.counters().increment(Counter.QUERIES_SHED);
       } else {
-        latencyMicros.recordValue(NANOSECONDS.toMicros(context.nanoTime() - startNanos));
+        long latencyNanos = context.nanoTime() - startNanos;
+        latencyMicros.recordValue(NANOSECONDS.toMicros(latencyNanos));
+        context.counters().getQueryLatency().recordDuration(latencyNanos);
+      }
+      if (reply instanceof BusyReply
+          || (reply instanceof SearchReply answer && answer.pauseMicros() > 0)) {
+        context.counters().increment(Counter.QUERIES_CONGESTED);
       }
       request.reply(reply);
     }

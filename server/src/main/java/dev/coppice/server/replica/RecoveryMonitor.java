@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.rpc.Outages;
+import dev.coppice.protocol.status.NodeHealth.Outage;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
@@ -65,10 +67,10 @@ public final class RecoveryMonitor {
   }
 
   /** Describes the local replicas that wait for another node. */
-  public List<String> describeOutages() {
+  public List<Outage> describeOutages() {
     return replicas.getAll().stream()
         .filter(replica -> replica.getAwaitedNodeIds().length > 0)
-        .map(replica -> replica.createUnavailableError().message())
+        .map(replica -> new Outage(replica.getGroupId(), replica.getAwaitedNodeIds()))
         .toList();
   }
 
@@ -140,7 +142,7 @@ public final class RecoveryMonitor {
   }
 
   private void logWaitingGroups() {
-    List<String> waiting = describeOutages();
+    List<Outage> waiting = describeOutages();
     long nowNanos = context.nanoTime();
     if (waiting.isEmpty()) {
       nextWarningNanos = Long.MAX_VALUE;
@@ -148,7 +150,12 @@ public final class RecoveryMonitor {
       nextWarningNanos = nowNanos + FIRST_WARNING_DELAY_NANOS;
     } else if (nowNanos >= nextWarningNanos) {
       nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
-      LOGGER.warn("{} ({} such groups on this node)", waiting.getFirst(), waiting.size());
+      Outage first = waiting.getFirst();
+      LOGGER.warn(
+          "{} ({} such groups on this node)",
+          Outages.createWaitingError(context.map(), first.groupId(), first.awaitedNodeIds())
+              .message(),
+          waiting.size());
     }
   }
 }

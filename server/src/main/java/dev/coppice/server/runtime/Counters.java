@@ -7,6 +7,8 @@ public final class Counters {
   /** What is counted. */
   public enum Counter {
     QUERIES,
+    QUERIES_OFFERED,
+    QUERIES_CONGESTED,
     QUERIES_FAILED,
     QUERIES_PARTIAL,
     QUERIES_SHED,
@@ -23,6 +25,8 @@ public final class Counters {
     READS_UNAVAILABLE,
     POINTS_WRITTEN,
     POINTS_REFUSED,
+    WRITES_FAILED,
+    WRITES_SHED,
     WRITES_DEDUPLICATED,
     WRITES_ABANDONED,
     WRITE_STALE_ROUTES,
@@ -56,6 +60,16 @@ public final class Counters {
   }
 
   private final long[] values = new long[Counter.values().length];
+  private final LatencyHistogram queryLatency = new LatencyHistogram();
+  private final LatencyHistogram writeLatency = new LatencyHistogram();
+
+  public LatencyHistogram getQueryLatency() {
+    return queryLatency;
+  }
+
+  public LatencyHistogram getWriteLatency() {
+    return writeLatency;
+  }
 
   public void increment(Counter counter) {
     add(counter, 1);

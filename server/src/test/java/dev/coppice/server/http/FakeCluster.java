@@ -10,8 +10,10 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
+import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.protocol.status.NodeStats;
 import java.util.Arrays;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -31,8 +34,13 @@ final class FakeCluster implements Cluster, NodeAccess {
   static final SearchResult.Stats STATS = new SearchResult.Stats(2, 1, 100);
 
   private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2);
+  private static final NodeHealth NODE_HEALTH =
+      new NodeHealth(5000, 0, 100, 100, 0, 0, 0, List.of());
 
   final Map<Long, float[]> points = new ConcurrentHashMap<>();
+  final AtomicInteger failureCount = new AtomicInteger();
+  volatile ClusterHealth health = new ClusterHealth(List.of(), true);
+  volatile boolean isIsolated;
   volatile boolean isReady = true;
   volatile boolean mayHaveDelayedInput;
   volatile long lastSendMillis;
@@ -48,6 +56,21 @@ final class FakeCluster implements Cluster, NodeAccess {
   @Override
   public boolean isReady() {
     return isReady;
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return isIsolated;
+  }
+
+  @Override
+  public ClusterHealth getClusterHealth() {
+    return health;
+  }
+
+  @Override
+  public void recordFailure() {
+    failureCount.incrementAndGet();
   }
 
   @Override
@@ -69,7 +92,17 @@ final class FakeCluster implements Cluster, NodeAccess {
   public CompletableFuture<NodeStats> getStats() {
     return completedFuture(
         new NodeStats(
-            7, true, 2_500_000_000L, 42, LOAD, List.of(new NodeStats.Counter("scans", 9))));
+            7,
+            true,
+            2_500_000_000L,
+            42,
+            LOAD,
+            List.of(new NodeStats.Counter("scans", 9)),
+            List.of(
+                new NodeStats.Histogram(
+                    "write", new long[] {25_000_000}, new long[] {2, 1}, 90_000_000)),
+            NODE_HEALTH,
+            health));
   }
 
   @Override
@@ -99,15 +132,17 @@ final class FakeCluster implements Cluster, NodeAccess {
   }
 
   @Override
-  public CompletableFuture<ClusterStatus> getStatus() {
+  public CompletableFuture<ClusterStatus> getStatus(boolean isSummary) {
     return completedFuture(
         new ClusterStatus(
             new ClusterSettings(DIMENSION, 1, 1000, true, true),
-            true,
+            health,
+            new ClusterStatus.CellCounts(1, 1, 1, points.size(), true),
             0,
             1,
             List.of(
-                new ClusterStatus.NodeStatus(7, "a:1", "http://a:2", "", NodeState.UP, 3, 1, LOAD)),
+                new ClusterStatus.NodeStatus(
+                    7, "a:1", "http://a:2", "", NodeState.UP, 3, 1, LOAD, NODE_HEALTH)),
             List.of(createGroup(Long.MAX_VALUE)),
             List.of(createGroup(Ids.getShardGroupId(0))),
             createGroup(Ids.DIRECTORY),
@@ -121,7 +156,18 @@ final class FakeCluster implements Cluster, NodeAccess {
 
   private GroupStatus createGroup(long groupId) {
     return new GroupStatus(
-        groupId, points.size(), 1, null, List.of("a:1"), List.of(), List.of("b:1"), 0, 0, 0);
+        groupId,
+        ClusterStatus.GroupState.HEALTHY,
+        true,
+        points.size(),
+        1,
+        null,
+        List.of("a:1"),
+        List.of(),
+        List.of("b:1"),
+        0,
+        0,
+        0);
   }
 
   private CompletableFuture<SearchResult> scanPoints(Search search) {

@@ -11,6 +11,7 @@ import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.TransportSecurity;
+import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.server.http.TestConnection.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -336,8 +337,35 @@ class HttpApiTest {
         .contains(
             "coppice_cpu_seconds_total 2.5\n",
             "coppice_scans_total 9.0\n",
+            "coppice_write_duration_seconds_bucket{le=\"0.025\"} 2\n",
+            "coppice_write_duration_seconds_bucket{le=\"+Inf\"} 3\n",
+            "coppice_cluster_problems{kind=\"NODES_DOWN\"} 0.0\n",
             "coppice_query_p99_seconds 0.004\n",
             "coppice_http_responses_total{route=\"/v1/points/{id}\",status=\"404\"} 1.0\n");
+  }
+
+  @Test
+  void staysReadyDuringOutageOfOtherNodesAndOmitsUnknownMetrics() throws IOException {
+    assertThat(call("GET /readyz/cluster", "").status()).isEqualTo(200);
+    var problem = new ClusterHealth.Problem(ClusterHealth.Kind.DIRECTORY_UNAVAILABLE, 1, "");
+    cluster.health = new ClusterHealth(List.of(problem), false);
+    assertThat(call("GET /readyz", "").status()).isEqualTo(200);
+    assertThat(call("GET /readyz/cluster", "").status()).isEqualTo(503);
+    assertThat(call("GET /metrics", "").getText())
+        .contains("{kind=\"DIRECTORY_UNAVAILABLE\"} 1.0\n")
+        .doesNotContain("NODES_DOWN");
+    cluster.isIsolated = true;
+    assertThat(call("GET /readyz", "").status()).isEqualTo(503);
+  }
+
+  @Test
+  void countsOnlyServerErrorsOfDataRequestsAsFailures() throws IOException {
+    call("GET /v1/points/1", "");
+    cluster.isReady = false;
+    call("GET /readyz", "");
+    assertThat(cluster.failureCount).hasValue(0);
+    call("GET /v1/points/1", "");
+    assertThat(cluster.failureCount).hasValue(1);
   }
 
   @Test

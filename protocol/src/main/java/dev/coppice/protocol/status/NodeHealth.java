@@ -1,0 +1,27 @@
+package dev.coppice.protocol.status;
+
+import java.util.List;
+
+/**
+ * One node's input to the {@link ClusterHealth}. Rates are per second, over the last 3 s.
+ *
+ * @param certificateExpiryMillis when the node's or the CA's certificate expires; 0 without TLS
+ * @param offeredRate the queries that clients announced, including those that wait there
+ * @param answeredRate the queries that the node did not refuse
+ * @param congestedRate the queries that it refused, or answered with a mark of congestion
+ * @param failedRate the queries and write requests that failed on the node
+ * @param httpFailedRate the HTTP requests for data that got status 429 or 5xx
+ * @param outages the node's groups that wait for another node after a restart
+ */
+public record NodeHealth(
+    long freeDiskBytes,
+    long certificateExpiryMillis,
+    double offeredRate,
+    double answeredRate,
+    double congestedRate,
+    double failedRate,
+    double httpFailedRate,
+    List<Outage> outages) {
+  /** A group that waits for the replicas on {@code awaitedNodeIds}. */
+  public record Outage(long groupId, long[] awaitedNodeIds) {}
+}

@@ -1,0 +1,36 @@
+package dev.coppice.server.health;
+
+import dev.coppice.protocol.message.ClientMessage.StatusReply;
+import dev.coppice.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The status requests that share one evaluation. */
+final class StatusBatch {
+  private final List<Consumer<Message>> summaryCallbacks = new ArrayList<>();
+  private final List<Consumer<Message>> fullCallbacks = new ArrayList<>();
+
+  void addRequest(boolean isSummary, Consumer<Message> onReply) {
+    (isSummary ? summaryCallbacks : fullCallbacks).add(onReply);
+  }
+
+  boolean isEmpty() {
+    return summaryCallbacks.isEmpty() && fullCallbacks.isEmpty();
+  }
+
+  /** Encodes the replies on a worker, and returns the task that sends them on the owner thread. */
+  Runnable prepareReplies(StatusBuilder builder) {
+    Message summary =
+        summaryCallbacks.isEmpty() ? null : StatusReply.encode(builder.buildStatus(true));
+    Message full = fullCallbacks.isEmpty() ? null : StatusReply.encode(builder.buildStatus(false));
+    return () -> {
+      if (summary != null) {
+        summaryCallbacks.forEach(onReply -> onReply.accept(summary));
+      }
+      if (full != null) {
+        fullCallbacks.forEach(onReply -> onReply.accept(full));
+      }
+    };
+  }
+}
