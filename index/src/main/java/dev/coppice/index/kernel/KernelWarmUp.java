@@ -40,6 +40,9 @@ public final class KernelWarmUp {
   /** Ends the wait on a JVM that never compiles the kernels, such as one without C2. */
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(15);
 
+  /** Keeps one kernel that still allocates from using up the time of the others. */
+  private static final long KERNEL_TIMEOUT_NANOS = SECONDS.toNanos(4);
+
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final SplittableRandom random = new SplittableRandom(0);
   private final CheckedChunks vectors;
@@ -107,12 +110,16 @@ public final class KernelWarmUp {
                 FloatKernels.combineRows(
                     matrix, drawCount(), drawColumnCount(), matrix, 0, results, 0));
     long startNanos = System.nanoTime();
-    calls.forEach(call -> callUntilCompiled(call, startNanos));
+    for (Runnable call : calls) {
+      long remainingNanos = TIMEOUT_NANOS - (System.nanoTime() - startNanos);
+      callUntilCompiled(call, Math.min(KERNEL_TIMEOUT_NANOS, remainingNanos));
+    }
   }
 
-  private void callUntilCompiled(Runnable call, long startNanos) {
+  private void callUntilCompiled(Runnable call, long timeoutNanos) {
+    long startNanos = System.nanoTime();
     int cleanRoundCount = 0;
-    while (cleanRoundCount < CLEAN_ROUND_COUNT && System.nanoTime() - startNanos < TIMEOUT_NANOS) {
+    while (cleanRoundCount < CLEAN_ROUND_COUNT && System.nanoTime() - startNanos < timeoutNanos) {
       long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
       for (int index = 0; index < ROUND_CALL_COUNT; index++) {
         call.run();

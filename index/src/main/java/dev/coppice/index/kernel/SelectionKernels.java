@@ -79,7 +79,8 @@ public final class SelectionKernels {
     for (int start = 0; start < stride * BLOCK_SIZE; start += LANES) {
       ShortVector minimum = ShortVector.broadcast(SHORTS, EXCLUDED);
       for (int index = start; index < end; index += stride * BLOCK_SIZE) {
-        minimum = minimum.min(ShortVector.fromArray(SHORTS, scores, index));
+        // C2 knows the class of a loaded receiver. For a loop variable it needs a type profile.
+        minimum = ShortVector.fromArray(SHORTS, scores, index).min(minimum);
       }
       minimum.intoArray(minima, start);
     }
