@@ -17,7 +17,10 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class HeapTrimmer {
   private static final Duration INTERVAL = Duration.ofSeconds(15);
-  private static final long MAX_IDLE_HEAP_BYTES = 400L << 20;
+
+  /** The minimum heap size that the launcher sets. */
+  private static final long MAX_IDLE_HEAP_BYTES = 512L << 20;
+
   private static final long MAX_BUSY_HEAP_BYTES = 1L << 30;
 
   /** A node is idle if it has at most this many collections per interval. */
