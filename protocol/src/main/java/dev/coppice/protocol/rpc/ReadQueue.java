@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -46,6 +47,8 @@ final class ReadQueue {
   private int peakLength;
   private long growthEndNanos;
   private long overloadEndNanos;
+  private long overloadWaitNanos;
+  private long nextExpiryNanos = Long.MAX_VALUE;
   private long answerEndNanos;
   private long lastUseNanos;
   private int demandCount;
@@ -122,9 +125,15 @@ final class ReadQueue {
     return nowNanos < overloadEndNanos;
   }
 
+  /** An overload says nothing about a read that may wait much longer than those that failed. */
+  boolean isOverloadedFor(ReplicaCall call, long nowNanos) {
+    return isOverloaded(nowNanos) && call.getMaxWaitNanos() < 2 * overloadWaitNanos;
+  }
+
   void addWaiter(ReplicaCall call, long nowNanos) {
     peakLength = waiters.isEmpty() ? 0 : peakLength;
     waiters.add(call);
+ recordExpiry(call, nowNanos);
     if (waiters.size() > peakLength) {
       // The margin keeps the fluctuation of a steady queue from counting as growth.
       peakLength = waiters.size() + waiters.size() / 8;
@@ -143,25 +152,29 @@ final class ReadQueue {
   /** Fails the expired reads, and offers the others to replicas that the group has gained. */
   private void checkWaiters() {
     long nowNanos = caller.scheduler.nanoTime();
-    // These may use a proxy without a credit once they have waited for some time.
-    if (!proxyWindow.hasCredit(nowNanos)) {
-      for (int count = waiters.size(); count > 0; count--) {
-        ReplicaCall call = waiters.remove();
-        if (!call.allowsPartialResult() || !call.tryLeaveQueue(nowNanos)) {
-          waiters.add(call);
-        }
+    boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);
+    if (nowNanos >= nextExpiryNanos
+        || isOverloaded(nowNanos)
+        || lacksProxyCredit
+        || waiters.size() > MAX_LENGTH) {
+      nextExpiryNanos = Long.MAX_VALUE;
+      var calls = new ArrayList<>(waiters);
+      boolean isTooLong = calls.size() > MAX_LENGTH;
+      waiters.clear();
+      calls.removeIf(
+          call -> {
+            if (isTooLong || isExpired(call, nowNanos)) {
+              failWaiter(call, nowNanos);
+              return true;
+            }
+            // These may use a proxy without a credit once they have waited for some time.
+            return lacksProxyCredit && call.allowsPartialResult() && call.tryLeaveQueue(nowNanos);
+          });
+      // A caller may have started another read when its previous one failed.
+      for (ReplicaCall call : calls.reversed()) {
+        waiters.addFirst(call);
+        recordExpiry(call, nowNanos);
       }
-    }
-    while (!waiters.isEmpty() && isExpired(waiters.element(), nowNanos)) {
-      if (!waiters.remove().failAfterWait(nowNanos)) {
-        continue;
-      }
-      if (!isOverloaded(nowNanos) || readCountSinceFailures <= 0) {
-        // Half the memory, so that reads may wait again soon after the overload.
-        overloadEndNanos = nowNanos + MEMORY_NANOS / 2;
-        readCountSinceFailures = READS_PER_FAILURE;
-      }
-      readCountSinceFailures -= READS_PER_FAILURE;
     }
     if (!waiters.isEmpty()) {
       caller.synchronizer.refresh(null);
@@ -196,9 +209,27 @@ final class ReadQueue {
             && waiters.element().getAgeNanos(nowNanos) > SHORT_WAIT_NANOS);
   }
 
+  private void recordExpiry(ReplicaCall call, long nowNanos) {
+    nextExpiryNanos =
+        Math.min(nextExpiryNanos, nowNanos - call.getAgeNanos(nowNanos) + call.getMaxWaitNanos());
+  }
+
   private boolean isExpired(ReplicaCall call, long nowNanos) {
-    return isOverloaded(nowNanos)
-        ? call.getAgeNanos(nowNanos) > CHECK_INTERVAL_NANOS
-        : call.hasUsedHalfItsTimeout(nowNanos) || waiters.size() > MAX_LENGTH;
+    return call.getAgeNanos(nowNanos)
+        > (isOverloadedFor(call, nowNanos) ? CHECK_INTERVAL_NANOS : call.getMaxWaitNanos());
+  }
+
+  private void failWaiter(ReplicaCall call, long nowNanos) {
+    if (!call.failAfterWait(nowNanos)) {
+      return;
+    }
+    overloadWaitNanos =
+        Math.max(isOverloaded(nowNanos) ? overloadWaitNanos : 0, call.getMaxWaitNanos());
+    if (!isOverloaded(nowNanos) || readCountSinceFailures <= 0) {
+      // Half the memory, so that reads may wait again soon after the overload.
+      overloadEndNanos = nowNanos + MEMORY_NANOS / 2;
+      readCountSinceFailures = READS_PER_FAILURE;
+    }
+    readCountSinceFailures -= READS_PER_FAILURE;
   }
 }

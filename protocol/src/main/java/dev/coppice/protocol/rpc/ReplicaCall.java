@@ -93,8 +93,9 @@ final class ReplicaCall {
     return target == ReadTarget.REPLICA_OR_PARTIAL_RESULT;
   }
 
-  boolean hasUsedHalfItsTimeout(long nowNanos) {
-    return nowNanos - startNanos > deadlineNanos - nowNanos;
+  /** Returns how long the read may wait for credits: half of its timeout. */
+  long getMaxWaitNanos() {
+    return (deadlineNanos - startNanos) / 2;
   }
 
   private void sendOrWait(long nowNanos) {
@@ -341,7 +342,7 @@ final class ReplicaCall {
     if (!openAttempts.isEmpty()) {
       return;
     }
-    if (queue.isOverloaded(nowNanos) || hasUsedHalfItsTimeout(nowNanos)) {
+    if (queue.isOverloadedFor(this, nowNanos) || getAgeNanos(nowNanos) > getMaxWaitNanos()) {
       failAsOverloaded();
     } else if (refusalCount == 1) {
       sendOrWait(nowNanos);

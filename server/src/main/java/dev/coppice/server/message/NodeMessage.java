@@ -115,6 +115,7 @@ public sealed interface NodeMessage extends Message {
    * @param cells omits the cells that the other cells' neighbors have excluded
    * @param departures the recent departures whose two vectors both lie in the ball
    * @param coveredNanos {@code departures} is complete for this long before the reply
+   * @param scanNanos the request's share of the time of its passes
    * @param delayNanos the node's queueing delay for the request's cost class
    */
   record ScanReply(
@@ -124,6 +125,7 @@ public sealed interface NodeMessage extends Message {
       List<Departure> departures,
       long coveredNanos,
       long vectorsScanned,
+      long scanNanos,
       long delayNanos)
       implements NodeMessage {}
 

@@ -36,6 +36,7 @@ final class NodeScan {
   private final List<Departure> departures = new ArrayList<>(0);
   private int remainingCount;
   private long vectorsScanned;
+  private long scanNanos;
 
   /** {@link #departures} is complete from this time on. */
   private long coveredSinceNanos;
@@ -92,12 +93,13 @@ final class NodeScan {
     return neighbors.getSquaredRadius();
   }
 
-  void completeCell(Cell cell, long[] leafIds, long vectorCount) {
+  void completeCell(Cell cell, long[] leafIds, long vectorCount, long elapsedNanos) {
     DepartureLog log = cell.getDepartures();
     long sinceNanos = Math.max(arrivalNanos - request.lookbackNanos(), log.getHorizonNanos());
     coveredSinceNanos = Math.max(coveredSinceNanos, sinceNanos);
     departures.addAll(log.findInBall(sinceNanos, request.query(), getSquaredRadius()));
     vectorsScanned += vectorCount;
+ scanNanos += elapsedNanos;
     outcomes.add(new CellOutcome(cell.getLabel(), leafIds, null));
     skipCell();
   }
@@ -118,7 +120,7 @@ final class NodeScan {
               neighbors.getSquaredDistances(),
               departures,
               nowNanos - coveredSinceNanos,
-              vectorsScanned,
+              vectorsScanned, scanNanos,
               scheduler.getDelayNanos(request.costClass(), nowNanos)));
     }
   }

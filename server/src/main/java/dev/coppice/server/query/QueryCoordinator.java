@@ -40,7 +40,7 @@ public final class QueryCoordinator {
     context.counters().add(Counter.QUERIES_OFFERED, message.demandCount());
     long nowNanos = context.nanoTime();
     var query = new ActiveQuery(message, request, nowNanos);
-    long scanNanos = CostClass.estimateScanNanos(0, message.k());
+    long scanNanos = CostClass.estimateFirstScanNanos(message.k());
     activeBytes += query.byteCount;
     if (activeBytes > maxActiveBytes
         || admission.shouldRefuseQuery(CostClass.classify(scanNanos), nowNanos)) {

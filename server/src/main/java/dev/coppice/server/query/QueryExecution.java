@@ -92,6 +92,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private int pendingSyncCount;
   private int scannedCellCount;
   private long vectorsScanned;
+  private long scanNanos;
 
   /** The estimated CPU time of the scans that have been started. */
   private long queryNanos;
@@ -165,7 +166,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   @Override
   public long getScanNanos() {
-    return CostClass.estimateScanNanos(vectorsScanned / Math.max(1, scannedCellCount), message.k());
+    return scannedCellCount == 0 ? CostClass.estimateFirstScanNanos(message.k()) : scanNanos / scannedCellCount;
   }
 
   @Override
@@ -192,6 +193,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   public void mergeReply(ScanReply reply, long nowNanos) {
     neighbors.addNeighbors(reply.ids(), reply.squaredDistances());
     vectorsScanned += reply.vectorsScanned();
+ scanNanos += reply.scanNanos();
     maxDelayNanos = Math.max(maxDelayNanos, reply.delayNanos());
     scannedCellCount += reply.cells().size();
     reply.departures().forEach(coverage::recordDeparture);
