@@ -32,7 +32,7 @@ IDLE_SECONDS = 3
 IDLE_UTILIZATION = 0.15
 MAX_IDLE_WAIT_SECONDS = 150
 REPORTED_FIELDS = (
-    *("offered_qps", "achieved_qps", "p50_ms", "p99_ms", "answered_p99_ms", "write_p99_ms", "write_max_ms"),
+    *("offered_qps", "achieved_qps", "p50_ms", "p99_ms", "write_p99_ms", "write_max_ms"),
     *("error_count", "write_error_count", "wrong_count", "cell_count", "cells_visited_mean", "nodes_visited_p99"),
     *("vectors_scanned_mean", "node_cpu_mean_cores", "node_cpu_max_cores", "split_count", "max_rate_qps"),
     "read_replica_change_count",
@@ -66,7 +66,7 @@ class QueryBenchmark:
         subprocess.run(command, stdout=sys.stderr, check=True)
 
     def start_bench(self, scenario: str, *options: object) -> BenchRun:
-        """Starts a generator. A workload directory stands for the scenario `steady`."""
+        """Starts a generator. A workload directory stands for every scenario."""
         self.run_count += 1
         report_file = self.directory / f"report-{self.run_count}.json"
         client_cores = f"{self.core_count}-{self.core_count + self.arguments.client_cores - 1}"
@@ -94,13 +94,14 @@ class QueryBenchmark:
             answer_count = max(1, phase["achieved_qps"] * phase["duration_s"])
             for side in ("server", "client"):
                 result[f"{side}_us_per_query"] = round(1e6 * phase[f"{side}_cpu_s"] / answer_count, 1)
-            result["p99_ms_by_second"] = [round(millis) for millis in phase["p99_ms_by_second"]]
+            for name in ("p99_ms_by_second", "answered_p99_ms_by_second", "error_count_by_second"):
+                result[name] = [round(value) for value in phase.get(name, [])]
             print(json.dumps({"step": step, "phase": phase["name"], **result}), flush=True)
         return phases
 
     def load_base(self) -> None:
         """Imports the base, and waits until the nodes have built the codes of its segments."""
-        process = self.start_bench("steady", "--load-only").process
+        process = self.start_bench("uniform", "--load-only").process
         if process.wait() != 0:
             raise subprocess.CalledProcessError(process.returncode, process.args)
         pids = [node["pid"] for node in self.cluster.get_nodes()]
@@ -112,11 +113,11 @@ class QueryBenchmark:
 
     def find_max_rate(self) -> None:
         options = ("--skip-load", "--find-max-rate", "--warm-up=30", "--check-count=500")
-        run = self.start_bench("steady", *options, f"--query-rate={self.arguments.first_rate}")
+        run = self.start_bench("uniform", *options, f"--query-rate={self.arguments.first_rate}")
         self.max_rate = self.report_run("max-rate", run)[0]["max_rate_qps"]
 
     def run_steady(self) -> None:
-        self.report_run("steady", self.start_load("steady", PEAK_LOAD))
+        self.report_run("steady", self.start_load("uniform", PEAK_LOAD))
 
     def run_hotspots(self, scenario: str) -> None:
         self.report_run(scenario, self.start_load(scenario, PEAK_LOAD, f"--hot-write-rate={HOT_WRITE_RATE}"))
@@ -126,16 +127,16 @@ class QueryBenchmark:
         options = ("--skip-load", "--warm-up=0", "--check-count=300", "--timeout=2")
         for factor in OVERLOAD_FACTORS:
             rates = f"--rate-steps={round(factor * self.max_rate)},{round(PEAK_LOAD * self.max_rate)}"
-            self.report_run(f"overload-{factor}", self.start_bench("steady", *options, rates))
+            self.report_run(f"overload-{factor}", self.start_bench("uniform", *options, rates))
 
     def run_interference(self) -> None:
         """Runs cheap queries beside more far queries, large results or writes than the cluster can take."""
-        for name, scenario, *options in (("far", "far-queries"), ("large-k", "steady", "--k=10000")):
+        for name, scenario, *options in (("far", "far-queries"), ("large-k", "uniform", "--k=10000")):
             start = f"--start-at={round(1000 * (time.time() + GENERATOR_START_SECONDS))}"
             expensive = self.start_load(scenario, 0.1, start, "--write-rate=0", *options, check_count=0)
-            self.report_run(f"beside-{name}", self.start_load("steady", INTERFERENCE_LOAD, start))
+            self.report_run(f"beside-{name}", self.start_load("uniform", INTERFERENCE_LOAD, start))
             self.report_run(name, expensive)
-        flood = self.start_load("steady", INTERFERENCE_LOAD, f"--write-rate={FLOOD_WRITE_RATE}")
+        flood = self.start_load("uniform", INTERFERENCE_LOAD, f"--write-rate={FLOOD_WRITE_RATE}")
         self.report_run("write-flood", flood)
 
     def run_faults(self) -> None:
@@ -146,7 +147,7 @@ class QueryBenchmark:
     def run_with_fault(self, step: str, inject_fault: Callable[[int], None]) -> None:
         """Passes the pid of the last node to `inject_fault` during the phase."""
         start_seconds = time.time() + GENERATOR_START_SECONDS
-        run = self.start_load("steady", PEAK_LOAD, f"--start-at={round(1000 * start_seconds)}")
+        run = self.start_load("uniform", PEAK_LOAD, f"--start-at={round(1000 * start_seconds)}")
         time.sleep(GENERATOR_START_SECONDS + FAULT_DELAY_SECONDS)
         inject_fault(self.cluster.get_nodes()[-1]["pid"])
         self.report_run(step, run)

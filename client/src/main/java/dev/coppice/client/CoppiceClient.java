@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -325,25 +325,24 @@ public final class CoppiceClient implements AutoCloseable {
       pendingResults.remove(result);
       throw new IllegalStateException("the client is closed");
     }
-    BiConsumer<@Nullable T, @Nullable Throwable> complete =
+    // Unlike whenComplete, handle creates no second exception for its own future.
+    BiFunction<@Nullable T, @Nullable Throwable, Boolean> complete =
         (value, failure) -> {
           pendingResults.remove(result);
-          if (failure == null) {
-            result.complete(value);
-          } else {
-            result.completeExceptionally(CoppiceException.unwrapFailure(failure));
-          }
+          return failure == null
+              ? result.complete(value)
+              : result.completeExceptionally(CoppiceException.unwrapFailure(failure));
         };
     eventLoop.execute(
         () -> {
           try {
-            var _ = start.get().whenComplete(complete);
+            var _ = start.get().handle(complete);
             // It is null while the constructor connects.
             if (core != null) {
               core.getAdmin().refreshMapIfDue();
             }
           } catch (RuntimeException e) {
-            complete.accept(null, e);
+            var _ = complete.apply(null, e);
           }
         });
     return result;

@@ -80,7 +80,7 @@ final class QuerySender {
           services
               .get(random.nextInt(services.size()))
               .search(query)
-              .whenComplete(
+              .handle(
                   (result, failure) -> {
                     long nowNanos = RunClock.getNanos();
                     long latencyNanos = nowNanos - scheduledNanos;
@@ -103,6 +103,7 @@ final class QuerySender {
                     } finally {
                       permits.release();
                     }
+                    return null;
                   });
     }
   }

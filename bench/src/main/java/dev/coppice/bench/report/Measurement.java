@@ -22,11 +22,11 @@ public final class Measurement {
   @JsonAutoDetect(fieldVisibility = Visibility.ANY)
   static final class Window {
     Histogram latencyMicros = createHistogram();
+    Histogram answerLatencyMicros = createHistogram();
     long errorCount;
   }
 
   List<Window> windows = new ArrayList<>();
-  Histogram answerLatencyMicros = createHistogram();
   Histogram writeLatencyMicros = createHistogram();
   Histogram cellsVisited = new Histogram(3);
   Histogram nodesVisited = new Histogram(3);
@@ -43,7 +43,7 @@ public final class Measurement {
   public synchronized void recordAnswer(
       int second, long latencyNanos, boolean isWithinPeriod, SearchResult.Stats stats) {
     getWindow(second).latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(latencyNanos));
-    answerLatencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(latencyNanos));
+    getWindow(second).answerLatencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(latencyNanos));
     cellsVisited.recordValue(stats.cellsVisited());
     nodesVisited.recordValue(stats.nodesVisited());
     vectorsScanned += stats.vectorsScanned();
@@ -73,9 +73,9 @@ public final class Measurement {
     for (Measurement part : parts) {
       for (int second = 0; second < part.windows.size(); second++) {
         sum.getWindow(second).latencyMicros.add(part.windows.get(second).latencyMicros);
+        sum.getWindow(second).answerLatencyMicros.add(part.windows.get(second).answerLatencyMicros);
         sum.getWindow(second).errorCount += part.windows.get(second).errorCount;
       }
-      sum.answerLatencyMicros.add(part.answerLatencyMicros);
       sum.writeLatencyMicros.add(part.writeLatencyMicros);
       sum.cellsVisited.add(part.cellsVisited);
       sum.nodesVisited.add(part.nodesVisited);
@@ -97,6 +97,13 @@ public final class Measurement {
     Histogram sum = createHistogram();
     windows.forEach(window -> sum.add(window.latencyMicros));
     return getPercentileMillis(sum, percentile);
+  }
+
+  /** Returns the p99 of the answered queries alone, for each second. */
+  List<Double> getAnsweredP99MillisBySecond() {
+    return windows.stream()
+        .map(window -> getPercentileMillis(window.answerLatencyMicros, 99))
+        .toList();
   }
 
   static double getPercentileMillis(Histogram micros, double percentile) {

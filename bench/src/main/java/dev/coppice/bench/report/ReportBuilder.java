@@ -145,7 +145,7 @@ public final class ReportBuilder {
         total.getLatencyMillis(99),
         total.getLatencyMillis(99.9),
         total.getLatencyMillis(100),
-        Measurement.getPercentileMillis(total.answerLatencyMicros, 99),
+        total.getAnsweredP99MillisBySecond(),
         p99BySecond.stream().reduce(0.0, Math::max),
         p99BySecond,
         total.writeLatencyMicros.getTotalCount(),

@@ -19,7 +19,7 @@ public sealed interface ClientMessage extends Message {
   /** The reply to a request that failed and had no effect. */
   record ErrorReply(ErrorCode code, String message) implements ClientMessage {
     public CoppiceException toException() {
-      return new CoppiceException(code, message);
+      return new CoppiceException(this);
     }
   }
 

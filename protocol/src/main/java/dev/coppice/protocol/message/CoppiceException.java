@@ -14,6 +14,12 @@ public class CoppiceException extends RuntimeException {
     this.code = code;
   }
 
+  /** The stack of an I/O thread tells nothing, and in an overload would cost more than a query. */
+  CoppiceException(ErrorReply reply) {
+    super(reply.message(), null, true, /* writableStackTrace= */ false);
+    code = reply.code();
+  }
+
   public ErrorCode getCode() {
     return code;
   }

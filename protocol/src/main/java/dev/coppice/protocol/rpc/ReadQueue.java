@@ -1,11 +1,11 @@
 package dev.coppice.protocol.rpc;
 
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.Limits;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +133,7 @@ final class ReadQueue {
   void addWaiter(ReplicaCall call, long nowNanos) {
     peakLength = waiters.isEmpty() ? 0 : peakLength;
     waiters.add(call);
- recordExpiry(call, nowNanos);
+    recordExpiry(call, nowNanos);
     if (waiters.size() > peakLength) {
       // The margin keeps the fluctuation of a steady queue from counting as growth.
       peakLength = waiters.size() + waiters.size() / 8;

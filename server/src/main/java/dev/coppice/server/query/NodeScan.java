@@ -99,7 +99,7 @@ final class NodeScan {
     coveredSinceNanos = Math.max(coveredSinceNanos, sinceNanos);
     departures.addAll(log.findInBall(sinceNanos, request.query(), getSquaredRadius()));
     vectorsScanned += vectorCount;
- scanNanos += elapsedNanos;
+    scanNanos += elapsedNanos;
     outcomes.add(new CellOutcome(cell.getLabel(), leafIds, null));
     skipCell();
   }
@@ -120,7 +120,8 @@ final class NodeScan {
               neighbors.getSquaredDistances(),
               departures,
               nowNanos - coveredSinceNanos,
-              vectorsScanned, scanNanos,
+              vectorsScanned,
+              scanNanos,
               scheduler.getDelayNanos(request.costClass(), nowNanos)));
     }
   }

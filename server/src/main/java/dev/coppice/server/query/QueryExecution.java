@@ -166,7 +166,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   @Override
   public long getScanNanos() {
-    return scannedCellCount == 0 ? CostClass.estimateFirstScanNanos(message.k()) : scanNanos / scannedCellCount;
+    return scannedCellCount == 0
+        ? CostClass.estimateFirstScanNanos(message.k())
+        : scanNanos / scannedCellCount;
   }
 
   @Override
@@ -193,7 +195,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   public void mergeReply(ScanReply reply, long nowNanos) {
     neighbors.addNeighbors(reply.ids(), reply.squaredDistances());
     vectorsScanned += reply.vectorsScanned();
- scanNanos += reply.scanNanos();
+    scanNanos += reply.scanNanos();
     maxDelayNanos = Math.max(maxDelayNanos, reply.delayNanos());
     scannedCellCount += reply.cells().size();
     reply.departures().forEach(coverage::recordDeparture);

@@ -106,7 +106,8 @@ final class ScanPass {
               nodeScan.request.query(),
               isSampled ? collector.getSquaredRadius() : Double.POSITIVE_INFINITY,
               collector.size() > 0);
-      nodeScan.completeCell(cell, leafIds, vectorsScanned / searchCount, elapsedNanos / searchCount);
+      nodeScan.completeCell(
+          cell, leafIds, vectorsScanned / searchCount, elapsedNanos / searchCount);
     }
   }
 }

@@ -176,7 +176,8 @@ final class ScriptedCluster implements Transport {
               LongStream.of(ids).mapToDouble(_ -> scanSquaredDistance).toArray(),
               List.of(),
               Long.MAX_VALUE,
-              1, 1,
+              1,
+              1,
               0);
         }
         default -> new OkReply();
