@@ -221,7 +221,11 @@ public final class RaftNode {
     return leader == null ? new long[0] : leader.getErasedVoters();
   }
 
-  /** On the leader, makes a member owe a response; see {@link #isResponsive}. */
+  /**
+   * On the leader, makes a member owe a response; see {@link #isResponsive}. The host must call it
+   * for a recovering member that finds no leader, because its configuration may not name the
+   * leader.
+   */
   public void probeMember(long memberId) {
     Leader leader = roles.getLeader();
     if (leader != null) {

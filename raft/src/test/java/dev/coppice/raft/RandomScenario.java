@@ -274,10 +274,22 @@ final class RandomScenario {
     }
   }
 
+  /** Tells the leader of the members that have not found it, as their hosts must. */
+  private void announceRecoveringMembers() {
+    for (SimulatedMember member : group.getMembers()) {
+      if (member.node.isRecovering()) {
+        group
+            .findLeader()
+            .ifPresent(leader -> leader.submit(node -> node.probeMember(member.memberId)));
+      }
+    }
+  }
+
   private void checkConvergence() {
     scheduler.runUntil(scheduler::isIdle, 10 * SECOND);
     releaseWaitingGroup();
     stopOrphans();
+    announceRecoveringMembers();
     group.waitUntilIdle();
     group.writeUntilReported(
         group.getMembers().stream().mapToLong(member -> member.memberId).toArray());

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class VoterMonitor {
   private static final long MAX_ABSENCE_NANOS = SECONDS.toNanos(5);
 
+  /** A node has been absent for at least this long when the directory marks it as down. */
+  private static final long DOWN_ABSENCE_NANOS = SECONDS.toNanos(3);
+
   private final ReplicaSet owner;
   private final Replica replica;
   private final RaftNode raft;
@@ -40,15 +43,17 @@ final class VoterMonitor {
     }
     long nowNanos = owner.context.nanoTime();
     for (long voter : raft.getConfiguration().voters()) {
+      boolean isDown = owner.isNodeDown(Ids.getNodeId(voter));
       if (raft.isResponsive(voter)) {
         absentSinceNanos.remove(voter);
-        if (owner.isNodeDown(Ids.getNodeId(voter))) {
+        if (isDown) {
           // An idle group would not notice the absence.
           replica.updateRaft(node -> node.probeMember(voter));
         }
-      } else if (nowNanos - absentSinceNanos.computeIfAbsent(voter, _ -> nowNanos)
-              >= MAX_ABSENCE_NANOS
-          && tryDemote(voter)) {
+        continue;
+      }
+      absentSinceNanos.putIfAbsent(voter, nowNanos - (isDown ? DOWN_ABSENCE_NANOS : 0));
+      if (nowNanos - absentSinceNanos.get(voter) >= MAX_ABSENCE_NANOS && tryDemote(voter)) {
         absentSinceNanos.remove(voter);
       }
     }
