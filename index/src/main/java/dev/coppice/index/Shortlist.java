@@ -18,7 +18,7 @@ final class Shortlist {
   /** The index of a view in the high half, and a row of it in the low half. */
   private long[] locations = LongArrays.EMPTY_ARRAY;
 
-  private long[] spareLocations = LongArrays.EMPTY_ARRAY;
+  private long[] scratchLocations = LongArrays.EMPTY_ARRAY;
   private int size;
   private int sizeAfterPruning;
   private int rank;
@@ -33,7 +33,7 @@ final class Shortlist {
     int capacity = 2 * (rank + BATCH_SIZE);
     keys = LongArrays.grow(keys, capacity);
     locations = LongArrays.grow(locations, capacity);
-    spareLocations = LongArrays.grow(spareLocations, capacity);
+    scratchLocations = LongArrays.grow(scratchLocations, capacity);
     clear();
   }
 
@@ -106,8 +106,8 @@ final class Shortlist {
     squaredRadius = Math.min(squaredRadius, FloatKernels.getUpperBound(estimate, dimension));
     int maxBits = getMaxEstimateBits(squaredRadius);
     long[] oldLocations = locations;
-    locations = spareLocations;
-    spareLocations = oldLocations;
+    locations = scratchLocations;
+    scratchLocations = oldLocations;
     int count = 0;
     for (int index = 0; index < size; index++) {
       int bits = (int) (keys[index] >>> 32);

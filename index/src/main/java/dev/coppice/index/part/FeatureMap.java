@@ -58,7 +58,7 @@ public record FeatureMap(
 
   /**
    * Writes the features of a normalized query, and returns a bound on the error that it adds by
-   * taking the residual from a difference of squares. That spares a second pass over the axes.
+   * taking the residual from a difference of squares. That avoids a second pass over the axes.
    */
   double computeQueryFeatures(float[] normalized, float squaredNorm, float[] features) {
     if (axisCount == 0) {
