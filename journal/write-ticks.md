@@ -102,3 +102,36 @@ Steady `drives`, 12,000 queries/s and 580 writes/s, two alternating runs:
 
 Here a shorter tick costs 14% to 18% more CPU for 10 to 20 ms, so the long one stays. The cost was measured as CPU time at a fixed
 rate, not as the highest query rate.
+
+## A write for 0.25 ms
+
+The goal was 0.25 ms of CPU per write at 5,000 single writes/s. Variants were switched on one running cluster of 7 one-core nodes on a quiet
+8-core VM: one cell of 50,000 points, every write an overwrite, 300 queries/s. The figures are all CPU time of the nodes per write, in two
+alternating runs of 7 s.
+
+| ID shards | Write tick, sync tick (ms) | Other | CPU per write (us) | TCP segments per write | Write p99 (ms) |
+|---|---|---|---|---|---|
+| 64 | 12, 2 (kept) | | 579, 587 | 4.9 | 45, 47 |
+| 64 | 20, 2 | | 549, 516 | 3.7 | 55, 57 |
+| 64 | 20, 4 | | 577, 518 | 3.7 | 54, 50 |
+| 64 | 20, none | | 501, 566 | 3.9 | 49, 45 |
+| 64 | 20, 2 | Thrifty | 469, 544 | 3.7 | 54, 63 |
+| 64 | 30, 3 | | 365, 367 | 3.0 | 51, 65 |
+| 64 | 30, 3 | Thrifty | 429, 383 | 3.0 | 66, 68 |
+| 16 | 20, 2 | | 425, 428 | 3.6 | 48, 47 |
+| 16 | 20, 2 | Thrifty | 441, 415 | 3.2 | 53, 49 |
+
+*Thrifty* sent a shard's entries at once to only two of its four followers, to the others every 60 ms, and to all if a commit took 8 ms. It was a
+prototype of 20 lines in `Replication.sendAppends`. It gained nothing: the messages are per pair of nodes, and almost every pair
+has some other group's entry to carry. A sync linger of 1 ms instead of the sync tick, under 12,000 queries/s, cost 20% more WAL CPU and was otherwise
+the same, so it would delete nothing but the alignment.
+
+**Roofline.** The profile is flat: of the event loops' 230 us outside scans, sockets take 63, the Raft passes with both state machines 59 and the codec
+30, and no Java method has more than 4. Another 100 us are wake-ups that the sampler does not see. The cost is per tick rather than per write: about 50 ms
+of CPU for one round of all-to-all appends, acknowledgments and syncs. So 0.25 ms needs about 200 writes per tick, or a tick of 40 ms, and two commits then
+put the p99 far above 50 ms. With ID shards of five voters, the two targets exclude each other on these machines.
+
+With 16 nodes on 7 cores every variant saturated the machine, at 1.1 to 1.4 ms per write and 7 to 9 segments, so that says only that a round costs more with more pairs of nodes.
+
+Shipping each segment to the read replicas was not built. Builds cost about 22 us per write and replica, of which writing and verifying the file, which
+a receiver would still do, is about a third.
