@@ -79,6 +79,7 @@ final class DonorDriver {
   private final Runnable onEnded;
   private final int maxChangeCount;
   private final long startNanos;
+  private final long startScanNanos;
 
   /** The changes to moving leaves since the snapshot, in chunks, oldest first. */
   private final Deque<PointChanges> tail = new ArrayDeque<>();
@@ -109,6 +110,7 @@ final class DonorDriver {
             Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes()),
             context.getSettings().dimension());
     startNanos = context.nanoTime();
+    startScanNanos = context.counters().get(Counter.SCAN_NANOS);
     freezeStartNanos = startNanos;
   }
 
@@ -222,14 +224,17 @@ final class DonorDriver {
   }
 
   /**
-   * The copy of a queried donor is paced, so that it yields to the queries. Any other copy reads a
-   * whole window at a time, because a leader that is saturated by writes has few turns per second.
+   * A copy is paced if the donor or its node is queried, so that it yields to the queries. Any
+   * other copy reads a whole window at a time, because a leader that is saturated by writes has few
+   * turns per second.
    */
   private void copyPoints() {
     if (isStopped) {
       return;
     }
-    boolean isPaced = warmUp != null && warmUp.isNeeded();
+    boolean isPaced =
+        warmUp != null
+            && (warmUp.isNeeded() || context.counters().get(Counter.SCAN_NANOS) > startScanNanos);
     long nextReadNanos = context.nanoTime() + (isPaced ? computeChunkIntervalNanos() : 0);
     Runnable continueCopy =
         () ->

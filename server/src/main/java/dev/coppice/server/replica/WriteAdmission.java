@@ -20,7 +20,9 @@ public final class WriteAdmission {
   private static final double MIN_ROWS_PER_CORE_SECOND = 2500;
 
   /** A cell's leader gets the writes of all nodes, and pays for only one replica of them. */
-  private static final int CELL_RATE_FACTOR = 4;
+  private static final int CELL_FACTOR = 4;
+
+  private static final int MAX_SMALL_ROW_COUNT = 8;
 
   /** A row of this dimension counts as one. Half of its cost grows with the dimension. */
   private static final double REFERENCE_DIMENSION = 64;
@@ -36,9 +38,13 @@ public final class WriteAdmission {
   private final NodeContext context;
   private final MemoryUsage memory;
   private final WritePacer pacer;
-  private final WriteQueue queue;
-  private final WriteThrottle clientThrottle;
-  private final WriteThrottle cellThrottle;
+
+  // Small writes have throttles of their own, because a large one leaves its throttle in debt.
+  private final WriteQueue smallWrites;
+  private final WriteQueue largeWrites;
+  private final WriteThrottle smallCellThrottle;
+  private final WriteThrottle largeCellThrottle;
+
   private final double rowCost;
   private IntSupplier queryDelayMicros = () -> 0;
   private long nextSampleNanos;
@@ -54,20 +60,29 @@ public final class WriteAdmission {
             context.scheduler(),
             context.getSettings().shardCount(),
             () -> context.counters().get(Counter.SCAN_NANOS));
-    double minRate = MIN_ROWS_PER_CORE_SECOND * context.workers().getCoreCount();
-    clientThrottle = new WriteThrottle(context.scheduler(), minRate, this::isCongested);
-    cellThrottle =
-        new WriteThrottle(context.scheduler(), CELL_RATE_FACTOR * minRate, this::isCongested);
     rowCost = (1 + context.getSettings().dimension() / REFERENCE_DIMENSION) / 2;
-    queue =
-        new WriteQueue(
-            context.scheduler(),
-            Math.max(
-                MIN_CLIENT_WINDOW_BYTES,
-                context.tuning().writeMemoryBytes() / CLIENT_WINDOW_DIVISOR),
-            pacer::getPeriodMillis,
-            rowCount -> !memory.isFull() && tryAcquire(clientThrottle, rowCount),
-            handler);
+    smallWrites = createQueue(handler);
+    largeWrites = createQueue(handler);
+    smallCellThrottle = createThrottle(CELL_FACTOR);
+    largeCellThrottle = createThrottle(CELL_FACTOR);
+  }
+
+  private WriteThrottle createThrottle(int rateFactor) {
+    return new WriteThrottle(
+        context.scheduler(),
+        rateFactor * MIN_ROWS_PER_CORE_SECOND * context.workers().getCoreCount(),
+        this::isCongested);
+  }
+
+  private WriteQueue createQueue(Consumer<Request> handler) {
+    WriteThrottle throttle = createThrottle(1);
+    return new WriteQueue(
+        context.scheduler(),
+        Math.max(
+            MIN_CLIENT_WINDOW_BYTES, context.tuning().writeMemoryBytes() / CLIENT_WINDOW_DIVISOR),
+        pacer::getPeriodMillis,
+        rowCount -> !memory.isFull() && tryAcquire(throttle, rowCount),
+        handler);
   }
 
   /** Sets the source of the time for which a query waits on this node. */
@@ -77,6 +92,7 @@ public final class WriteAdmission {
 
   /** Passes {@code request} to the handler when it may start, or refuses it. */
   void addClientWrite(WriteRequest message, Request request) {
+    WriteQueue queue = message.ids().length <= MAX_SMALL_ROW_COUNT ? smallWrites : largeWrites;
     queue.add(message, request);
     if (!pacer.shouldWaitForTick(message)) {
       queue.startWrites();
@@ -85,7 +101,10 @@ public final class WriteAdmission {
 
   /** Returns whether a cell's leader may propose {@code write}, which its sender repeats if not. */
   boolean tryAdmitCellWrite(CellWrite write) {
-    return tryAcquire(cellThrottle, write.changes().insertions().size());
+    int rowCount = write.changes().insertions().size();
+    return tryAcquire(
+        rowCount <= CELL_FACTOR * MAX_SMALL_ROW_COUNT ? smallCellThrottle : largeCellThrottle,
+        rowCount);
   }
 
   /** See {@link WritePacer#scheduleCommit}. */
