@@ -64,6 +64,7 @@ The Raft simulator with rollbacks found no safety violation in 100,000 seeds, bu
 | A late reply of a member's earlier run hid that it needed a snapshot | A new boot id resets the stream |
 | A split chose a node that had just died, and the new cell never had all its voters: about 0.5% of the system's seeds | A split first asks its voters; a new group does without an erased minority |
 | A restored learner of an idle group knew only former voters, so it never found the leader | Its node announces it to the voters in the map |
+| A new node became a voter before the directory had published it, and restarts lost its address | The announcement carries its record |
 | Idle groups took 12 s to demote the node that had led the directory | The directory's timeout counts as absence |
 | A replica with an old configuration did not know that its group waited, and was not released | Disks are trusted per group |
 

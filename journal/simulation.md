@@ -104,41 +104,58 @@ needless map sync, which is gone.
 
 ## Inserted bugs
 
-`simulation/run --mutations` at 4d62069. The count is the first failing seed plus one; every seed draws its own scenario.
+`simulation/run --mutations` at 2ca401f, and six of them at f815bab. The count is the first failing seed plus one; every seed draws its
+own scenario. The schedules of the [restart rule](restart-rule.md) run first, on the Raft simulator.
 
 | Inserted bug | Seeds | Scenario | Symptom |
 |---|---|---|---|
-| `acknowledge-before-fsync` | 49 | `POWER_CUTS` | Wrong answer |
-| `wal-without-fsync` | 2 | `FAULT_AT_STEP` | Synced data missing at boot |
-| `segment-without-fsync` | 23 | `RANDOM_FAULTS` | No recovery |
-| `no-departure-record` | 15 | `REQUESTS_AT_STEPS` | Wrong answer |
-| `no-departure-record-within-cell` | 1,020 | `MOVING_POINTS` | Wrong answer |
-| `departure-records-stay-with-donor` | 158 | `MOVING_POINTS` | Wrong answer |
-| `no-restart-after-departure-gap` | 672 | `REQUESTS_AT_STEPS` | Wrong answer |
-| `read-after-lease-expiry` | 2 | `FAULT_AT_STEP` | Wrong answer |
-| `read-without-read-index` | 1 | `OVERLAPPING_ORDERS` | Wrong answer |
-| `acknowledge-before-lease-holders-apply` | 12 | `CUT_OFF_REPLICA` | Wrong answer |
-| `no-retry-deduplication` | 24 | `RANDOM_FAULTS` | Wrong answer |
-| `accept-abandoned-sequence` | 24 | `RANDOM_FAULTS` | Wrong answer |
-| `no-fence-for-late-insertions` | 19 | `RANDOM_FAULTS` | An old version in a replica |
-| `watermarks-stay-with-donor` | 174 | `DEPOSED_SHARD_LEADER` | Wrong answer |
-| `open-intents-not-resumed` | 3 | `LATE_MESSAGES` | Wrong answer |
-| `drop-points-before-activate` | 10 | `LATE_MESSAGES` | Wrong answer |
-| `handoff-omits-concurrent-writes` | 1 | `OVERLAPPING_ORDERS` | Wrong answer |
-| `recipient-discards-without-asking` | 257 | `LATE_MESSAGES` | No recovery |
-| `query-trusts-stale-tree` | 2 | `FAULT_AT_STEP` | Wrong answer |
-| `partial-result-not-flagged` | 13 | `CUT_OFF_REPLICA` | Wrong answer |
-| `write-to-lost-cell-not-refused` | 20 | `DIRECTORY_OUTAGE` | A refused write is seen |
-| `vote-from-old-disk` | 123 | `LOST_DISK` | Wrong answer |
-| `copied-files-not-recognized` | 329 | `SILENT_WITNESS` | A node throws an exception |
-| `replaced-wal-not-recognized` | 673 | `SILENT_WITNESS` | Wrong answer |
-| `copy-forgotten-at-restart` | 329 | `SILENT_WITNESS` | A node throws an exception |
-| `vote-from-wiped-disk` | 38 | `LOST_DISK` | A node throws an exception |
-| `segment-checksum-ignored` | 30 | `RANDOM_FAULTS` | A row fails its own checksum |
-| `no-restart-after-dropped-ball` | 745 | `MOVING_POINTS` | Wrong answer |
+| `acknowledge-before-fsync` | 65 | `POWER_CUTS` | Wrong answer |
+| `wal-without-fsync` | 6 | `POWER_CUTS` | No recovery |
+| `segment-without-fsync` | 3 | `FAULT_AT_STEP` | No recovery |
+| `no-departure-record` | 1 | `MOVING_POINTS` | Wrong answer |
+| `no-departure-record-within-cell` | 2,197 | `MOVING_POINTS` | Wrong answer |
+| `departure-records-stay-with-donor` | 2,891 | `MOVING_POINTS` | Wrong answer |
+| `no-restart-after-departure-gap` | 24 | `LATE_MESSAGES` | Wrong answer |
+| `read-after-lease-expiry` | 3 | `FAULT_AT_STEP` | Wrong answer |
+| `read-without-read-index` | 1 | `MOVING_POINTS` | Wrong answer |
+| `acknowledge-before-lease-holders-apply` | 18 | `REQUESTS_AT_STEPS` | Wrong answer |
+| `no-retry-deduplication` | 134 | `LATE_RETRY` | Wrong answer |
+| `accept-abandoned-sequence` | 29 | `LATE_RETRY` | Wrong answer |
+| `no-fence-for-late-insertions` | 4 | `RANDOM_FAULTS` | Wrong answer |
+| `watermarks-stay-with-donor` | 303 | `DEPOSED_SHARD_LEADER` | Wrong answer |
+| `open-intents-not-resumed` | 1 | `MOVING_POINTS` | Wrong answer |
+| `drop-points-before-activate` | 1 | `MOVING_POINTS` | Wrong answer |
+| `handoff-omits-concurrent-writes` | 1 | `MOVING_POINTS` | Wrong answer |
+| `recipient-discards-without-asking` | 368 | `LATE_MESSAGES` | No recovery |
+| `query-trusts-stale-tree` | 1 | `MOVING_POINTS` | Wrong answer |
+| `partial-result-not-flagged` | 3 | `FAULT_AT_STEP` | Wrong answer |
+| `write-to-lost-cell-not-refused` | 17 | `CELL_OUTAGE` | A refused write is seen |
+| `restarted-replica-trusted` | 1 | `FORGOTTEN_ENTRY` | Two histories |
+| `emptied-replica-trusted` | 10 | `OLD_AND_EMPTY_DISK` | Two histories |
+| `recovering-replica-reads` | 4 | `READ_ON_RECOVERING_VOTER` | Stale read |
+| `recovering-voter-confirms-reads` | 3 | `READ_ON_DEPOSED_LEADER` | Stale read |
+| `recovering-vote-counts` | 1 | `FORGOTTEN_ENTRY` | An election without a quorum |
+| `recovering-acknowledgment-counts` | 2 | `FORGOTTEN_TERM` | Two histories |
+| `recovery-without-new-entry` | 2 | `FORGOTTEN_TERM` | Two histories |
+| `recovery-before-commit` | 2 | `FORGOTTEN_TERM` | Two histories |
+| `acknowledgment-of-entry-from-before-start` | 61 | `LATE_APPEND` | Two histories |
+| `vote-in-election-from-before-start` | 7 | `LATE_VOTE_REQUEST` | Two histories |
+| `repeated-vote` | 8 | `REPEATED_CANDIDACY` | A term is won twice |
+| `grant-for-earlier-run-counts` | 8 | `REPEATED_CANDIDACY` | A term is won twice |
+| `previous-configuration-ignored` | 5 | `DEMOTION_BY_DEPOSED_LEADER` | Two histories |
+| `configuration-commit-not-persisted` | 9 | `RESTARTS_AFTER_DEMOTION` | No recovery |
+| `no-demotion` | 90 | `ABSENT_VOTER` | No recovery |
+| `no-promotion` | 17 | `CELL_OUTAGE` | No recovery |
+| `erased-voter-not-replaced` | 272 | `ABSENT_VOTER` | No recovery |
+| `write-acknowledged-with-erased-voter` | 11 | `ERASED_VOTER` | A write is acknowledged on one disk |
+| `empty-voter-counts-toward-all` | 10 | `OLD_AND_EMPTY_DISK` | Two histories |
+| `segment-checksum-ignored` | 894 | `RANDOM_FAULTS` | Wrong answer |
+| `no-restart-after-dropped-ball` | 1,262 | `MOVING_POINTS` | Wrong answer |
+| `recipient-takes-writes-before-seal` | 738 | `OVERLAPPING_ORDERS` | Wrong answer |
 
 In an earlier run, `no-departure-record-within-cell` stopped at seed 1,865, on an unrelated bug that the changed timing had exposed
-(the last `CUT_LINKS` row above). Read the symptom before trusting a detection.
+(the last `CUT_LINKS` row above). Read the symptom before trusting a detection. `drop-points-before-activate` became harmless when
+the seal moved after the activation, and survived 3,000 seeds; it now drops the points at the freeze.
 
 Four of these showed gaps. `watermarks-stay-with-donor` survived 1,500 seeds, and the two bugs about retries needed over
 1,100: random traffic overwrote the damage before a read saw it, and a shard remembers eight completed requests. `LATE_RETRY`

@@ -48,13 +48,13 @@ import dev.coppice.server.message.NodeMessage.DirectoryRequest;
 import dev.coppice.server.message.NodeMessage.HandoffReadiness;
 import dev.coppice.server.message.NodeMessage.LeaderRequest;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
+import dev.coppice.server.message.NodeMessage.RecoveryNotice;
 import dev.coppice.server.message.NodeMessage.RelayRequest;
 import dev.coppice.server.message.NodeMessage.ReplacementNotice;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotRelease;
 import dev.coppice.server.message.NodeMessage.SnapshotRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotSourceRequest;
-import dev.coppice.server.message.NodeMessage.StateLossNotice;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.Admission;
 import dev.coppice.server.query.QueryCoordinator;
@@ -189,7 +189,7 @@ final class NodeServices implements GroupFactory {
         batch.packets().forEach(replicas::deliver);
       }
       case ReplacementNotice notice -> replicas.getContacts().recordReplacement(notice);
-      case StateLossNotice notice -> recoveryMonitor.handleNotice(notice);
+      case RecoveryNotice notice -> recoveryMonitor.handleNotice(notice);
       case WriteRequest write ->
           replicas.handleLeaderRequest(
               Ids.getShardGroupId(write.shardIndex()),

@@ -40,8 +40,8 @@ public sealed interface NodeMessage extends Message {
   /** Tells a node that its Raft messages for another have reached {@code successor}. */
   record ReplacementNotice(NodeRecord successor) implements NodeMessage {}
 
-  /** Tells a group that the node {@code nodeId} is a member, but has none of its state. */
-  record StateLossNotice(long groupId, long nodeId) implements NodeMessage {}
+  /** Tells a group that {@code node} is a member that recovers, and finds no leader. */
+  record RecoveryNotice(long groupId, NodeRecord node) implements NodeMessage {}
 
   /** One Raft message between two members. */
   record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}

@@ -10,12 +10,11 @@ import dev.coppice.protocol.status.NodeHealth.Outage;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.message.NodeMessage.RecoveryNotice;
 import dev.coppice.server.message.NodeMessage.ReplacementNotice;
-import dev.coppice.server.message.NodeMessage.StateLossNotice;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,8 +56,9 @@ public final class RecoveryMonitor {
   public void tick(boolean isMapCurrent) {
     List<Replica> all = replicas.getAll();
     for (Replica replica : all) {
-      if (replica.getRaft().getConfiguration().version() == 0 && replica.getLeaderNodeId() == 0) {
-        announceLoss(replica.getGroupId());
+      // Its own configuration may be missing, or too old to name the leader.
+      if (replica.isRecovering() && replica.getLeaderNodeId() == 0) {
+        announceRecovery(replica.getGroupId());
       }
     }
     isMapChecked = isMapChecked || (checkMap() && isMapCurrent);
@@ -85,13 +85,20 @@ public final class RecoveryMonitor {
   }
 
   /** Makes an idle group contact the member on the sender's node. */
-  public void handleNotice(StateLossNotice notice) {
+  public void handleNotice(RecoveryNotice notice) {
     Replica replica = replicas.find(notice.groupId());
-    if (replica != null) {
-      replica.probeLeader();
-      Arrays.stream(replica.getRaft().getConfiguration().getMembers())
-          .filter(memberId -> Ids.getNodeId(memberId) == notice.nodeId())
-          .forEach(memberId -> replica.updateRaft(raft -> raft.probeMember(memberId)));
+    if (replica == null) {
+      return;
+    }
+    replica.probeLeader();
+    for (long memberId : replica.getRaft().getConfiguration().getMembers()) {
+      if (Ids.getNodeId(memberId) == notice.node().nodeId()) {
+        if (context.map().getNode(notice.node().nodeId()) == null) {
+          // The directory cannot publish a new node while it waits for that node's vote.
+          context.map().learn(List.of(notice.node()));
+        }
+        replica.updateRaft(raft -> raft.probeMember(memberId));
+      }
     }
   }
 
@@ -108,7 +115,7 @@ public final class RecoveryMonitor {
       for (long nodeId : placement.voterNodeIds()) {
         if (nodeId == self.nodeId() && !replicas.contains(placement.groupId())) {
           replicas.bootstrap(placement);
-          announceLoss(placement.groupId());
+          announceRecovery(placement.groupId());
           isComplete = false;
         }
         isComplete &= !predecessorIds.contains(nodeId);
@@ -117,11 +124,11 @@ public final class RecoveryMonitor {
     return isComplete;
   }
 
-  private void announceLoss(long groupId) {
+  private void announceRecovery(long groupId) {
     Placement placement = context.map().getPlacement(groupId);
     if (placement != null) {
       for (long nodeId : MemberIds.remove(placement.voterNodeIds(), self.nodeId())) {
-        context.sendToNode(nodeId, new StateLossNotice(groupId, self.nodeId()));
+        context.sendToNode(nodeId, new RecoveryNotice(groupId, self));
       }
     }
   }
