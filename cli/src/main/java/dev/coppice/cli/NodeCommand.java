@@ -3,6 +3,7 @@ package dev.coppice.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.cli.cluster.LocalClusterOptions;
+import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.server.NodeOptions;
 import dev.coppice.server.NodeProcess;
@@ -33,6 +34,13 @@ import picocli.CommandLine.Option;
       "      --seeds db1:7400,db2:7400,db3:7400 --zone a --credentials /etc/coppice"
     })
 final class NodeCommand implements Callable<Integer> {
+  private static final ClusterSettings DEFAULT_SETTINGS =
+      new ClusterSettings(
+          LocalClusterOptions.DEFAULT_DIMENSION,
+          ClusterSettings.DEFAULT_SHARD_COUNT,
+          ClusterSettings.DEFAULT_MAX_CELL_SIZE,
+          true,
+          true);
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeCommand.class);
 
   @Option(
@@ -117,7 +125,7 @@ final class NodeCommand implements Callable<Integer> {
                 httpAddress,
                 seeds,
                 zone,
-                shared.applySettings(LocalClusterOptions.DEFAULT_SETTINGS),
+                shared.applySettings(DEFAULT_SETTINGS),
                 shared.getCredentialsDirectory(),
                 shared.isChurnEnabled(),
                 cpuCapacity));

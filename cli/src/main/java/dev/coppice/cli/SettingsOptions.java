@@ -33,7 +33,11 @@ final class SettingsOptions {
       names = "--id-shards",
       paramLabel = "N",
       description =
-          "The number of ID shards (default: " + ClusterSettings.DEFAULT_SHARD_COUNT + ").")
+          "The number of ID shards (default: "
+              + ClusterSettings.DEFAULT_SHARD_COUNT
+              + ", but "
+              + LocalClusterOptions.DEFAULT_SHARD_COUNT
+              + " for 'cluster start').")
   private @Nullable Integer shardCount;
 
   @Option(names = "--no-balancer", description = "Do not react to query load.")

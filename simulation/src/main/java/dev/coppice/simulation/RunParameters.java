@@ -32,6 +32,7 @@ record RunParameters(
     PlannerOptions planner) {
   private static final List<Integer> NODE_COUNTS =
       List.of(1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7);
+  private static final int LARGE_SHARD_COUNT = 64;
   private static final DurationRange CHURN_INTERVAL = new DurationRange(300, 2000);
 
   /** Two clocks then differ by at most 4%, within the 5% that the guarantees allow. */
@@ -48,7 +49,7 @@ record RunParameters(
     var settings =
         new ClusterSettings(
             random.nextInt(10) == 0 ? random.nextInt(5, 20) : random.nextInt(1, 5),
-            isLarge ? ClusterSettings.DEFAULT_SHARD_COUNT : random.nextInt(1, 4),
+            isLarge ? LARGE_SHARD_COUNT : random.nextInt(1, 4),
             isLarge ? 12 : Math.max(12, idCount / random.nextInt(1, 6)),
             true,
             random.nextBoolean(),

@@ -28,10 +28,14 @@ public record LocalClusterOptions(
     List<String> advertiseAddresses) {
   public static final int DEFAULT_BASE_PORT = 7400;
   public static final int DEFAULT_DIMENSION = 64;
+
+  /** Enough for the points of one machine. With fewer shards, more writes share a log entry. */
+  public static final int DEFAULT_SHARD_COUNT = 16;
+
   public static final ClusterSettings DEFAULT_SETTINGS =
       new ClusterSettings(
           DEFAULT_DIMENSION,
-          ClusterSettings.DEFAULT_SHARD_COUNT,
+          DEFAULT_SHARD_COUNT,
           ClusterSettings.DEFAULT_MAX_CELL_SIZE,
           true,
           true);

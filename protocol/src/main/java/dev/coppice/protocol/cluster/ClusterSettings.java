@@ -18,7 +18,9 @@ public record ClusterSettings(
     boolean isBalancerEnabled,
     boolean isLeaseEnabled,
     boolean isDiskTrusted) {
-  public static final int DEFAULT_SHARD_COUNT = 64;
+  /** The count never changes, so it suits 3 billion points: a shard then has 3.4 GB. */
+  public static final int DEFAULT_SHARD_COUNT = 256;
+
   public static final int DEFAULT_MAX_CELL_SIZE = 130_000;
 
   /** The voters of a cell, in a cluster with at least as many nodes. */

@@ -79,7 +79,6 @@ final class DonorDriver {
   private final Runnable onEnded;
   private final int maxChangeCount;
   private final long startNanos;
-  private final long startScanNanos;
 
   /** The changes to moving leaves since the snapshot, in chunks, oldest first. */
   private final Deque<PointChanges> tail = new ArrayDeque<>();
@@ -110,7 +109,6 @@ final class DonorDriver {
             Math.min(MAX_CHUNK_BYTES, context.tuning().chunkBytes()),
             context.getSettings().dimension());
     startNanos = context.nanoTime();
-    startScanNanos = context.counters().get(Counter.SCAN_NANOS);
     freezeStartNanos = startNanos;
   }
 
@@ -232,9 +230,7 @@ final class DonorDriver {
     if (isStopped) {
       return;
     }
-    boolean isPaced =
-        warmUp != null
-            && (warmUp.isNeeded() || context.counters().get(Counter.SCAN_NANOS) > startScanNanos);
+    boolean isPaced = warmUp != null && warmUp.isNeeded();
     long nextReadNanos = context.nanoTime() + (isPaced ? computeChunkIntervalNanos() : 0);
     Runnable continueCopy =
         () ->

@@ -10,13 +10,15 @@ import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the seal of a queried donor until no replica of either cell would prolong the pause.
+ * Delays the freeze on a node that serves queries, until every replica of the recipient can answer
+ * at full speed and none of the donor would stall at the seal.
  *
  * <p>The recipient's voters first index the staged points. Its read replicas are added only then,
  * so that they copy finished segments from each other instead of receiving every point from the
@@ -38,7 +40,7 @@ public final class HandoffWarmUp {
   /** The read replicas that the planner chose for a new cell; null for any other recipient. */
   private final long @Nullable [] learnerNodeIds;
 
-  private final long startScanCount;
+  private final long startScanNanos;
   private final ReadinessPoll recipientPoll;
   private final ReadinessPoll donorPoll;
   private long deadlineNanos = Long.MAX_VALUE;
@@ -50,7 +52,7 @@ public final class HandoffWarmUp {
     this.donor = donor;
     this.recipient = recipient;
     this.learnerNodeIds = learnerNodeIds;
-    startScanCount = donor.getLoad().getOfferedScanCount();
+    startScanNanos = context.counters().get(Counter.SCAN_NANOS);
     recipientPoll = new ReadinessPoll(context);
     recipientPoll.addNodes(recipient.voterNodeIds());
     donorPoll = new ReadinessPoll(context);
@@ -65,9 +67,10 @@ public final class HandoffWarmUp {
     return new HandoffReply(isReady ? HandoffStatus.ACCEPTED : HandoffStatus.REFUSED);
   }
 
-  /** Returns whether the handoff should take longer to protect the donor's queries. */
+  /** Returns whether the handoff should take longer to protect the queries of the donor's node. */
   boolean isNeeded() {
-    return (selectLearners().length > 0 || donor.getLoad().getOfferedScanCount() > startScanCount)
+    return (selectLearners().length > 0
+            || context.counters().get(Counter.SCAN_NANOS) > startScanNanos)
         && donor.getPoints().getRowCount() < MAX_DONOR_SIZE * context.getSettings().maxCellSize();
   }
 

@@ -32,6 +32,10 @@ public final class WriteAdmission {
 
   private static final int MAX_UNINDEXED_FLUSH_COUNT = 4;
   private static final long SAMPLING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Outlasts the pause of clients that have lost their credits. */
+  private static final long QUERY_MEMORY_NANOS = MILLISECONDS.toNanos(2000);
+
   private static final long MIN_CLIENT_WINDOW_BYTES = 1 << 20;
   private static final int CLIENT_WINDOW_DIVISOR = 64;
 
@@ -49,7 +53,8 @@ public final class WriteAdmission {
   private IntSupplier queryDelayMicros = () -> 0;
   private long nextSampleNanos;
   private long sampledScanNanos;
-  private boolean isQueried;
+  private long queriedUntilNanos;
+  private long congestedUntilNanos;
   private boolean isIndexingBehind;
 
   WriteAdmission(NodeContext context, MemoryUsage memory, Consumer<Request> handler) {
@@ -113,12 +118,19 @@ public final class WriteAdmission {
   }
 
   private boolean tryAcquire(WriteThrottle throttle, int rowCount) {
-    if (context.nanoTime() >= nextSampleNanos) {
-      nextSampleNanos = context.nanoTime() + SAMPLING_INTERVAL_NANOS;
+    long nowNanos = context.nanoTime();
+    if (nowNanos >= nextSampleNanos) {
+      nextSampleNanos = nowNanos + SAMPLING_INTERVAL_NANOS;
       long scanNanos = context.counters().get(Counter.SCAN_NANOS);
-      isQueried = scanNanos > sampledScanNanos;
+      if (scanNanos > sampledScanNanos) {
+        queriedUntilNanos = nowNanos + QUERY_MEMORY_NANOS;
+      }
       sampledScanNanos = scanNanos;
       isIndexingBehind = memory.getReplicas().stream().anyMatch(this::isIndexingBehind);
+    }
+    boolean isQueried = nowNanos < queriedUntilNanos;
+    if (isQueried && queryDelayMicros.getAsInt() > MAX_QUERY_DELAY_MICROS) {
+      congestedUntilNanos = nowNanos + SAMPLING_INTERVAL_NANOS;
     }
     return !(isQueried || isIndexingBehind) || throttle.tryAcquire(rowCount * rowCost);
   }
@@ -130,6 +142,6 @@ public final class WriteAdmission {
   }
 
   private boolean isCongested() {
-    return isIndexingBehind || queryDelayMicros.getAsInt() > MAX_QUERY_DELAY_MICROS;
+    return isIndexingBehind || context.nanoTime() < congestedUntilNanos;
   }
 }

@@ -17,7 +17,10 @@ final class WriteThrottle {
   /** Covers the writes of one tick, and bounds the work of one turn. */
   private static final long BURST_NANOS = MILLISECONDS.toNanos(25);
 
-  private static final double ADJUSTMENT_FACTOR = 1.25;
+  /** Slow, because most of a write's cost arises later and on other nodes. */
+  private static final double INCREASE_FACTOR = 1.06;
+
+  private static final double DECREASE_FACTOR = 0.7;
 
   private final Scheduler scheduler;
   private final double minRowsPerNano;
@@ -60,9 +63,9 @@ final class WriteThrottle {
             || 2 * acquiredRowCount > rowsPerNano * (nowNanos - lastAdjustmentNanos);
     double newRate =
         isRateUsed && !isCongested.getAsBoolean()
-            ? rowsPerNano * ADJUSTMENT_FACTOR
+            ? rowsPerNano * INCREASE_FACTOR
             : Math.max(
-                minRowsPerNano, rowsPerNano / Math.pow(ADJUSTMENT_FACTOR, (double) intervalCount));
+                minRowsPerNano, rowsPerNano * Math.pow(DECREASE_FACTOR, (double) intervalCount));
     if (refillEndNanos > nowNanos) {
       refillEndNanos = nowNanos + (long) ((refillEndNanos - nowNanos) * rowsPerNano / newRate);
     }

@@ -32,6 +32,7 @@ import java.util.random.RandomGenerator;
  * figures. It shares no logic with the planner's own prediction.
  */
 final class SimulatedCluster implements ClusterView {
+  private static final int SHARD_COUNT = 64;
   static final long SECOND = 1_000_000_000;
   static final int MAX_CELL_SIZE = ClusterSettings.DEFAULT_MAX_CELL_SIZE;
 
@@ -78,7 +79,7 @@ final class SimulatedCluster implements ClusterView {
     addNodes(nodeCount, "");
     List<SimulatedNode> founders = nodes.values().stream().limit(5).toList();
     addGroup(Ids.DIRECTORY, founders);
-    for (int index = 0; index < ClusterSettings.DEFAULT_SHARD_COUNT; index++) {
+    for (int index = 0; index < SHARD_COUNT; index++) {
       addGroup(Ids.getShardGroupId(index), founders);
     }
     SimulatedGroup cell = addGroup(Ids.FIRST_LABEL, founders.stream().limit(3).toList());
@@ -124,9 +125,7 @@ final class SimulatedCluster implements ClusterView {
 
   /** Starts a new planner, as a new directory leader does. */
   void replacePlanner(boolean isBalancerEnabled, PlannerOptions options) {
-    var settings =
-        new ClusterSettings(
-            1, ClusterSettings.DEFAULT_SHARD_COUNT, MAX_CELL_SIZE, isBalancerEnabled, true);
+    var settings = new ClusterSettings(1, SHARD_COUNT, MAX_CELL_SIZE, isBalancerEnabled, true);
     planner = new Planner(settings, options, new SplittableRandom(random.nextLong()));
   }
 

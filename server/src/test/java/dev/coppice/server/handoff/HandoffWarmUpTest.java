@@ -11,6 +11,7 @@ import dev.coppice.server.message.NodeMessage.HandoffReply;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.runtime.Counters.Counter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -71,12 +72,12 @@ final class HandoffWarmUpTest {
   }
 
   @Test
-  void waitsOnlyIfDonorIsQueried() {
+  void waitsOnlyIfNodeIsQueried() {
     unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
     assertThat(createWarmUp().advance(0)).isTrue();
 
     HandoffWarmUp warmUp = createWarmUp();
-    fixture.donor.getLoad().recordOfferedScans(1);
+    fixture.context.counters().add(Counter.SCAN_NANOS, 1);
 
     assertThat(runFor(warmUp, 1000)).isFalse();
   }

@@ -17,7 +17,7 @@ final class WriteThrottleTest {
   @ParameterizedTest
   @ValueSource(ints = {10, 100})
   void floodConvergesToTheCapacity(int rowsPerMillisecond) {
-    runFlood(5000, rowsPerMillisecond);
+    runFlood(10_000, rowsPerMillisecond);
     assertThat(runFlood(20_000, rowsPerMillisecond) / 20_000.0 / rowsPerMillisecond)
         .isBetween(0.8, 1.1);
     assertThat(backlogRowCount).isLessThan(500.0 * rowsPerMillisecond);
