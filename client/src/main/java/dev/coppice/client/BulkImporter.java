@@ -2,10 +2,16 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
 import dev.coppice.protocol.message.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Loads many points from one thread: {@link #partition} once, then {@link #add} for each batch,
  * then {@link #finish}. Points are ordinary upserts, so an interrupted import is safe to run again.
  * If an id repeats, its last row wins.
+ *
+ * <p>For a cluster with many cells, rows are sorted in a file of up to 4 GiB in {@code
+ * java.io.tmpdir}. A failure to write it throws {@link UncheckedIOException}.
  */
 public final class BulkImporter {
   private static final int MIN_BATCH_ROW_COUNT = 2048;
@@ -26,6 +35,12 @@ public final class BulkImporter {
       (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 20);
 
   private static final int ROWS_PER_TREE_NODE = 16;
+
+  /** The cost of a cell's log entry is small once it has this many rows. */
+  private static final int ROWS_PER_CELL_WRITE = 32;
+
+  private static final long MAX_RUN_BYTES = 4L << 30;
+  private static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
   private static final Duration PARTITION_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -36,6 +51,12 @@ public final class BulkImporter {
   private final int dimension;
   private final UploadWindow uploads;
   private final ShardBatcher batcher;
+
+  /** Holds the current run, unless its rows go directly to the batcher. */
+  private @Nullable CellSorter sorter;
+
+  /** The rows until the current run ends. Each run decides anew whether to sort. */
+  private long remainingRunRowCount;
 
   /**
    * Creates an importer that passes the row count of each durable batch to {@code onAcknowledged}.
@@ -107,16 +128,71 @@ public final class BulkImporter {
 
   /** Copies the rows and sends them in the background. Blocks while too many are in flight. */
   public void add(long[] ids, float[] vectors) {
-    if (vectors.length != (long) ids.length * dimension) {
-      Limits.checkVectors(ids, vectors, dimension);
+    Limits.checkVectors(ids, vectors, dimension);
+    try {
+      if (remainingRunRowCount <= 0) {
+        endRun();
+        startRun();
+      }
+      if (sorter == null) {
+        batcher.add(ids, vectors);
+      } else {
+        sorter.add(ids, vectors);
+      }
+    } catch (IOException e) {
+      throw createSortError(e);
     }
-    batcher.add(ids, vectors);
+    remainingRunRowCount -= ids.length;
   }
 
   /** Returns when every added row is durable. More rows may be added afterwards. */
   public void finish() {
+    try {
+      endRun();
+    } catch (IOException e) {
+      throw createSortError(e);
+    }
     batcher.flush();
     uploads.awaitAll();
+  }
+
+  private void startRun() throws IOException {
+    long cellCount =
+        getTreeNodes().stream().filter(TreeNode::isLeaf).map(TreeNode::owner).distinct().count();
+    if (cellCount * ROWS_PER_CELL_WRITE <= batcher.getMaxRowCount()) {
+      remainingRunRowCount = (long) client.getSettings().shardCount() * batcher.getMaxRowCount();
+      return;
+    }
+    long maxRunBytes =
+        Math.min(MAX_RUN_BYTES, Files.getFileStore(TEMPORARY_DIRECTORY).getUsableSpace() / 4);
+    sorter = new CellSorter(dimension, TEMPORARY_DIRECTORY);
+    remainingRunRowCount =
+        Math.min(
+            ROWS_PER_CELL_WRITE * cellCount * client.getSettings().shardCount(),
+            Math.min(
+                maxRunBytes / Float.BYTES / dimension,
+                Runtime.getRuntime().maxMemory() / 4 / CellSorter.HEAP_BYTES_PER_ROW));
+  }
+
+  private void endRun() throws IOException {
+    remainingRunRowCount = 0;
+    try (CellSorter run = sorter) {
+      sorter = null;
+      if (run != null) {
+        run.emitRows(getTreeNodes(), batcher::add);
+      }
+    }
+  }
+
+  private List<TreeNode> getTreeNodes() {
+    return CoppiceClient.await(
+        client.submitAdmin(admin -> CompletableFuture.completedFuture(admin.getTreeNodes())));
+  }
+
+  private static UncheckedIOException createSortError(IOException cause) {
+    return new UncheckedIOException(
+        "cannot sort the rows in java.io.tmpdir=%s: %s".formatted(TEMPORARY_DIRECTORY, cause),
+        cause);
   }
 
   /** A shard divides each batch among the cells, so more cells need larger batches. */

@@ -55,6 +55,10 @@ final class ShardBatcher {
     this.firstShardIndex = firstShardIndex;
   }
 
+  int getMaxRowCount() {
+    return maxRowCount;
+  }
+
   void add(long[] ids, float[] vectors) {
     for (int row = 0; row < ids.length; row++) {
       int shardIndex = Ids.findShardIndex(ids[row], buffers.length);

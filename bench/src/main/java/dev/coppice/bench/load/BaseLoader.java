@@ -6,8 +6,10 @@ import dev.coppice.bench.load.BenchOptions.Generator;
 import dev.coppice.bench.report.RunRecord.LoadResult;
 import dev.coppice.client.BulkImporter;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.protocol.cluster.Ids;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Loads the base of a workload. */
 public final class BaseLoader {
@@ -52,18 +54,29 @@ public final class BaseLoader {
             getElapsedSeconds()));
   }
 
-  /** Upserts the rows of {@code generator}, and returns when they are durable. */
+  /**
+   * Upserts the rows of {@code generator}, and returns when they are durable. Generators divide the
+   * ids as ID shards do, so that the rows of one shard and one cell meet in one importer.
+   */
   public LoadResult loadSlice(Generator generator) {
-    long firstRow = base.getCount() * generator.index() / generator.count();
-    long endRow = base.getCount() * (generator.index() + 1) / generator.count();
-    int rowsPerChunk = COMPONENTS_PER_CHUNK / base.vectors().dimension();
-    for (long row = firstRow; row < endRow; row += rowsPerChunk) {
-      int rowCount = (int) Math.min(rowsPerChunk, endRow - row);
-      importer.add(base.readIds(row, rowCount), base.vectors().readRows(row, rowCount));
+    long chunkRowCount =
+        (long) generator.count() * COMPONENTS_PER_CHUNK / base.vectors().dimension();
+    long pointCount = 0;
+    for (long firstRow = 0; firstRow < base.getCount(); firstRow += chunkRowCount) {
+      long[] rows =
+          LongStream.range(firstRow, Math.min(base.getCount(), firstRow + chunkRowCount))
+              .filter(
+                  row ->
+                      Ids.findShardIndex(base.getId(row), generator.count()) == generator.index())
+              .toArray();
+      importer.add(
+          LongStream.of(rows).map(base::getId).toArray(),
+          base.vectors().select(rows.length, index -> rows[(int) index]).readRows(0, rows.length));
+      pointCount += rows.length;
     }
     importer.finish();
     double seconds = getElapsedSeconds();
-    var result = new LoadResult(endRow - firstRow, seconds, (endRow - firstRow) / seconds);
+    var result = new LoadResult(pointCount, seconds, pointCount / seconds);
     log.accept(
         String.format(
             Locale.ROOT,

@@ -1,0 +1,97 @@
+package dev.coppice.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.geometry.Division;
+import dev.coppice.geometry.TreeNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CellSorterTest {
+  private static final int CELL_COUNT = 10;
+
+  @TempDir Path directory;
+
+  @Test
+  void emitsTheRowsOfEachCellConsecutively() throws IOException {
+    List<Float> cellIndexes = new ArrayList<>();
+    try (var sorter = new CellSorter(2, directory)) {
+      for (int id = 0; id < 1000; id++) {
+        sorter.add(new long[] {id}, new float[] {id % CELL_COUNT, id});
+      }
+      sorter.emitRows(
+          createTreeNodes(),
+          (ids, vectors) -> {
+            for (int row = 0; row < ids.length; row++) {
+              assertThat(vectors[2 * row + 1]).isEqualTo((float) ids[row]);
+              cellIndexes.add(vectors[2 * row]);
+            }
+          });
+    }
+    assertThat(cellIndexes).hasSize(1000);
+    assertThat(
+            IntStream.range(1, 1000)
+                .filter(row -> !cellIndexes.get(row).equals(cellIndexes.get(row - 1))))
+        .hasSize(CELL_COUNT - 1);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void emitsEachRowOnceAndKeepsTheOrderOfAnIdThatChangesCells() throws IOException {
+    Map<Long, List<Float>> expected = new HashMap<>();
+    Map<Long, List<Float>> actual = new HashMap<>();
+    var random = new Random(1);
+    try (var sorter = new CellSorter(2, directory)) {
+      // The rows fill more than one chunk.
+      for (int index = 0; index < 70_000; index++) {
+        long[] ids = random.longs(2, -20_000, 20_000).toArray();
+        float[] vectors = {random.nextInt(CELL_COUNT), index, random.nextInt(CELL_COUNT), -index};
+        sorter.add(ids, vectors);
+        collectRows(expected).accept(ids, vectors);
+      }
+      sorter.emitRows(createTreeNodes(), collectRows(actual));
+    }
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
+  void emitsNothingForAnEmptyRun() throws IOException {
+    Map<Long, List<Float>> actual = new HashMap<>();
+    try (var sorter = new CellSorter(2, directory)) {
+      sorter.emitRows(createTreeNodes(), collectRows(actual));
+    }
+    assertThat(actual).isEmpty();
+  }
+
+  private static BiConsumer<long[], float[]> collectRows(Map<Long, List<Float>> componentsById) {
+    return (ids, vectors) -> {
+      for (int row = 0; row < ids.length; row++) {
+        componentsById
+            .computeIfAbsent(ids[row], _ -> new ArrayList<>())
+            .addAll(List.of(vectors[2 * row], vectors[2 * row + 1]));
+      }
+    };
+  }
+
+  /** Returns a tree in which a vector's first component is the index of its cell. */
+  private static List<TreeNode> createTreeNodes() {
+    float[] centers = new float[2 * CELL_COUNT];
+    List<TreeNode> nodes = new ArrayList<>();
+    for (int index = 0; index < CELL_COUNT; index++) {
+      centers[2 * index] = index;
+      nodes.add(TreeNode.createLeaf(index + 1, index + 1));
+    }
+    var division = new Division.NearestCenter(centers, CELL_COUNT);
+    nodes.addFirst(new TreeNode(TreeNode.ROOT_ID, 1, TreeNode.NO_OWNER, division, 1));
+    return nodes;
+  }
+}
