@@ -49,9 +49,8 @@ final class MembershipPolicy {
         model.groups.stream()
             .filter(
                 group ->
-                    !group.isRepairing()
-                        && group.lastPlacedRound == model.round
-                        && needsChange(group)
+                    group.lastPlacedRound == model.round
+                        && (group.isRepairing() ? hasLostAnotherVoter(group) : needsChange(group))
                         && group.members.hasLiveMajority())
             .sorted(
                 Comparator.<GroupModel>comparingInt(
@@ -68,6 +67,13 @@ final class MembershipPolicy {
         tracker.addWaitingOperation();
       }
     }
+  }
+
+  /** A second loss does not wait for the copy of the first, which can take minutes. */
+  private boolean hasLostAnotherVoter(GroupModel group) {
+    return group.target.voters().stream().anyMatch(voter -> !voter.node.isLive && findDefect(voter) != null)
+        && model.eligibleNodes.stream()
+            .anyMatch(node -> !group.members.includes(node) && !group.target.includes(node));
   }
 
   /** Returns whether a change is both needed and possible with the nodes that are live. */
@@ -185,7 +191,7 @@ final class MembershipPolicy {
 
   /** Returns false if the change has to wait for copy budget or for a majority of live nodes. */
   private boolean tryChange(GroupModel group) {
-    Membership members = group.members;
+    Membership members = group.isRepairing() ? group.target : group.members;
     int desiredCount = group.getDesiredVoterCount();
     List<ReplicaModel> defective =
         members.streamMembers().filter(member -> findDefect(member) != null).toList();
@@ -202,7 +208,7 @@ final class MembershipPolicy {
     allocator.prepareAffinities(group, /* isSplit= */ false);
     Predicate<NodeModel> isCandidate =
         node ->
-            !Membership.includesNode(members.voters(), node)
+            !Membership.includesNode(group.members.voters(), node)
                 && !Membership.includesNode(defective, node);
     while (target.voters().size() < desiredCount
         && allocator.selectVoter(group, target.voters(), isCandidate, _ -> true) != null) {

@@ -1,5 +1,8 @@
 package dev.coppice.server.balancer;
 
+import java.util.ArrayList;
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Ids;
@@ -193,6 +196,23 @@ final class MembershipTest {
     cluster.runFor(4);
     assertThat(cell.handoff).isSameAs(split);
     assertThat(cluster.countEvents(EventKind.REPAIR)).isOne();
+  }
+
+  @Test
+  void repairsSecondLossWhileFirstCopyRuns() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, 12, 6);
+    SimulatedGroup shard = cluster.groups.get(Ids.getShardGroupId(0));
+    shard.pointCount = 15_000_000; // A copy takes at least 36 s.
+    List<SimulatedNode> followers = new ArrayList<>(shard.getNodes(true));
+    followers.remove(shard.leader);
+    followers.get(0).isRunning = false;
+    cluster.runFor(10);
+    followers.get(1).isRunning = false;
+    cluster.runFor(12);
+    List<SimulatedNode> firstDestinations = shard.getNodes(false);
+    cluster.runFor(12);
+    assertThat(firstDestinations).hasSize(1);
+    assertThat(shard.getNodes(false)).hasSize(2).containsAll(firstDestinations);
   }
 
   @Test
