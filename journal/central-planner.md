@@ -6,7 +6,7 @@ This was decided by reasoning. The alternatives were not built or measured.
 
 The initial design had cell leaders react to load themselves, with a planner for the rest. That responds sooner and works
 without the directory, but leaders with separate views can all choose the same idle node, and budgets would need a protocol.
-Instead, one planner on the directory's leader decides everything from node reports, every 200 ms, and group leaders
+Instead, one planner on the directory's leader decides everything from node reports, every 100 ms, and group leaders
 execute. Its rules are in one place and can be tested without a cluster; see [balancer.md](balancer.md).
 
 **Costs.** A reaction waits for a report and a planning round, and there is none while the directory lacks a majority.

@@ -71,7 +71,8 @@ final class MembershipPolicy {
 
   /** A second loss does not wait for the copy of the first, which can take minutes. */
   private boolean hasLostAnotherVoter(GroupModel group) {
-    return group.target.voters().stream().anyMatch(voter -> !voter.node.isLive && findDefect(voter) != null)
+    return group.target.voters().stream()
+            .anyMatch(voter -> !voter.node.isLive && findDefect(voter) != null)
         && model.eligibleNodes.stream()
             .anyMatch(node -> !group.members.includes(node) && !group.target.includes(node));
   }

@@ -30,7 +30,8 @@ public sealed interface Operation {
   record Merge(long groupId, long recipientLabel) implements Operation {}
 
   /**
-   * Hands the region of the queries that find nothing in a cell to the cell that holds their answers.
+   * Hands the region of the queries that find nothing in a cell to the cell that holds their
+   * answers.
    */
   record RepairFanOut(long groupId) implements Operation {}
 
