@@ -47,6 +47,7 @@ final class MeteredCluster {
   private final MeteredHost.Network network = new MeteredHost.Network();
   private final List<Node> nodes = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
+  private final List<Client> otherClients = new ArrayList<>();
   private final float[][] centers;
   private final Histogram latencyNanos = new Histogram(2);
   private int failedQueryCount;
@@ -69,7 +70,10 @@ final class MeteredCluster {
     }
     events.runFor(SECONDS.toNanos(15));
     for (int index = 0; index < clientCount; index++) {
-      startClient(environment, "client" + index, seeds);
+      startClient(environment, "client" + index, seeds, clients);
+    }
+    for (int index = 0; index < 4; index++) {
+      startClient(environment, "other" + index, seeds, otherClients);
     }
     events.runFor(SECONDS.toNanos(1));
     for (int cluster = 0; cluster < centers.length; cluster++) {
@@ -145,12 +149,13 @@ final class MeteredCluster {
         () -> nodes.add(new Node(config, host.process, host, host, new InMemoryDisk(), () -> {})));
   }
 
-  private void startClient(Environment environment, String address, List<String> seeds) {
+  private void startClient(
+      Environment environment, String address, List<String> seeds, List<Client> group) {
     var host = new MeteredHost(environment, network, address, Role.READ_WRITE);
     Duration timeout = environment.parameters().requestTimeout();
     host.process.execute(
         () ->
-            clients.add(
+            group.add(
                 new Client(host.process, ClientCore.connect(host.process, host, seeds, timeout))));
   }
 
@@ -166,9 +171,28 @@ final class MeteredCluster {
   }
 
   void search(int cluster) {
-    Query query = Query.create(drawVector(centers[cluster], 1), 20);
+    search(drawVector(centers[cluster], 1));
+  }
+
+  /** Returns a vector whose ball meets every cell. */
+  float[] drawFarVector() {
+    return drawVector(new float[DIMENSION], 3000);
+  }
+
+  /** Sends a query that no {@link Second} includes, from a client that sends no other request. */
+  void searchUnmeasured(float[] vector, Runnable onAnswer) {
+    send(
+        events.choose(otherClients),
+        core -> core.search(Query.create(vector, 20)),
+        onAnswer,
+        () -> {});
+  }
+
+  void search(float[] vector) {
+    Query query = Query.create(vector, 20);
     long startNanos = events.getNowNanos();
     send(
+        events.choose(clients),
         core -> core.search(query),
         () -> latencyNanos.recordValue(events.getNowNanos() - startNanos),
         () -> failedQueryCount++);
@@ -198,12 +222,18 @@ final class MeteredCluster {
     for (int row = 0; row < ids.length; row++) {
       System.arraycopy(drawVector(centers[cluster], 1), 0, vectors, row * DIMENSION, DIMENSION);
     }
-    send(core -> core.upsert(ids, vectors, null), () -> {}, () -> failedWriteCount++);
+    send(
+        events.choose(clients),
+        core -> core.upsert(ids, vectors, null),
+        () -> {},
+        () -> failedWriteCount++);
   }
 
   private void send(
-      Function<ClientCore, CompletableFuture<?>> request, Runnable onSuccess, Runnable onFailure) {
-    Client client = events.choose(clients);
+      Client client,
+      Function<ClientCore, CompletableFuture<?>> request,
+      Runnable onSuccess,
+      Runnable onFailure) {
     client
         .process()
         .execute(

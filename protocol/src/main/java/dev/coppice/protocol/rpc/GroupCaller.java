@@ -51,6 +51,7 @@ public final class GroupCaller {
   final MapSynchronizer synchronizer;
   final Long2LongMap leaderHints = new Long2LongOpenHashMap();
   final HedgePolicy hedgePolicy = new HedgePolicy();
+  final DemandTrend demandTrend = new DemandTrend();
   final ReplicaSelector selector;
   private BiFunction<Long, Message, @Nullable Message> relayWrapper = (_, _) -> null;
   private final Long2ObjectMap<ReadQueue> queuesByGroupId = new Long2ObjectOpenHashMap<>();

@@ -42,6 +42,9 @@ public final class PeerState {
 
   double reportedLoad;
 
+  /** The discounts on {@link #reportedLoad} since it arrived. */
+  double loadWeight = 1;
+
   /** The requests that were sent since {@link #reportedLoad} arrived. */
   int unreportedRequestCount;
 
@@ -82,13 +85,18 @@ public final class PeerState {
   /** Notes that another peer was preferred, so that a short burst is soon forgotten. */
   public void discountLoad(long nowNanos) {
     if (!hasRecentLoad(nowNanos)) {
-      reportedLoad *= 1 - LOAD_DISCOUNT;
+      loadWeight *= 1 - LOAD_DISCOUNT;
     }
   }
 
   /** Returns whether the reported load still describes the peer's queue. */
   boolean hasRecentLoad(long nowNanos) {
     return nowNanos - lastReceiveNanos < HedgePolicy.MIN_DELAY_NANOS;
+  }
+
+  /** Returns whether the peer is not known to be saturated, which keeps its load near 10 ms. */
+  boolean hasUnusedCapacity(long nowNanos) {
+    return reportedLoad < LIGHT_LOAD_MICROS || nowNanos - lastReceiveNanos > LOAD_HALF_LIFE_NANOS;
   }
 
   public boolean isBusy(long nowNanos) {
@@ -122,7 +130,7 @@ public final class PeerState {
   /** Returns the expected wait in microseconds for a request that is sent now. */
   public double estimateWaitMicros(long nowNanos) {
     double weight = LOAD_HALF_LIFE_NANOS / (LOAD_HALF_LIFE_NANOS + (nowNanos - lastReceiveNanos));
-    return reportedLoad * weight
+    return reportedLoad * loadWeight * weight
         + unreportedRequestCount * UNREPORTED_REQUEST_MICROS
         + Math.max(0, getSilenceNanos(nowNanos) / 1e3 - LIGHT_LOAD_MICROS);
   }

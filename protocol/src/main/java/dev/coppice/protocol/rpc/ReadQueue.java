@@ -1,7 +1,6 @@
 package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.Limits;
 import java.util.ArrayDeque;
@@ -15,21 +14,17 @@ import org.jspecify.annotations.Nullable;
  * <p>A short queue is served in order, and so is a steady one, which belongs to a fixed number of
  * callers. In a long and growing queue the newest read goes first: most answers then stay fast, and
  * the others follow once the group has more replicas. A read that has waited for half of its
- * timeout shows a lasting overload, during which reads fail after a short wait
- * (journal/admission.md).
+ * timeout shows a lasting overload, during which reads fail after a short wait. It ends with an
+ * answer from a lightly loaded replica (journal/admission.md).
  */
 final class ReadQueue {
-  /** How long growth, and the failure of a read, determine the order of service. */
-  private static final long MEMORY_NANOS = SECONDS.toNanos(1);
+  private static final long MEMORY_NANOS = DemandTrend.MEMORY_NANOS;
 
   /** The interval of {@link #checkWaiters}, and the longest wait during an overload. */
   private static final long CHECK_INTERVAL_NANOS = HedgePolicy.MIN_DELAY_NANOS;
 
   /** A queue is short while its oldest read has waited less than this. */
-  private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(50);
-
-  /** An overload lasts while at least one of this many reads fails. */
-  private static final int READS_PER_FAILURE = 16;
+  private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(25);
 
   /** Bounds the memory. A longer queue is an overload as well. */
   private static final int MAX_LENGTH = 200_000;
@@ -44,17 +39,12 @@ final class ReadQueue {
 
   private final GroupCaller caller;
   private final Deque<ReplicaCall> waiters = new ArrayDeque<>();
-  private int peakLength;
-  private long growthEndNanos;
   private long overloadEndNanos;
   private long overloadWaitNanos;
   private long nextExpiryNanos = Long.MAX_VALUE;
   private long answerEndNanos;
   private long lastUseNanos;
   private int demandCount;
-
-  /** The reads since the overload was last extended, less those that its failures account for. */
-  private long readCountSinceFailures;
 
   private boolean isCheckScheduled;
 
@@ -73,7 +63,7 @@ final class ReadQueue {
         && peer.window.hasCredit(nowNanos)
         && !peer.isUnresponsive(nowNanos)) {
       ReadQueue queue = peer.waitingQueues.removeFirst();
-      ReplicaCall call = queue.pollWaiter(nowNanos);
+      ReplicaCall call = queue.pollWaiter(peer, nowNanos);
       if (call != null) {
         peer.waitingQueues.add(queue);
         call.send(peer, /* isProxy= */ false, nowNanos);
@@ -94,7 +84,6 @@ final class ReadQueue {
   void recordRead(long nowNanos) {
     lastUseNanos = nowNanos;
     demandCount++;
-    readCountSinceFailures++;
   }
 
   /** Returns the reads that have started since the previous call, whether sent or not. */
@@ -104,7 +93,10 @@ final class ReadQueue {
     return count;
   }
 
-  void recordAnswer(long nowNanos) {
+  void recordAnswer(PeerState peer, long nowNanos) {
+    if (!peer.isBusy(nowNanos)) {
+      overloadEndNanos = 0;
+    }
     answerCountSinceDial++;
     answerEndNanos = nowNanos + MEMORY_NANOS;
   }
@@ -131,22 +123,31 @@ final class ReadQueue {
   }
 
   void addWaiter(ReplicaCall call, long nowNanos) {
-    peakLength = waiters.isEmpty() ? 0 : peakLength;
     waiters.add(call);
     recordExpiry(call, nowNanos);
-    if (waiters.size() > peakLength) {
-      // The margin keeps the fluctuation of a steady queue from counting as growth.
-      peakLength = waiters.size() + waiters.size() / 8;
-      growthEndNanos = nowNanos + MEMORY_NANOS;
-    }
     if (!isCheckScheduled) {
       isCheckScheduled = true;
       caller.scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkWaiters);
     }
   }
 
-  private @Nullable ReplicaCall pollWaiter(long nowNanos) {
-    return isNewestFirst(nowNanos) ? waiters.pollLast() : waiters.pollFirst();
+  private @Nullable ReplicaCall pollWaiter(PeerState peer, long nowNanos) {
+    if (waiters.isEmpty() || !isNewestFirst(nowNanos)) {
+      return waiters.pollFirst();
+    }
+    return maySend(waiters.getLast(), peer, nowNanos) ? waiters.removeLast() : null;
+  }
+
+  /** While demand grows, a read that is late anyway gets only capacity that no other needs. */
+  boolean maySend(ReplicaCall call, PeerState peer, long nowNanos) {
+    return call.getAgeNanos(nowNanos) <= SHORT_WAIT_NANOS
+        || !caller.demandTrend.isGrowing(nowNanos)
+        || peer.hasUnusedCapacity(nowNanos);
+  }
+
+  boolean mayOvertake(ReplicaCall call, long nowNanos) {
+    return waiters.isEmpty()
+        || (isNewestFirst(nowNanos) && call.getAgeNanos(nowNanos) <= SHORT_WAIT_NANOS);
   }
 
   /** Fails the expired reads, and offers the others to replicas that the group has gained. */
@@ -204,7 +205,7 @@ final class ReadQueue {
 
   private boolean isNewestFirst(long nowNanos) {
     return isOverloaded(nowNanos)
-        || (nowNanos < growthEndNanos
+        || (caller.demandTrend.isGrowing(nowNanos)
             && !waiters.isEmpty()
             && waiters.element().getAgeNanos(nowNanos) > SHORT_WAIT_NANOS);
   }
@@ -223,13 +224,9 @@ final class ReadQueue {
     if (!call.failAfterWait(nowNanos)) {
       return;
     }
+    caller.demandTrend.recordShedRead(nowNanos);
     overloadWaitNanos =
         Math.max(isOverloaded(nowNanos) ? overloadWaitNanos : 0, call.getMaxWaitNanos());
-    if (!isOverloaded(nowNanos) || readCountSinceFailures <= 0) {
-      // Half the memory, so that reads may wait again soon after the overload.
-      overloadEndNanos = nowNanos + MEMORY_NANOS / 2;
-      readCountSinceFailures = READS_PER_FAILURE;
-    }
-    readCountSinceFailures -= READS_PER_FAILURE;
+    overloadEndNanos = nowNanos + MEMORY_NANOS;
   }
 }

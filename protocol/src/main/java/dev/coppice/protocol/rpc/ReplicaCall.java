@@ -82,6 +82,7 @@ final class ReplicaCall {
     if (target != ReadTarget.RANDOM_NODE) {
       queue.recordRead(startNanos);
     }
+    caller.demandTrend.recordStart(startNanos);
     sendOrWait(startNanos);
   }
 
@@ -104,7 +105,7 @@ final class ReplicaCall {
       if (!trySendTo(caller.selector.chooseRandomNode(triedPeers), false, nowNanos)) {
         setTimer(0, this::startNextRound);
       }
-    } else if (queue.hasWaiters() || !tryLeaveQueue(nowNanos)) {
+    } else if (!queue.mayOvertake(this, nowNanos) || !tryLeaveQueue(nowNanos)) {
       cancelTimer();
       queue.addWaiter(this, nowNanos);
     }
@@ -138,7 +139,7 @@ final class ReplicaCall {
         return hasProxyCredit(nowNanos) && trySendTo(proxy, true, nowNanos);
       }
     }
-    if (trySendTo(replica, false, nowNanos)) {
+    if (queue.maySend(this, replica, nowNanos) && trySendTo(replica, false, nowNanos)) {
       return true;
     }
     selector.awaitCredit(caller, queue, replica);
@@ -326,7 +327,7 @@ final class ReplicaCall {
         yield true;
       }
       default -> {
-        queue.recordAnswer(nowNanos);
+        queue.recordAnswer(attempt.peer, nowNanos);
         if (target != ReadTarget.RANDOM_NODE) {
           caller.hedgePolicy.recordAnswer(nowNanos - attempt.sentNanos);
         }
@@ -406,6 +407,7 @@ final class ReplicaCall {
 
   private void finish(Message reply, @Nullable String address) {
     isDone = true;
+    caller.demandTrend.recordEnd();
     cancelTimer();
     onDone.accept(
         partialOutcome != null

@@ -242,6 +242,7 @@ public final class Rpc implements Transport.Listener {
       rejectForeignPeer(peer, connection, envelope);
     } else if (peer != null) {
       peer.reportedLoad = envelope.load();
+      peer.loadWeight = 1;
       peer.unreportedRequestCount = 0;
       peer.lastReceiveNanos = scheduler.nanoTime();
       peer.silentSinceNanos = PeerState.NOT_WAITING;

@@ -56,6 +56,9 @@ public final class Admission {
   public int getLoad() {
     long nowNanos = scheduler.nanoTime();
     long delayNanos = Math.min(MAX_SCAN_DELAY_NANOS, delays.getDelayNanos(0, nowNanos));
+    // Expensive queries barely delay cheap ones, but callers must see that the node is saturated.
+    delayNanos =
+        Math.max(delayNanos, Math.min(TARGET_DELAY_NANOS, delays.getQueueDelayNanos(1, nowNanos)));
     long elapsedNanos = nowNanos - lastSampleNanos;
     lastSampleNanos = nowNanos;
     meanDelayNanos +=
@@ -79,17 +82,19 @@ public final class Admission {
 
   /**
    * Returns the positive pause of a marked reply. A client that has no other credit gets the next
-   * free time. These times fill only half of the capacity, so that an error of the estimate causes
-   * no refusals. Clients with unmarked replies fill the rest.
+   * free time. These times fill at most half of the capacity, and less while the delay is above its
+   * target, which corrects an underestimated cost. Clients with unmarked replies fill the rest.
    */
-  int issueCredit(long queryNanos, boolean isLastCredit, long nowNanos) {
+  int issueCredit(long queryNanos, long scanDelayNanos, boolean isLastCredit, long nowNanos) {
     int costClass = CostClass.classify(queryNanos);
     long pauseNanos = Math.max(0, scheduleEndNanos[costClass] - nowNanos);
     if (pauseNanos > MAX_PAUSE_NANOS) {
       pauseNanos = scheduler.getRandom().nextLong(MAX_PAUSE_NANOS / 2, MAX_PAUSE_NANOS * 3 / 2);
     } else if (isLastCredit) {
-      scheduleEndNanos[costClass] =
-          nowNanos + pauseNanos + 2 * Math.max(queryNanos, delays.getServiceIntervalNanos());
+      long delayNanos = Math.max(scanDelayNanos, delays.getDelayNanos(0, nowNanos));
+      double spacingFactor = 2 * Math.clamp((double) delayNanos / TARGET_DELAY_NANOS, 1, 8);
+      long costNanos = Math.max(queryNanos, delays.getServiceIntervalNanos());
+      scheduleEndNanos[costClass] = nowNanos + pauseNanos + (long) (spacingFactor * costNanos);
     }
     return 1 + (int) NANOSECONDS.toMicros(pauseNanos);
   }

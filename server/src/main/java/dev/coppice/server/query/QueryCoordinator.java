@@ -72,7 +72,7 @@ public final class QueryCoordinator {
     public int getPauseMicros(long queryNanos, long delayNanos, boolean isRefused) {
       long nowNanos = context.nanoTime();
       return isRefused || admission.isCongested(delayNanos, nowNanos)
-          ? admission.issueCredit(queryNanos, isLastCredit, nowNanos)
+          ? admission.issueCredit(queryNanos, delayNanos, isLastCredit, nowNanos)
           : 0;
     }
 

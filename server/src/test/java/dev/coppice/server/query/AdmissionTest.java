@@ -43,12 +43,13 @@ class AdmissionTest implements Admission.Delays {
 
   @Test
   void spacesTheLastCreditsOfManyClients() {
-    int[] pauseMicros = IntStream.range(0, 4).map(_ -> admission.issueCredit(1, true, 1)).toArray();
+    int[] pauseMicros =
+        IntStream.range(0, 4).map(_ -> admission.issueCredit(1, 0, true, 1)).toArray();
     assertThat(pauseMicros).containsExactly(1, 201, 401, 601);
-    assertThat(admission.issueCredit(100 * MILLISECOND, true, 1)).isEqualTo(1);
+    assertThat(admission.issueCredit(100 * MILLISECOND, 0, true, 1)).isEqualTo(1);
     assertThat(
             IntStream.range(0, 20_000)
-                .map(_ -> admission.issueCredit(1, true, 1))
+                .map(_ -> admission.issueCredit(1, 0, true, 1))
                 .max()
                 .orElseThrow())
         .isBetween(1_000_000, 1_500_001);

@@ -80,6 +80,7 @@ class QueryRoutingTest {
   void answersTheNewestQueriesAndFailsTheOthersInALastingOverload() {
     var cluster = new ScriptedCluster(1);
     cluster.nodes.forEach(node -> node.pauseMicros = 30_000);
+    cluster.nodes.forEach(node -> node.loadMicros = 10_000);
     cluster.searchRepeatedly(0, 6000);
 
     var results = cluster.searchRepeatedly(0, 1000);
@@ -89,6 +90,7 @@ class QueryRoutingTest {
         .isBetween(90L, 100L);
 
     cluster.nodes.forEach(node -> node.pauseMicros = 0);
+    cluster.nodes.forEach(node -> node.loadMicros = 100);
     cluster.searchRepeatedly(0, 100);
     results = cluster.searchRepeatedly(0, 1000);
     assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
