@@ -12,9 +12,9 @@ The design was decided by reasoning; the alternatives were not built.
 | Compact after every delete | One delete would rewrite up to 500,000 rows on 8 replicas. |
 | A purge per node, daily and on request (chosen) | Uses the existing rewrite and checkpoint. A node with 22 million vectors rewrites at most all of them once a day. |
 
-A removed vector has five hiding places, and the steps of a purge follow from them:
+A removed vector has five possible locations, and the steps of a purge follow from them:
 
-| Place | Step |
+| Location | Step |
 |---|---|
 | A replica that has not applied the delete | A read barrier |
 | An ID shard's open intent, or the store of an open handoff, which checkpoints contain | Wait for the work that is open at the barrier |

@@ -155,8 +155,8 @@ final class AdmissionRound {
 
   /** A row waits for the id's open intent, however slow, unless that one needs a lost cell. */
   private Health checkOpenTask(PendingWrite write, IntentTask task) {
-    boolean isOverdue = context.nanoTime() - task.startNanos > CellMonitor.AVAILABLE_NANOS;
-    return isOverdue && leader.checkCell(write, task.label) == Health.UNAVAILABLE
+    boolean isDelayed = context.nanoTime() - task.startNanos > CellMonitor.AVAILABLE_NANOS;
+    return isDelayed && leader.checkCell(write, task.label) == Health.UNAVAILABLE
         ? Health.UNAVAILABLE
         : Health.UNDECIDED;
   }

@@ -76,7 +76,7 @@ final class CellMonitor {
     /** The time of the first write since the cell's last answer, or 0. */
     long awaitingSinceNanos;
 
-    /** Returns whether the last probe failed, or a write is overdue. */
+    /** Returns whether the last probe failed, or a write has been unanswered for too long. */
     boolean isSuspected(long nowNanos) {
       return failedUntilNanos != 0
           || (awaitingSinceNanos != 0 && nowNanos - awaitingSinceNanos > AVAILABLE_NANOS);

@@ -48,7 +48,10 @@ final class ProposalQueue {
     applied.add(new Applied(raft.getAppliedIndex(), task, () -> {}));
   }
 
-  /** Returns whether a proposal is long overdue, as when the disks of a majority are full. */
+  /**
+   * Returns whether a proposal has been uncommitted for seconds, as when the disks of a majority
+   * are full.
+   */
   boolean isCommitStalled() {
     Submitted first = submitted.peek();
     return first != null && scheduler.nanoTime() - first.timeNanos() > COMMIT_STALL_NANOS;
