@@ -122,7 +122,7 @@ final class RecoverCommand implements Callable<Integer> {
       out.println(
           """
           DATA AT RISK: the points that belong both to a lost cell and to a lost ID shard come from
-          the remaining replicas of these groups. Writes and deletes that those had not applied are
+          the remaining replicas of these groups. Writes and deletes that those had not received are
           undone; where neither group has a replica, the points are lost. No other point is at risk.\
           """);
     }

@@ -345,6 +345,23 @@ public final class RaftNode {
     return replica.isHalted();
   }
 
+  /**
+   * Applies the commands of a halted member up to {@code index}, committed or not, so that the host
+   * can salvage its data. A halted member applies nothing by itself, not even after a restart.
+   */
+  public void applyHaltedLog(long index) {
+    if (!isHalted()) {
+      throw new IllegalStateException("memberId=%d is not halted".formatted(replica.memberId));
+    }
+    replica.advanceCommitIndex(index);
+    while (replica.appliedIndex < index) {
+      Entry entry = replica.log.getEntry(++replica.appliedIndex);
+      if (entry.configuration() == null) {
+        host.apply(entry);
+      }
+    }
+  }
+
   public long getAppliedIndex() {
     return replica.appliedIndex;
   }

@@ -125,6 +125,13 @@ final class RecoveryScripts {
     simulation.events.runFor(SECONDS.toNanos(5));
     simulation.convergence.waitUntilConverged();
     script.stopMajority(script.chooseMetadataGroup(), /* mayStopAll= */ false);
+    if (script.random.nextBoolean()) {
+      // A restarted replica has forgotten the commit of its last entries.
+      simulation.cluster.getMachines().stream()
+          .filter(machine -> !script.victims.contains(machine))
+          .forEach(machine -> machine.crash(0, /* isPowerLoss= */ true));
+      simulation.events.runFor(SECONDS.toNanos(1));
+    }
     script.startTraffic();
     script.recoverAndCheck(/* mayLoseWrites= */ false);
   }

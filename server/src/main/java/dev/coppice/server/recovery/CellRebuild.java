@@ -21,15 +21,15 @@ import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.RecoveryCall.OpenRows;
 import dev.coppice.server.message.RecoveryResult.RowPage;
 import dev.coppice.server.message.Watermark;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills new cells with the rows of the orphaned leaves, in an ordinary handoff whose donor is the
@@ -41,6 +41,9 @@ import java.util.stream.IntStream;
  */
 final class CellRebuild {
   private static final int MAX_SOURCE_COUNT = 64;
+
+  /** A group to read: its leader, or the halted replica at {@code haltedAddress}. */
+  private record Source(long groupId, @Nullable String haltedAddress, int[] shardIndexes) {}
 
   /** A new cell. Its chunks are sent one at a time. */
   private static final class Recipient {
@@ -82,31 +85,38 @@ final class CellRebuild {
         .thenApply(_ -> rowCount);
   }
 
-  /** The rows of a lost ID shard come from the survivors of that shard and of the lost cells. */
+  /**
+   * The rows of a lost ID shard come from its survivor, or else from those of the lost cells. Using
+   * both would undo each delete that either one lacks.
+   */
   private CompletableFuture<Void> copyRows() {
-    long[] lostIds = survey.getGroupIds(Action.REBUILD);
-    int[] allIndexes = IntStream.range(0, caller.context.getSettings().shardCount()).toArray();
-    int[] lostIndexes =
-        Arrays.stream(lostIds).filter(Ids::isShard).mapToInt(Ids::getShardIndex).sorted().toArray();
-    var sourceIds = new ArrayList<Long>();
-    Arrays.stream(allIndexes).forEach(index -> sourceIds.add(Ids.getShardGroupId(index)));
-    if (lostIndexes.length > 0) {
-      Arrays.stream(lostIds).filter(Ids::isCell).forEach(sourceIds::add);
+    var lostIds = LongArrayList.wrap(survey.getGroupIds(Action.REBUILD));
+    var sources = new ArrayList<Source>();
+    var missingIndexes = new IntArrayList();
+    for (int index = 0; index < caller.context.getSettings().shardCount(); index++) {
+      long groupId = Ids.getShardGroupId(index);
+      String address = lostIds.contains(groupId) ? survey.findSurvivor(groupId).orElse(null) : null;
+      if (address == null && lostIds.contains(groupId)) {
+        missingIndexes.add(index);
+      } else {
+        sources.add(new Source(groupId, address, new int[] {index}));
+      }
     }
-    return Futures.forEach(
-        caller.scheduler,
-        sourceIds,
-        MAX_SOURCE_COUNT,
-        groupId -> {
-          boolean isLost = LongArrayList.wrap(lostIds).contains((long) groupId);
-          String address = isLost ? survey.findSurvivor(groupId).orElse(null) : null;
-          if (isLost && address == null) {
-            return Futures.createCompleted();
-          }
-          var open =
-              new OpenRows(isLost ? lostIndexes : allIndexes, assignment.pathNodes(), isLost);
-          return caller.readRows(groupId, address, open, this::stagePage);
-        });
+    for (long groupId : lostIds) {
+      if (Ids.isCell(groupId) && !missingIndexes.isEmpty()) {
+        survey
+            .findSurvivor(groupId)
+            .ifPresent(
+                address -> sources.add(new Source(groupId, address, missingIndexes.toIntArray())));
+      }
+    }
+    return Futures.forEach(caller.scheduler, sources, MAX_SOURCE_COUNT, this::copySource);
+  }
+
+  private CompletableFuture<?> copySource(Source source) {
+    var open =
+        new OpenRows(source.shardIndexes(), assignment.pathNodes(), source.haltedAddress() != null);
+    return caller.readRows(source.groupId(), source.haltedAddress(), open, this::stagePage);
   }
 
   private CompletableFuture<?> stagePage(RowPage page) {

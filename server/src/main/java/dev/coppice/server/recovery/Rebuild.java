@@ -1,6 +1,7 @@
 package dev.coppice.server.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.cluster.Fact;
@@ -48,7 +49,7 @@ final class Rebuild {
   /**
    * Exceeds the membership changes that a lost group can have made without any node's knowledge.
    */
-  private static final long PLACEMENT_VERSION_GAP = 1000;
+  static final long PLACEMENT_VERSION_GAP = 1000;
 
   /** Exceeds the labels that a lost directory has reserved beyond the known ones. */
   private static final long LABEL_GAP = 100_000;
@@ -61,6 +62,7 @@ final class Rebuild {
   private final Survey survey;
   private final Consumer<String> onStep;
   private final VoterSelector voterSelector;
+  private final List<NodeRecord> nodes;
   private final long[] lostIds;
   private final long[] lostShardIds;
   private final long[] readOnlyIds;
@@ -73,6 +75,7 @@ final class Rebuild {
     this.survey = survey;
     this.onStep = onStep;
     map = caller.context.map();
+    nodes = new ArrayList<>(survey.getPresentNodes());
     voterSelector = new VoterSelector(survey.getPresentNodes(), map);
     lostIds = survey.getGroupIds(Action.REBUILD);
     lostShardIds = Arrays.stream(lostIds).filter(Ids::isShard).toArray();
@@ -88,7 +91,7 @@ final class Rebuild {
         RecoveryVersions.createFirst(survey.getRecovery().version(), caller.scheduler.getRandom());
     return haltLostGroups()
         .thenCompose(_ -> retireLostCells())
-        .thenCompose(_ -> mergeMaps())
+        .thenCompose(_ -> Futures.repeat(caller.scheduler, this::mergeMaps))
         .thenCompose(_ -> Ownership.waitUntilStable(caller))
         .thenCompose(this::rebuildCells)
         .thenCompose(_ -> rebuildShards())
@@ -100,7 +103,7 @@ final class Rebuild {
     var facts = new ArrayList<Fact>();
     survey.getAbsentNodes().forEach(node -> facts.add(node.createEvicted()));
     // Without a directory, no map has the record of a node that started with an empty disk.
-    facts.addAll(survey.getPresentNodes());
+    facts.addAll(nodes);
     facts.add(new Recovery(caller.recoveryVersion, lostIds, readOnlyIds));
     return updateNodes(lostIds, facts)
         .thenCompose(_ -> caller.forEach(survey.getAbsentNodes(), this::notifyAbsentNode))
@@ -125,9 +128,29 @@ final class Rebuild {
             .toList());
   }
 
-  /** Learns all that the lost groups and earlier runs have told any node before the fence. */
-  private CompletableFuture<Void> mergeMaps() {
-    return caller.forEach(survey.getPresentNodes(), node -> caller.inspectNode(node, new long[0]));
+  /**
+   * Learns all that the lost groups and earlier runs have told any node before the fence. Yields
+   * true if it has extended the fence to nodes that have joined since the survey.
+   */
+  private CompletableFuture<Boolean> mergeMaps() {
+    return caller
+        .forEach(nodes, node -> caller.inspectNode(node, new long[0]))
+        .thenCompose(_ -> fenceNewNodes());
+  }
+
+  private CompletableFuture<Boolean> fenceNewNodes() {
+    Set<Long> nodeIds = nodes.stream().map(NodeRecord::nodeId).collect(Collectors.toSet());
+    List<NodeRecord> newNodes =
+        map.getNodes().stream()
+            .filter(node -> node.state() != NodeState.REPLACED && !nodeIds.contains(node.nodeId()))
+            .toList();
+    if (newNodes.isEmpty()) {
+      return completedFuture(false);
+    }
+    nodes.addAll(newNodes);
+    return caller
+        .applyOnNodes(newNodes, new UpdateNode(lostIds, map.createDelta(0).facts()))
+        .thenApply(_ -> true);
   }
 
   private CompletableFuture<Void> rebuildCells(Ownership ownership) {
@@ -203,8 +226,7 @@ final class Rebuild {
     long version = requireNonNull(map.getPlacement(groupId)).version() + PLACEMENT_VERSION_GAP;
     Placement placement = voterSelector.createPlacement(groupId, version);
     Map<Boolean, List<NodeRecord>> nodesByIsVoter =
-        survey.getPresentNodes().stream()
-            .collect(Collectors.partitioningBy(node -> placement.hasNode(node.nodeId())));
+        nodes.stream().collect(Collectors.partitioningBy(node -> placement.hasNode(node.nodeId())));
     return caller
         .applyOnNodes(
             requireNonNull(nodesByIsVoter.get(false)), new ReplaceGroup(placement, new byte[0]))
@@ -237,6 +259,6 @@ final class Rebuild {
   }
 
   private CompletableFuture<Void> updateNodes(long[] haltedIds, List<Fact> facts) {
-    return caller.applyOnNodes(survey.getPresentNodes(), new UpdateNode(haltedIds, facts));
+    return caller.applyOnNodes(nodes, new UpdateNode(haltedIds, facts));
   }
 }

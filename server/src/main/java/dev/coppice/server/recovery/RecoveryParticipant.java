@@ -4,6 +4,7 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -80,12 +81,7 @@ final class RecoveryParticipant {
       }
       case InspectCell inspect ->
           runAsLeader(groupId, request, replica -> inspectCell(replica, inspect, request));
-      case OpenRows open when open.isHalted() ->
-          streamReplicas(new long[] {groupId})
-              .findAny()
-              .ifPresentOrElse(
-                  replica -> rowServer.open(replica.getMachine(), open, request),
-                  () -> request.replyError(ErrorCode.NOT_FOUND, "the replica has been removed"));
+      case OpenRows open when open.isHalted() -> openHaltedRows(groupId, open, request);
       case OpenRows open ->
           runAsLeader(
               groupId,
@@ -98,7 +94,10 @@ final class RecoveryParticipant {
     }
   }
 
-  /** A lost cell's halted replicas are kept until its successor serves. */
+  /**
+   * Removes the halted replicas of groups that have been replaced: those of lost cells, which were
+   * kept for their rows, and those that a node got while it was joining.
+   */
   void tick() {
     rowServer.expireCursors();
     Recovery recovery = context.map().getRecovery();
@@ -107,10 +106,29 @@ final class RecoveryParticipant {
     }
     for (Replica replica : replicas.getAll()) {
       Placement placement = context.map().getPlacement(replica.getGroupId());
-      if (replica.isHalted() && placement != null && placement.isRetired()) {
+      if (replica.isHalted()
+          && placement != null
+          && placement.version() - GroupReplacer.getConfigurationVersion(replica)
+              > Rebuild.PLACEMENT_VERSION_GAP / 2) {
         replacer.removeReplica(replica);
       }
     }
+  }
+
+  /**
+   * An ID shard's last entries may be acknowledged although this replica has not seen their commit.
+   * Those of a cell are left out, because they may change the routing tree.
+   */
+  private void openHaltedRows(long groupId, OpenRows open, Request request) {
+    Replica replica = replicas.find(groupId);
+    if (replica != null && replica.isHalted()) {
+      GroupReplacer.applyLog(replica, Ids.isShard(groupId));
+      if (!replica.isClosed()) {
+        rowServer.open(replica.getMachine(), open, request);
+        return;
+      }
+    }
+    request.replyError(ErrorCode.NOT_FOUND, "the halted replica is gone");
   }
 
   private Stream<Replica> streamReplicas(long[] groupIds) {
@@ -118,6 +136,9 @@ final class RecoveryParticipant {
   }
 
   private NodeInspection inspectNode(InspectNode inspect) {
+    streamReplicas(inspect.groupIds())
+        .filter(Replica::isHalted)
+        .forEach(replica -> GroupReplacer.applyLog(replica, /* includesUncommitted= */ false));
     List<ReplicaState> states =
         streamReplicas(inspect.groupIds())
             .map(

@@ -1,5 +1,6 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.raft.Configuration;
@@ -29,6 +30,21 @@ public final class GroupReplacer {
     if (replica != null) {
       replica.updateRaft(
           raft -> raft.step(raft.getMemberId(), new RaftMessage.HaltNotice(raft.getTerm())));
+    }
+  }
+
+  /** Returns the version of the newest configuration in the replica's log. */
+  public static long getConfigurationVersion(Replica replica) {
+    return replica.getRaft().getConfiguration().version();
+  }
+
+  /** Brings the state machine of a halted replica up to its log. The replica may close. */
+  public static void applyLog(Replica replica, boolean includesUncommitted) {
+    RaftNode raft = replica.getRaft();
+    try {
+      raft.applyHaltedLog(includesUncommitted ? raft.getLastIndex() : raft.getCommitIndex());
+    } catch (CorruptSegmentException e) {
+      replica.dropAsCorrupt(e);
     }
   }
 
