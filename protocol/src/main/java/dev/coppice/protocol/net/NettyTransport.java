@@ -82,7 +82,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public long getInputDelayNanos() {
-    return Math.max(loop.getLastTurnNanos(), inputPacer.getDelayNanos());
+    return inputPacer.getDelayNanos();
+  }
+
+  @Override
+  public long getLastTurnNanos() {
+    return loop.getLastTurnNanos();
   }
 
   @Override

@@ -48,6 +48,8 @@ public final class PeerState {
   /** The requests that were sent since {@link #reportedLoad} arrived. */
   int unreportedRequestCount;
 
+  private long scanDelayNanos;
+  private long scanReplyNanos;
   long lastReceiveNanos;
   long lastCallNanos;
   long lastPingNanos;
@@ -103,14 +105,19 @@ public final class PeerState {
     return estimateWaitMicros(nowNanos) > LIGHT_LOAD_MICROS;
   }
 
+  /** Notes the queueing delay that the peer has reported for a cheap scan. */
+  public void recordScanDelay(long delayNanos, long nowNanos) {
+    scanDelayNanos = delayNanos;
+    scanReplyNanos = nowNanos;
+  }
+
   /**
-   * Returns whether a coordinator lacks a credit at this peer. A peer whose load exceeds {@code
-   * maxLoadNanos} gets one request at a time, with a pause that grows with that load.
+   * Returns whether a coordinator lacks a credit at this peer. A peer whose delay exceeds {@code
+   * maxDelayNanos} gets one request at a time, with a pause that grows with that delay.
    */
-  public boolean isOverloaded(long maxLoadNanos, long nowNanos) {
-    double loadNanos = reportedLoad * 1e3;
-    return loadNanos > maxLoadNanos
-        && (!calls.isEmpty() || nowNanos - lastReceiveNanos < 2 * loadNanos);
+  public boolean isOverloaded(long maxDelayNanos, long nowNanos) {
+    return scanDelayNanos > maxDelayNanos
+        && nowNanos - scanReplyNanos < (calls.isEmpty() ? 2 : 4) * scanDelayNanos;
   }
 
   long getSilenceNanos(long nowNanos) {

@@ -124,6 +124,10 @@ public final class Rpc implements Transport.Listener {
     return loadSupplier.getAsInt();
   }
 
+  public long getLastTurnNanos() {
+    return transport.getLastTurnNanos();
+  }
+
   public long getInputDelayNanos() {
     return transport.getInputDelayNanos();
   }

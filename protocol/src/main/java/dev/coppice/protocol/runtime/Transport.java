@@ -31,6 +31,11 @@ public interface Transport {
     return 0;
   }
 
+  /** Returns the duration of the owner thread's previous turn, for which input may have waited. */
+  default long getLastTurnNanos() {
+    return 0;
+  }
+
   /**
    * Returns the outbound connection to {@code address} ({@code host:port}): the same object on each
    * call. It opens on the first send, and again on a send after a disconnect.

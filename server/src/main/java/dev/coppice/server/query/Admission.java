@@ -13,7 +13,7 @@ import dev.coppice.server.message.NodeMessage.ScanRequest;
  */
 public final class Admission {
   /** Replies are marked above this delay. A query's two rounds then still take under 25 ms. */
-  private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
   /** New queries are refused above this delay, which only a burst from many clients reaches. */
   static final long MAX_QUERY_DELAY_NANOS = MILLISECONDS.toNanos(25);
@@ -29,7 +29,10 @@ public final class Admission {
 
   /** The delays of a node, by cost class. */
   public interface Delays {
-    /** Returns how long a scan waits, in its socket and in its queue. */
+    /** Returns how long a cheap query waits, for whatever reason. */
+    long getWaitNanos(long nowNanos);
+
+    /** Returns the wait in the socket and in the queue, as far as queries cause it. */
     long getDelayNanos(int costClass, long nowNanos);
 
     long getQueueDelayNanos(int costClass, long nowNanos);
@@ -55,7 +58,7 @@ public final class Admission {
   /** Returns the expected wait of a cheap query in microseconds. */
   public int getLoad() {
     long nowNanos = scheduler.nanoTime();
-    long delayNanos = Math.min(MAX_SCAN_DELAY_NANOS, delays.getDelayNanos(0, nowNanos));
+    long delayNanos = Math.min(MAX_SCAN_DELAY_NANOS, delays.getWaitNanos(nowNanos));
     // Expensive queries barely delay cheap ones, but callers must see that the node is saturated.
     delayNanos =
         Math.max(delayNanos, Math.min(TARGET_DELAY_NANOS, delays.getQueueDelayNanos(1, nowNanos)));

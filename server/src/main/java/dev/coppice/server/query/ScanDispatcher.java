@@ -61,6 +61,7 @@ final class ScanDispatcher {
     final Assignment assignment;
     final int[] scanNumbers;
     final long sentNanos;
+    int costClass;
     Scheduler.@Nullable Timer timer;
     @Nullable Runnable canceller;
 
@@ -218,6 +219,7 @@ final class ScanDispatcher {
     }
     openAttempts.add(attempt);
     ScanRequest request = owner.createRequest(labels, lowerBounds, isRetry, nowNanos);
+    attempt.costClass = request.costClass();
     if (!isLeased) {
       setTimer(
           attempt,
@@ -304,6 +306,9 @@ final class ScanDispatcher {
     if (reply instanceof ScanReply scanReply) {
       if (!attempt.assignment.isLocal) {
         caller.getHedgePolicy().recordAnswer(nowNanos - attempt.sentNanos);
+        if (attempt.costClass == 0) {
+          attempt.assignment.peer.recordScanDelay(scanReply.delayNanos(), nowNanos);
+        }
       }
       owner.mergeReply(scanReply, nowNanos);
       outcomes = scanReply.cells();

@@ -22,6 +22,7 @@ final class ScanQueue<C> {
   private final int maxBatchSize;
   private final LinkedHashMap<C, Deque<QueuedScan>> scansByCell = new LinkedHashMap<>();
   private int scanCount;
+  private int lastTaskQueueLength;
   private double meanScanNanos = 100_000;
 
   /** The time per scan by the clock, which includes the messages and the other threads. */
@@ -45,6 +46,11 @@ final class ScanQueue<C> {
 
   double getMeanServiceNanos() {
     return meanServiceNanos;
+  }
+
+  /** Returns the CPU time of the waiting scans, now or when the latest task was taken. */
+  double getRecentBacklogNanos() {
+    return Math.max(scanCount, lastTaskQueueLength) * meanScanNanos;
   }
 
   double getBacklogNanos() {
@@ -79,6 +85,7 @@ final class ScanQueue<C> {
   void takeBatches(
       double budgetNanos, double maxBatchNanos, BiConsumer<C, List<QueuedScan>> onBatch) {
     int batchLimit = Math.clamp((long) (maxBatchNanos / meanScanNanos), 1, maxBatchSize);
+    lastTaskQueueLength = scanCount;
     double takenNanos = 0;
     do {
       var entry = requireNonNull(scansByCell.pollFirstEntry());

@@ -70,13 +70,31 @@ public final class ScanScheduler implements Admission.Delays {
   }
 
   @Override
+  public long getWaitNanos(long nowNanos) {
+    return Math.max(context.rpc().getInputDelayNanos(), context.rpc().getLastTurnNanos())
+        + queues.getFirst().getDelayNanos(parallelism, nowNanos);
+  }
+
+  @Override
   public long getDelayNanos(int costClass, long nowNanos) {
-    return context.rpc().getInputDelayNanos() + getQueueDelayNanos(costClass, nowNanos);
+    ScanQueue<Replica> queue = queues.get(costClass);
+    long delayNanos = context.rpc().getLastTurnNanos() + queue.getDelayNanos(parallelism, nowNanos);
+    return context.rpc().getInputDelayNanos() + limitToBacklog(delayNanos, queue);
   }
 
   @Override
   public long getQueueDelayNanos(int costClass, long nowNanos) {
-    return queues.get(costClass).getDelayNanos(parallelism, nowNanos);
+    ScanQueue<Replica> queue = queues.get(costClass);
+    return limitToBacklog(queue.getDelayNanos(parallelism, nowNanos), queue);
+  }
+
+  /**
+   * Fewer queries would not shorten a delay that compilation, writes or another process cause. The
+   * limit lets a full task of queries into each turn however long the turns are.
+   */
+  private static long limitToBacklog(long delayNanos, ScanQueue<Replica> queue) {
+    double backlogNanos = queue.getRecentBacklogNanos();
+    return Math.min(delayNanos, (long) (backlogNanos * Admission.TARGET_DELAY_NANOS / TASK_NANOS));
   }
 
   void add(Replica replica, QueuedScan scan) {

@@ -66,6 +66,11 @@ class AdmissionTest implements Admission.Delays {
   }
 
   @Override
+  public long getWaitNanos(long nowNanos) {
+    return getDelayNanos(0, nowNanos);
+  }
+
+  @Override
   public long getDelayNanos(int costClass, long nowNanos) {
     return inputDelayNanos + queueDelayNanos[costClass];
   }
