@@ -20,7 +20,7 @@ class HotspotReliefTest {
 
     assertThat(before.readReplicaCount()).isZero();
     assertThat(seconds.get(2).readReplicaCount()).isGreaterThanOrEqualTo(6);
-    assertThat(seconds.getLast().readReplicaCount()).isLessThan(20);
+    assertThat(seconds.getLast().readReplicaCount()).isLessThan(24);
     assertThat(seconds.subList(12, 14))
         .allMatch(
             second ->

@@ -83,6 +83,9 @@ final class GroupModel {
   final TreePolicy.History treeHistory = new TreePolicy.History();
   @Nullable PlanPosition planPosition;
 
+  /** When the planner began to add the read replicas that are being copied. */
+  long reliefStartNanos;
+
   /** The demand that the read replicas were added for, or the highest since. */
   double provisionedCores;
 

@@ -121,18 +121,23 @@ final class ReadReplicaPolicy {
 
   private void expand(HotSet set) {
     GroupModel first = set.cells.getFirst();
+    // The reports of the other replicas follow the first within this time, and add to its step.
+    boolean isRevised =
+        first.isAddingReadReplicas()
+            && model.nowNanos - first.reliefStartNanos <= model.options.retryIntervalNanos() / 2;
     boolean isBatched =
-        first.members.learners().stream().noneMatch(ReplicaModel::isServing)
+        (isRevised || !first.isAddingReadReplicas())
+            && first.members.learners().stream().noneMatch(ReplicaModel::isServing)
             && first.members.voters().stream().anyMatch(voter -> isDominatedBy(voter.node, set));
     double factor = isBatched ? BATCHING_FACTOR : 1;
     set.withdrawDemand();
     double utilization = model.getTargetUtilization();
-    // The reports of the first replicas are followed by others, which add to the same copy.
-    boolean isRevised = isBatched && first.isAddingReadReplicas();
     if (!(isRevised ? set.fits(utilization, factor) : set.fits(model.getLimitUtilization(), 1))) {
       Map<GroupModel, Membership> targets = new LinkedHashMap<>();
       for (NodeModel node : rankDestinations(set, utilization)) {
-        if (set.fits(utilization, factor)) {
+        // A reserve is not worth a replica that spends much of its room on writes.
+        boolean isCostly = set.computeRoomAfterAdding(node, utilization) < 2 * set.getWriteCores();
+        if (set.fits(utilization, isCostly ? 1 : factor)) {
           break;
         }
         for (GroupModel cell : set.addNode(node)) {
@@ -164,6 +169,9 @@ final class ReadReplicaPolicy {
   private void addReplicas(HotSet set, GroupModel cell, Membership target) {
     cell.provisionedCores = Math.max(cell.provisionedCores, cell.getServableCores());
     cell.surplusTimer.reset();
+    if (!cell.isAddingReadReplicas()) {
+      cell.reliefStartNanos = model.nowNanos;
+    }
     String reason =
         String.format(
             Locale.ROOT,

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadSampler {
   /** What one written point costs a replica, its segment builds included. */
-  private static final double WRITE_NANOS = 25_000;
+  private static final double WRITE_NANOS = 35_000;
 
   /** What sending it to one more member costs the leader. */
   private static final double REPLICATION_NANOS = 2_000;
@@ -67,6 +67,7 @@ final class LoadSampler {
   private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1);
   private double scanRate;
   private double messageNanos;
+  private boolean isSaturated;
   private long lastSampleNanos;
   private long lastCheckNanos;
   private long scanCountAtCheck;
@@ -107,7 +108,10 @@ final class LoadSampler {
     coVisitSampler.clearUnreported();
   }
 
-  /** Returns whether the scans since the previous call far exceed the rate of the last sample. */
+  /**
+   * Returns whether the scans since the previous call far exceed the rate of the last sample. A
+   * saturated node has no surges: its clients report their waiting queries in bursts.
+   */
   boolean checkSurge() {
     long scanCount = streamCells().mapToLong(cell -> cell.getLoad().getOfferedScanCount()).sum();
     double expectedCount = scanRate * (context.nanoTime() - lastCheckNanos) / 1e9;
@@ -115,7 +119,7 @@ final class LoadSampler {
         scanCount - scanCountAtCheck > SURGE_RATIO * expectedCount + MIN_SURGE_SCAN_COUNT;
     scanCountAtCheck = scanCount;
     lastCheckNanos = context.nanoTime();
-    return isSurge;
+    return isSurge && !isSaturated;
   }
 
   /** Ends the interval. The planner needs the co-visits of a surge with its first report. */
@@ -128,6 +132,8 @@ final class LoadSampler {
         .forEach(replica -> ratesByGroupId.put(replica.getGroupId(), measure(replica)));
     scanRate = ratesByGroupId.values().stream().mapToDouble(Rates::scanRate).sum();
     measureMessageCost();
+    isSaturated =
+        ratesByGroupId.values().stream().mapToDouble(this::computeScanCores).sum() > capacityCores;
     if (isSurge) {
       streamCells()
           .sorted(Comparator.comparingDouble(cell -> -getRates(cell.getLabel()).scanRate()))
@@ -212,6 +218,13 @@ final class LoadSampler {
     messageNanos = isCopying ? Math.min(messageNanos, measuredNanos) : measuredNanos;
   }
 
+  /** A node is full when its one event loop is, however many cores it has. */
+  private double computeScanCores(Rates measured) {
+    return measured.scanRate()
+        * Math.max(measured.meanScanNanos() + messageNanos, capacityCores * messageNanos)
+        / 1e9;
+  }
+
   private void sendQuerySample(Cell cell) {
     var update = new QuerySampleUpdate(cell.getLabel(), cell.getLoad().getQuerySample());
     context
@@ -223,15 +236,12 @@ final class LoadSampler {
   private ReplicaReport describeReplica(Replica replica) {
     List<PointStore> stores = replica.getMachine().getStores();
     Rates measured = getRates(replica.getGroupId());
-    // A node is full when its one event loop is, however many cores it has.
-    double nanosPerScan =
-        Math.max(measured.meanScanNanos() + messageNanos, capacityCores * messageNanos);
     return new ReplicaReport(
         replica.getGroupId(),
         stores.isEmpty() ? 0 : stores.getFirst().getRowCount(),
         stores.stream().mapToLong(PointStore::getByteCount).sum() + replica.getFetchedBytes(),
         measured.scanRate(),
-        measured.scanRate() * nanosPerScan / 1e9,
+        computeScanCores(measured),
         measured.writeRate(),
         measured.writeCores(),
         replica.isServing(),
