@@ -3,8 +3,16 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from selenium.webdriver.chrome.webdriver import WebDriver
 
+from browser import start_browser
 from local_cluster import LocalCluster, run_cluster, run_command
+
+
+@pytest.fixture
+def browser() -> Iterator[WebDriver]:
+    with start_browser(1400, 1000) as running_browser:
+        yield running_browser
 
 
 @pytest.fixture(scope="session")

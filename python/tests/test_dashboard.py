@@ -2,28 +2,21 @@
 
 import json
 import random
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-import pytest
+import urllib3
 from selenium.webdriver.chrome.webdriver import WebDriver
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.wait import WebDriverWait
 
 import coppice
-from browser import start_browser
 from local_cluster import LocalCluster
 
 MARKUP = "<img src=x onerror=alert(1)>"
 LARGE_LABEL = str(2**63 - 1)
-
-
-@pytest.fixture
-def browser() -> Iterator[WebDriver]:
-    with start_browser(1400, 1000) as running_browser:
-        yield running_browser
 
 
 def wait_for_text(browser: WebDriver, element_id: str, expected: str) -> None:
@@ -35,6 +28,7 @@ def wait_for_text(browser: WebDriver, element_id: str, expected: str) -> None:
 
 def open_with_status(browser: WebDriver, cluster: LocalCluster, status: dict[str, Any]) -> None:
     """Opens the real page, which then receives `status` in place of the cluster's own."""
+    status = status | {"history": []}
     source = f"window.fetch = async () => new Response({json.dumps(json.dumps(status))});"
     browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": source})
     browser.get(cluster.get_url())
@@ -42,14 +36,14 @@ def open_with_status(browser: WebDriver, cluster: LocalCluster, status: dict[str
 
 def create_large_status(status: dict[str, Any], node_count: int, cell_count: int) -> dict[str, Any]:
     generator = random.Random(1)
-    load = dict.fromkeys(("shed_rate", "write_rate", "stored_point_count", "stored_bytes"), 0)
-    load |= {"core_count": 1, "query_rate": 600, "query_p50_ms": 2, "query_p99_ms": 9}
+    load = dict.fromkeys(("shed_rate", "write_rate", "stored_point_count", "stored_bytes", "failed_rate"), 0)
+    load |= {"core_count": 1, "capacity_cores": 1, "query_rate": 600, "query_p50_ms": 2, "query_p99_ms": 9}
     nodes = [
         status["nodes"][0]
         | {
             "address": f"db{index}:7400",
             "state": "DOWN" if index == 700 else "UP",
-            "load": load | {"cpu_utilization": generator.betavariate(2, 6)},
+            "load": None if index == 700 else load | {"cpu_utilization": generator.betavariate(2, 6)},
         }
         for index in range(node_count)
     ]
@@ -62,7 +56,12 @@ def create_large_status(status: dict[str, Any], node_count: int, cell_count: int
         }
         for index in range(cell_count)
     ]
-    return status | {"nodes": nodes, "cells": cells}
+    return status | {
+        "health": "DEGRADED",
+        "problems": [{"kind": "NODES_DOWN", "message": "db700:7400"}],
+        "nodes": nodes,
+        "cells": cells,
+    }
 
 
 def test_shows_nodes_without_errors_or_other_origins(browser: WebDriver, cluster: LocalCluster) -> None:
@@ -80,9 +79,11 @@ def test_keeps_text_and_labels_literal(browser: WebDriver, cluster: LocalCluster
     status = coppice.Client(cluster.get_url()).get_cluster()
     status["nodes"][0]["address"] = MARKUP
     status["cells"] = [status["cells"][0] | {"label": LARGE_LABEL, "voters": [MARKUP]}]
+    status["problems"] = [{"kind": "NODES_DOWN", "count": 1, "message": MARKUP}]
     status["events"] = [{"time_ms": 0, "kind": "SPLIT", "label": LARGE_LABEL, "reason": MARKUP}]
     open_with_status(browser, cluster, status)
     wait_for_text(browser, "node-rows", MARKUP)
+    wait_for_text(browser, "problems", MARKUP)
     wait_for_text(browser, "event-rows", f"cell {LARGE_LABEL} {MARKUP}")
     ActionChains(browser).move_to_element(browser.find_element(By.ID, "treemap")).perform()
     wait_for_text(browser, "tooltip", f"Cell {LARGE_LABEL}")
@@ -99,6 +100,41 @@ def test_fits_one_screen_with_1000_nodes(browser: WebDriver, cluster: LocalClust
         "const page = document.documentElement;"
         "return page.scrollWidth <= innerWidth && page.scrollHeight <= innerHeight"
     )
+
+
+def test_shows_details_and_earlier_samples_by_keyboard(browser: WebDriver, cluster: LocalCluster) -> None:
+    url = cluster.get_url() + "/v1/cluster/summary"
+    WebDriverWait(browser, 30).until(lambda _: len(urllib3.request("GET", url).json()["history"]) > 2)
+    browser.get(cluster.get_url())
+    WebDriverWait(browser, 30).until(lambda _: "map of 1" in browser.find_element(By.ID, "treemap").accessible_name)
+    for keys, expected in [
+        (Keys.TAB, "Voters: "),
+        (Keys.TAB + Keys.END, cluster.get_nodes()[-1]["address"]),
+        (Keys.TAB + Keys.END, "mean p50"),
+    ]:
+        ActionChains(browser).send_keys(keys).perform()
+        wait_for_text(browser, "tooltip", expected)
+    last_sample = browser.find_element(By.ID, "tooltip").text
+    ActionChains(browser).send_keys(Keys.HOME).perform()
+    assert browser.find_element(By.ID, "tooltip").text != last_sample
+
+
+def test_works_by_touch_on_narrow_screen(browser: WebDriver, cluster: LocalCluster) -> None:
+    metrics = {"width": 390, "height": 1600, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": True})
+    status = coppice.Client(cluster.get_url()).get_cluster()
+    status["nodes"][0]["load"] |= {"core_count": 8, "capacity_cores": 2, "cpu_utilization": 0.2}
+    status["events"] = [{"time_ms": 0, "kind": "ADD_READ_REPLICA", "label": "1234", "reason": "a long reason " * 9}]
+    open_with_status(browser, cluster, status)
+    wait_for_text(browser, "node-rows", "80%")
+    assert browser.execute_script("return document.querySelector('#event-rows td:last-child').offsetWidth") > 300
+    assert browser.execute_script("return document.documentElement.scrollWidth") == 390
+    position = browser.find_element(By.ID, "treemap").location
+    touch_point = {"x": position["x"] + 50, "y": position["y"] + 50}
+    browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": "touchStart", "touchPoints": [touch_point]})
+    browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": "touchEnd", "touchPoints": []})
+    wait_for_text(browser, "tooltip", "Voters: ")
 
 
 def test_asks_for_token(browser: WebDriver, secure_cluster: LocalCluster, credentials: Path) -> None:

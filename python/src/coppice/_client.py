@@ -227,7 +227,7 @@ class Client:
             and self._transport.has_failure_since(self._discovery_time)
         ):
             self._discovery_time = time.monotonic()
-            reply = self._transport.send("GET", "/v1/cluster", b"", JSON_MEDIA_TYPE, _DISCOVERY_TIMEOUT_S)
+            reply = self._transport.send("GET", "/v1/cluster/summary", b"", JSON_MEDIA_TYPE, _DISCOVERY_TIMEOUT_S)
             if isinstance(reply, bytes):
                 self._record_nodes(json.loads(reply))
         return self._transport

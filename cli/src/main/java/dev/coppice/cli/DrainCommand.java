@@ -9,12 +9,9 @@ import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterStatus;
-import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -57,7 +54,7 @@ final class DrainCommand implements Callable<Integer> {
       if (isCancel) {
         client.setDraining(address, false);
       } else {
-        checkDrainCanFinish(client.getStatus());
+        checkDrainCanFinish(client.getStatusSummary());
         client.setDraining(address, true);
         waitUntilEmpty(client);
       }
@@ -92,7 +89,7 @@ final class DrainCommand implements Callable<Integer> {
   private void waitUntilEmpty(CoppiceClient client) throws InterruptedException {
     long previousCount = 0;
     while (true) {
-      ClusterStatus status = client.getStatus();
+      ClusterStatus status = client.getStatusSummary();
       long replicaCount = countReplicas(status);
       if (status.isDirectoryAvailable() && replicaCount == 0) {
         return;
@@ -108,13 +105,9 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   private long countReplicas(ClusterStatus status) {
-    return Stream.of(status.cells(), status.idShards(), List.of(status.directory()))
-        .flatMap(List::stream)
-        .filter(this::hasReplica)
-        .count();
-  }
-
-  private boolean hasReplica(GroupStatus group) {
-    return group.voters().contains(address) || group.readReplicas().contains(address);
+    return status.nodes().stream()
+        .filter(node -> node.address().equals(address))
+        .mapToLong(NodeStatus::replicaCount)
+        .sum();
   }
 }

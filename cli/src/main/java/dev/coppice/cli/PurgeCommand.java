@@ -58,7 +58,7 @@ final class PurgeCommand implements Callable<Integer> {
 
   /** Returns what each node that is not done is working on. */
   private static List<String> pollNodes(CoppiceClient client, long purgeId) {
-    return client.getStatus().nodes().stream()
+    return client.getStatusSummary().nodes().stream()
         .filter(node -> node.state() != NodeState.REPLACED)
         .map(node -> pollNode(client, node, purgeId))
         .filter(step -> !step.isEmpty())

@@ -66,7 +66,7 @@ final class ClusterMonitor {
 
   private CompletableFuture<Optional<ClusterStatus>> fetchStatus() {
     return client
-        .getStatusAsync()
+        .getStatusSummaryAsync()
         .thenApply(
             status -> {
               addresses =

@@ -51,7 +51,7 @@ record ClusterSnapshot(@Nullable ClusterStatus status, Map<String, NodeStats> st
         coreCount,
         copiedBytes,
         changes,
-        status == null ? 0 : status.cells().size());
+        status == null ? 0 : status.cellCounts().cellCount());
   }
 
   private static Totals subtractTotals(Totals after, Totals before) {

@@ -12,6 +12,7 @@ import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -77,6 +78,7 @@ public final class Directory implements StateMachine {
               new long[0]));
     }
     boolean hasRetiredCell = false;
+    events.addAll(update.events());
     for (Fact fact : update.facts()) {
       if (fact instanceof Placement placement
           && Ids.isCell(placement.groupId())
@@ -95,7 +97,6 @@ public final class Directory implements StateMachine {
     }
     labelLimit = Math.max(labelLimit, update.labelLimit());
     drainingNodeIds = Objects.requireNonNullElse(update.drainingNodeIds(), drainingNodeIds);
-    events.addAll(update.events());
     while (events.size() > MAX_EVENT_COUNT) {
       events.remove();
     }
@@ -118,6 +119,15 @@ public final class Directory implements StateMachine {
     return false;
   }
 
+  /** A new voter is a learner while it copies, which only the group's last decision reveals. */
+  private boolean isChangingVoters(long groupId) {
+    return events.reversed().stream()
+        .filter(event -> event.groupId() == groupId)
+        .findFirst()
+        .filter(event -> event.kind() == EventKind.MOVE || event.kind() == EventKind.REPAIR)
+        .isPresent();
+  }
+
   /** Counts outcomes, because a leader may decline an order. */
   private void countChange(Placement placement) {
     Placement old = map.getPlacement(placement.groupId());
@@ -130,7 +140,9 @@ public final class Directory implements StateMachine {
               .filter(id -> !LongArrayList.wrap(old.voterNodeIds()).contains(id))
               .count();
       learnerChangeCount =
-          Math.abs(placement.learnerNodeIds().length - old.learnerNodeIds().length);
+          isChangingVoters(placement.groupId())
+              ? 0
+              : Math.abs(placement.learnerNodeIds().length - old.learnerNodeIds().length);
     }
     totals =
         new ClusterStatus.Totals(

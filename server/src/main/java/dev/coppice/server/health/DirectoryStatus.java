@@ -27,6 +27,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the cluster's health on the directory's leader, and answers status requests. */
@@ -94,15 +95,18 @@ public final class DirectoryStatus {
     List<Sample> historyCopy = List.copyOf(history);
     Long2LongMap previous = leaderlessSinceNanos;
     var next = new Long2LongOpenHashMap();
+    LongPredicate hasElectionTimedOut =
+        groupId -> {
+          long sinceNanos = previous.getOrDefault(groupId, nowNanos);
+          next.put(groupId, sinceNanos);
+          return nowNanos - sinceNanos >= ELECTION_TIMEOUT_NANOS;
+        };
     plannerRunner.inspect(
         (planner, mapCopy) -> {
           var view =
               new DirectoryView(
                   planner::getGroupLoad,
-                  groupId -> {
-                    next.put(groupId, previous.getOrDefault(groupId, nowNanos));
-                    return nowNanos - next.get(groupId) >= ELECTION_TIMEOUT_NANOS;
-                  },
+                  hasElectionTimedOut,
                   // Later than any group's first timeout, so that none is healthy in between.
                   nowNanos - startNanos > 2 * ELECTION_TIMEOUT_NANOS,
                   planner.getPendingOperationCount(),

@@ -186,21 +186,27 @@ final class StatusBuilder {
       liveCount += liveNodeIds.contains(nodeId) ? 1 : 0;
     }
     boolean hasLeader = load.leaderNodeId() != 0 || (groupId == Ids.DIRECTORY && hasDirectory);
+    // An idle group elects only when its leader's node is declared down.
+    boolean isElectionDeferred =
+        !hasLeader
+            && !outagesByGroupId.containsKey(groupId)
+            && Arrays.stream(activeVoters)
+                .anyMatch(id -> !liveNodeIds.contains(id) && !Outages.isDown(map, id));
     boolean isLeaderLost =
         hasDirectory
-            ? !hasLeader && view.hasElectionTimedOut().test(groupId)
+            ? !hasLeader && !isElectionDeferred && view.hasElectionTimedOut().test(groupId)
             : groupId == Ids.DIRECTORY || outagesByGroupId.containsKey(groupId);
     GroupState state;
     if (liveCount <= activeVoters.length / 2 || isLeaderLost) {
       state = GroupState.UNAVAILABLE;
-    } else if (!hasLeader && !view.isWarm()) {
+    } else if (!hasLeader && (isElectionDeferred || !view.isWarm())) {
       state = GroupState.UNKNOWN;
     } else if (liveCount < Math.max(minVoterCount, placement.voterNodeIds().length)) {
       state = GroupState.UNDER_REPLICATED;
     } else {
       state = GroupState.HEALTHY;
     }
-    boolean isNewCell = view.isWarm() && state != GroupState.UNAVAILABLE;
+    boolean isNewCell = view.isWarm() && state == GroupState.HEALTHY;
     return new Group(placement, load, state, hasLeader || load.pointCount() > 0 || isNewCell);
   }
 

@@ -1,7 +1,7 @@
-// A line chart of the samples that this page has collected.
+// A line chart of the cluster's recent samples.
 
 import {
-  attachTooltip,
+  attachDetails,
   computeMaximum,
   createElement,
   formatCompact,
@@ -9,13 +9,15 @@ import {
   formatTime,
   getElement,
   getThemeColor,
+  getViewportPosition,
   prepareCanvas,
 } from "./view.js";
 
 const MARGIN = { left: 36, right: 4, top: 8, bottom: 18 };
 const MIN_SPAN_MILLIS = 30_000;
-// Samples further apart than this are not joined: the node was unreachable, or the tab hidden.
-const MAX_GAP_MILLIS = 15_000;
+// Samples further apart than this are not joined: the directory was unavailable.
+const MAX_GAP_MILLIS = 6000;
+const MIN_LOGARITHMIC_VALUE = 0.1;
 
 /** Returns the least round number that is at least `value`. */
 function roundAxisMaximum(value) {
@@ -23,25 +25,44 @@ function roundAxisMaximum(value) {
   return magnitude * [1, 2, 3, 4, 6, 8, 10].find((factor) => factor * magnitude >= value);
 }
 
+/** An axis has the values of its grid lines, and maps a value to a share of the height. */
+export const createLinearAxis = (minAxisMaximum) => (largestValue) => {
+  const maximum = roundAxisMaximum(Math.max(minAxisMaximum, largestValue));
+  return { ticks: [0, maximum / 2, maximum], computeShare: (value) => value / maximum };
+};
+
+/** Keeps ordinary values readable beside a spike. */
+export const createLogarithmicAxis = (minAxisMaximum) => (largestValue) => {
+  const countDecades = (value) => Math.log10(Math.max(1, value / MIN_LOGARITHMIC_VALUE));
+  const decadeCount = Math.ceil(countDecades(Math.max(minAxisMaximum, largestValue)));
+  return {
+    ticks: Array.from({ length: decadeCount + 1 }, (_, index) => MIN_LOGARITHMIC_VALUE * 10 ** index),
+    computeShare: (value) => countDecades(value) / decadeCount,
+  };
+};
+
 export class Chart {
   #canvas;
   #series;
-  #minAxisMaximum;
+  #createAxis;
   #points = [];
 
   /** Each of `series` has the `key` of a sample's property, a `name` and a theme `color`. */
-  constructor(canvasId, minAxisMaximum, series) {
+  constructor(canvasId, createAxis, series) {
     this.#canvas = getElement(canvasId);
     this.#series = series;
-    this.#minAxisMaximum = minAxisMaximum;
+    this.#createAxis = createAxis;
     this.#canvas.parentElement
       .querySelector(".legend")
       .append(...series.map(({ name, color }) => createElement("span", color, `● ${name}`)));
-    attachTooltip(this.#canvas, (event) => {
-      const sample = this.#points.findLast(({ x }) => x <= event.offsetX)?.sample;
-      return (
-        sample && [formatTime(sample.time), ...series.map(({ key, name }) => `${name}: ${formatNumber(sample[key])}`)]
-      );
+    attachDetails(this.#canvas, {
+      getCount: () => this.#points.length,
+      findIndex: (event) => this.#points.findLastIndex(({ x }) => x <= event.offsetX),
+      reveal: (index) => getViewportPosition(this.#canvas, this.#points[index].x, 0),
+      getLines: (index) => {
+        const { sample } = this.#points[index];
+        return [formatTime(sample.time), ...series.map(({ key, name }) => `${name}: ${formatNumber(sample[key])}`)];
+      },
     });
   }
 
@@ -53,17 +74,17 @@ export class Chart {
     const endTime = samples.at(-1).time;
     const span = Math.max(MIN_SPAN_MILLIS, endTime - samples[0].time);
     const largestValue = computeMaximum(this.#series, ({ key }) => computeMaximum(samples, (sample) => sample[key]));
-    const axisMaximum = roundAxisMaximum(Math.max(this.#minAxisMaximum, largestValue));
+    const axis = this.#createAxis(largestValue);
     const right = width - MARGIN.right;
     const bottom = height - MARGIN.bottom;
-    const computeY = (value) => bottom - (value / axisMaximum) * (bottom - MARGIN.top);
+    const computeY = (value) => bottom - axis.computeShare(value) * (bottom - MARGIN.top);
     this.#points = samples.map((sample) => ({
       sample,
       x: right - ((endTime - sample.time) / span) * (right - MARGIN.left),
     }));
 
     context.textAlign = "right";
-    for (const value of [0, axisMaximum / 2, axisMaximum]) {
+    for (const value of axis.ticks) {
       context.fillStyle = getThemeColor("border");
       context.fillRect(MARGIN.left, Math.round(computeY(value)), right - MARGIN.left, 1);
       context.fillStyle = getThemeColor("muted");

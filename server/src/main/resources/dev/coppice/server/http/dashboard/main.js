@@ -1,23 +1,16 @@
-// Polls GET /v1/cluster and renders the panels.
+// Polls the summary and, less often in a large cluster, the cells, and renders the panels.
 
-import { Chart } from "./chart.js";
-import { getCurrentLoad, renderNodes } from "./nodes.js";
+import { Chart, createLinearAxis, createLogarithmicAxis } from "./chart.js";
+import { isAbsent, renderNodes } from "./nodes.js";
 import { renderTreemap } from "./treemap.js";
-import {
-  computeMaximum,
-  computeSum,
-  createElement,
-  createRow,
-  formatCount,
-  formatNumber,
-  formatTime,
-  getElement,
-} from "./view.js";
+import { createElement, createRow, formatCount, formatNumber, formatTime, getElement } from "./view.js";
 
 const MIN_POLL_INTERVAL_MILLIS = 1000;
 // The status of a large cluster is polled less often, to stay below this many characters per second.
 const MAX_POLL_RATE = 1_000_000;
 const REQUEST_TIMEOUT_MILLIS = 15_000;
+// A summary takes up to 2.5 s without the directory.
+const MAX_STATUS_AGE_MILLIS = 4000;
 const HISTORY_MILLIS = 5 * 60_000;
 const MAX_EVENT_COUNT = 200;
 const TOKEN_KEY = "coppice.token";
@@ -32,63 +25,85 @@ const EVENT_COLORS = {
 };
 
 const charts = [
-  new Chart("latency-chart", 1, [
-    { key: "worstP99", name: "p99 of slowest node", color: "orange" },
-    { key: "meanP50", name: "mean p50", color: "blue" },
+  new Chart("latency-chart", createLogarithmicAxis(100), [
+    { key: "max_p99_ms", name: "p99 of slowest node", color: "orange" },
+    { key: "mean_p50_ms", name: "mean p50", color: "blue" },
   ]),
-  new Chart("traffic-chart", 10, [
-    { key: "queryRate", name: "queries", color: "blue" },
-    { key: "writeRate", name: "writes", color: "green" },
-    { key: "shedRate", name: "shed", color: "red" },
+  new Chart("traffic-chart", createLinearAxis(10), [
+    { key: "query_rate", name: "queries", color: "blue" },
+    { key: "write_rate", name: "writes", color: "green" },
+    { key: "shed_rate", name: "shed", color: "orange" },
+    { key: "failed_rate", name: "failed", color: "red" },
   ]),
-  new Chart("cpu-chart", 100, [
+  new Chart("cpu-chart", createLinearAxis(100), [
     { key: "maxCpu", name: "busiest node", color: "orange" },
     { key: "meanCpu", name: "mean", color: "blue" },
   ]),
 ];
 let samples = [];
 let cluster = null;
+let cells = [];
+let staleTimer = 0;
 
-function createSample(loads) {
-  const queryRate = computeSum(loads, (load) => load.query_rate);
-  return {
-    time: Date.now(),
-    queryRate,
-    writeRate: computeSum(cluster.id_shards, (shard) => shard.write_rate),
-    shedRate: computeSum(loads, (load) => load.shed_rate),
-    worstP99: computeMaximum(loads, (load) => load.query_p99_ms),
-    meanP50: computeSum(loads, (load) => load.query_p50_ms * load.query_rate) / (queryRate || 1),
-    maxCpu: 100 * computeMaximum(loads, (load) => load.cpu_utilization),
-    meanCpu: (100 * computeSum(loads, (load) => load.cpu_utilization)) / loads.length,
-  };
-}
-
-function setHealth(text, color) {
-  getElement("health").textContent = text;
-  getElement("health").className = `badge ${color}`;
-}
-
-function renderHealth(downCount) {
-  if (!cluster.directory_available) {
-    setHealth("Directory unavailable: no load figures", "red");
-  } else if (downCount > 0) {
-    setHealth(`${formatCount(downCount, "node")} down`, "red");
-  } else if (cluster.pending_operation_count > 0) {
-    setHealth(`Rebalancing: ${formatCount(cluster.pending_operation_count, "operation")}`, "orange");
-  } else {
-    setHealth("Healthy", "green");
+/** Keeps the older samples, which a new leader of the directory lacks. */
+function mergeHistory(history) {
+  if (history.length > 0) {
+    const minTime = history.at(-1).time_ms - HISTORY_MILLIS;
+    samples = [
+      ...samples.filter(({ time }) => time > minTime && time < history[0].time_ms),
+      ...history.map((sample) => ({
+        ...sample,
+        time: sample.time_ms,
+        maxCpu: 100 * sample.max_utilization,
+        meanCpu: 100 * sample.mean_utilization,
+      })),
+    ];
   }
 }
 
-function renderFigures(nodeCount, downCount) {
-  const sample = cluster.directory_available ? samples.at(-1) : undefined;
+/** Changes the text only if it differs, because a screen reader announces each change. */
+function setHealth(text, color) {
+  if (getElement("health").textContent !== text) {
+    getElement("health").textContent = text;
+  }
+  getElement("health").className = `badge ${color}`;
+}
+
+function renderHealth() {
+  if (cluster.health === "UNAVAILABLE") {
+    setHealth("Unavailable", "red");
+  } else if (cluster.health === "DEGRADED") {
+    setHealth("Degraded", "orange");
+  } else if (cluster.pending_operation_count > 0) {
+    setHealth(`Healthy, rebalancing: ${formatCount(cluster.pending_operation_count, "operation")}`, "green");
+  } else {
+    setHealth("Healthy", "green");
+  }
+  getElement("problems").hidden = cluster.problems.length === 0;
+  getElement("problems").replaceChildren(
+    ...cluster.problems.map(({ kind, message }) =>
+      createElement(
+        "li",
+        "",
+        createElement("span", `badge ${kind.endsWith("UNAVAILABLE") ? "red" : "orange"}`, kind),
+        ` ${message}`,
+      ),
+    ),
+  );
+}
+
+function renderFigures() {
+  const sample = cluster.history.at(-1);
+  const upCount = cluster.nodes.filter((node) => !isAbsent(node)).length;
   const figures = [
-    ["Nodes up", `${formatNumber(nodeCount - downCount)} / ${formatNumber(nodeCount)}`],
-    ["Points", cluster.directory_available ? formatNumber(cluster.point_count) : "–"],
-    ["Cells", formatNumber(cluster.cells.length)],
-    ["Read replicas", formatNumber(computeSum(cluster.cells, (cell) => cell.read_replicas.length))],
-    ["Queries/s", sample ? formatNumber(sample.queryRate) : "–"],
-    ["p99 of slowest node", sample ? `${formatNumber(sample.worstP99)} ms` : "–"],
+    ["Nodes up", `${formatNumber(upCount)} / ${formatNumber(cluster.nodes.length)}`],
+    ["Points", formatNumber(cluster.point_count)],
+    ["Cells", formatNumber(cluster.cell_count)],
+    ["Read replicas", formatNumber(cluster.read_replica_count)],
+    ["Queries/s", formatNumber(sample?.query_rate)],
+    ["Shed/s", formatNumber(sample?.shed_rate)],
+    ["Failed/s", formatNumber(sample?.failed_rate)],
+    ["Worst node's p99", sample ? `${formatNumber(sample.max_p99_ms)} ms` : "unknown"],
   ];
   getElement("figures").replaceChildren(
     ...figures.map(([name, value]) =>
@@ -105,6 +120,7 @@ function formatGroup(event) {
 }
 
 function renderEvents() {
+  const emptyText = cluster.directory_available ? "None yet." : "Unknown.";
   const rows = cluster.events
     .slice(-MAX_EVENT_COUNT)
     .reverse()
@@ -116,7 +132,7 @@ function renderEvents() {
         event.reason,
       ),
     );
-  getElement("event-rows").replaceChildren(...(rows.length > 0 ? rows : [createRow("None yet.")]));
+  getElement("event-rows").replaceChildren(...(rows.length > 0 ? rows : [createRow(emptyText)]));
   const { totals } = cluster;
   getElement("event-summary").textContent = [
     `in total: ${formatCount(totals.split_count, "split")}`,
@@ -128,18 +144,14 @@ function renderEvents() {
 
 function renderCanvases() {
   if (cluster) {
-    renderTreemap(cluster.cells);
+    renderTreemap(cells);
     charts.forEach((chart) => chart.render(samples));
   }
 }
 
-function renderCluster() {
-  const nodes = cluster.nodes.filter((node) => node.state !== "REPLACED");
-  const downCount = nodes.filter((node) => node.state === "DOWN").length;
-  const loads = nodes.map(getCurrentLoad).filter(Boolean);
-  if (loads.length > 0) {
-    samples = [...samples.filter(({ time }) => time > Date.now() - HISTORY_MILLIS), createSample(loads)];
-  }
+function renderSummary(summary) {
+  cluster = summary;
+  mergeHistory(summary.history);
   const { settings } = cluster;
   getElement("settings").textContent = [
     `${settings.dimension} dimensions`,
@@ -148,14 +160,25 @@ function renderCluster() {
   ].join(" · ");
   getElement("overview").hidden = false;
   getElement("overview").classList.remove("stale");
-  renderHealth(downCount);
-  renderFigures(nodes.length, downCount);
-  renderNodes(nodes);
+  renderHealth();
+  renderFigures();
+  renderNodes(cluster.nodes);
   renderEvents();
   renderCanvases();
 }
 
+function markStale(reason) {
+  setHealth(`No current status: ${reason}`, "red");
+  getElement("overview").classList.add("stale");
+}
+
+function restartStaleTimer() {
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(() => markStale("this node does not answer"), MAX_STATUS_AGE_MILLIS);
+}
+
 function showSignIn(errorMessage) {
+  clearTimeout(staleTimer);
   sessionStorage.removeItem(TOKEN_KEY);
   setHealth("Signed out", "muted");
   getElement("overview").hidden = true;
@@ -164,33 +187,65 @@ function showSignIn(errorMessage) {
   getElement("token").focus();
 }
 
-async function pollCluster() {
-  let intervalMillis = MIN_POLL_INTERVAL_MILLIS;
-  try {
-    if (!document.hidden) {
-      const token = sessionStorage.getItem(TOKEN_KEY);
-      const response = await fetch("v1/cluster", {
-        headers: token ? { Authorization: `Bearer ${token}` } : {},
-        signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-      });
-      const text = await response.text();
-      const body = JSON.parse(text);
-      if (response.status === 401) {
-        showSignIn(token ? body.error.message : "");
-        return;
+/** Polls `path` until `signIn` is aborted, which a refused token does. */
+async function pollStatus(path, signIn, onStatus, onError) {
+  while (!signIn.signal.aborted) {
+    const startTime = performance.now();
+    let intervalMillis = MIN_POLL_INTERVAL_MILLIS;
+    try {
+      if (!document.hidden) {
+        const token = sessionStorage.getItem(TOKEN_KEY);
+        const response = await fetch(path, {
+          headers: token ? { Authorization: `Bearer ${token}` } : {},
+          signal: AbortSignal.any([signIn.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)]),
+        });
+        const text = await response.text();
+        const body = JSON.parse(text);
+        if (response.status === 401) {
+          signIn.abort();
+          showSignIn(token ? body.error.message : "");
+          return;
+        }
+        if (!response.ok) {
+          throw new Error(body.error.message);
+        }
+        onStatus(body);
+        intervalMillis = Math.max(intervalMillis, (1000 * text.length) / MAX_POLL_RATE);
       }
-      if (!response.ok) {
-        throw new Error(body.error.message);
+    } catch (error) {
+      if (!signIn.signal.aborted) {
+        onError(error);
       }
-      cluster = body;
-      renderCluster();
-      intervalMillis = Math.max(intervalMillis, (1000 * text.length) / MAX_POLL_RATE);
     }
-  } catch (error) {
-    setHealth(`No current status: ${error.message}`, "red");
-    getElement("overview").classList.add("stale");
+    await new Promise((resolve) => setTimeout(resolve, startTime + intervalMillis - performance.now()));
   }
-  setTimeout(pollCluster, intervalMillis);
+}
+
+function startPolling() {
+  const signIn = new AbortController();
+  restartStaleTimer();
+  pollStatus(
+    "v1/cluster/summary",
+    signIn,
+    (summary) => {
+      restartStaleTimer();
+      renderSummary(summary);
+    },
+    (error) => {
+      clearTimeout(staleTimer);
+      markStale(error.message);
+    },
+  );
+  pollStatus(
+    "v1/cluster",
+    signIn,
+    (status) => {
+      cells = status.cells;
+      getElement("cells").classList.remove("stale");
+      renderCanvases();
+    },
+    () => getElement("cells").classList.add("stale"),
+  );
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -198,7 +253,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
   sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
   event.target.reset();
   event.target.hidden = true;
-  pollCluster();
+  startPolling();
 });
 addEventListener("resize", renderCanvases);
-pollCluster();
+startPolling();

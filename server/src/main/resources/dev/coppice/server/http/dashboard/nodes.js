@@ -1,13 +1,14 @@
 // The load of each node: a table of the busiest and, in a large cluster, one square for every node.
 
 import {
-  attachTooltip,
+  attachDetails,
   createElement,
   createRow,
   formatCount,
   formatNumber,
   getElement,
   getHeatColor,
+  getViewportPosition,
 } from "./view.js";
 
 const MAX_COUNT_WITHOUT_GRID = 24;
@@ -18,11 +19,11 @@ const GRID_ASPECT_RATIO = 4;
 const grid = getElement("node-grid");
 const addressOrder = new Intl.Collator("en", { numeric: true });
 let gridNodes = [];
+let listedNodes = [];
 
-/** Returns the load, or null if the node is down, whose last report is then out of date. */
-export const getCurrentLoad = (node) => (node.state === "DOWN" ? null : node.load);
+export const isAbsent = (node) => node.state === "DOWN" || node.state === "UNKNOWN";
 
-const getUtilization = (node) => getCurrentLoad(node)?.cpu_utilization ?? 0;
+const getUtilization = ({ load }) => (load ? (load.cpu_utilization * load.core_count) / load.capacity_cores : 0);
 const formatPercent = (share) => `${Math.round(100 * share)}%`;
 
 function createMeter(utilization) {
@@ -34,27 +35,25 @@ function createMeter(utilization) {
 function createNodeRow(node) {
   const name = createElement("span", "", node.address);
   if (node.state !== "UP") {
-    name.append(createElement("span", `badge ${node.state === "DOWN" ? "red" : "orange"}`, node.state.toLowerCase()));
+    name.append(createElement("span", `badge ${isAbsent(node) ? "red" : "orange"}`, node.state.toLowerCase()));
   }
-  const load = getCurrentLoad(node);
+  const { load } = node;
   const figures = load
-    ? [createMeter(load.cpu_utilization), formatNumber(load.query_rate), formatNumber(load.query_p99_ms)]
+    ? [createMeter(getUtilization(node)), formatNumber(load.query_rate), formatNumber(load.query_p99_ms)]
     : ["–", "–", "–"];
-  const row = createRow(name, ...figures, formatNumber(node.replica_count));
-  row.title = describeNode(node).join("\n");
-  return row;
+  return createRow(name, ...figures, formatNumber(node.replica_count));
 }
 
 function createSquare(node) {
-  const square = createElement("span", node.state === "DOWN" ? "down" : "");
-  if (node.state !== "DOWN") {
+  const square = createElement("span", node.load ? "" : "down");
+  if (node.load) {
     square.style.background = getHeatColor(getUtilization(node));
   }
   return square;
 }
 
 function describeNode(node) {
-  const load = getCurrentLoad(node);
+  const { load } = node;
   const lines = [
     `${node.address} (${node.state.toLowerCase()})`,
     `Node id ${node.node_id}, zone ${node.zone || "none"}`,
@@ -62,9 +61,10 @@ function describeNode(node) {
   ];
   if (load) {
     lines.push(
-      `${formatPercent(load.cpu_utilization)} of ${formatCount(load.core_count, "core")}`,
-      `${formatNumber(load.query_rate)} queries/s, ${formatNumber(load.shed_rate)} shed/s`,
+      `${formatPercent(getUtilization(node))} of ${formatCount(load.capacity_cores, "core")}`,
+      `${formatNumber(load.query_rate)} queries/s, ${formatNumber(load.shed_rate)} shed/s, ${formatNumber(load.failed_rate)} failed/s`,
       `${formatCount(load.stored_point_count, "point")} in ${formatNumber(load.stored_bytes / 2 ** 20)} MiB`,
+      `${formatNumber(load.free_disk_bytes / 2 ** 30)} GiB of disk free`,
     );
   }
   return lines;
@@ -80,14 +80,25 @@ export function renderNodes(nodes) {
   grid.replaceChildren(...gridNodes.map(createSquare));
 
   const getPriority = (node) => (node.state === "UP" ? getUtilization(node) : Number.MAX_VALUE);
-  const listedNodes = isLarge
+  listedNodes = isLarge
     ? byAddress.toSorted((first, second) => getPriority(second) - getPriority(first)).slice(0, MAX_ROW_COUNT)
     : byAddress;
   getElement("node-rows").replaceChildren(...listedNodes.map(createNodeRow));
-  getElement("node-summary").textContent = isLarge ? "squares by CPU, blue if down; busiest listed first" : "";
+  getElement("node-summary").textContent = isLarge ? "squares by CPU, blue if unknown; busiest listed first" : "";
 }
 
-attachTooltip(grid, (event) => {
-  const node = gridNodes[Array.prototype.indexOf.call(grid.children, event.target)];
-  return node && describeNode(node);
-});
+/** `container` has one child for each node that `getNodes` returns. */
+function attachNodeDetails(container, getNodes) {
+  attachDetails(container, {
+    getCount: () => getNodes().length,
+    findIndex: (event) => Array.from(container.children).findIndex((child) => child.contains(event.target)),
+    getLines: (index) => describeNode(getNodes()[index]),
+    reveal: (index) => {
+      container.children[index].scrollIntoView({ block: "nearest" });
+      return getViewportPosition(container.children[index], 0, 10);
+    },
+  });
+}
+
+attachNodeDetails(grid, () => gridNodes);
+attachNodeDetails(getElement("node-rows"), () => listedNodes);

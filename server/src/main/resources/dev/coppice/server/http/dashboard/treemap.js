@@ -1,7 +1,7 @@
 // The cells as an ordered treemap. Cells that are neighbors in the routing tree stay close together.
 
 import {
-  attachTooltip,
+  attachDetails,
   computeMaximum,
   computeSum,
   formatCompact,
@@ -9,6 +9,7 @@ import {
   formatNumber,
   getElement,
   getHeatColor,
+  getViewportPosition,
   prepareCanvas,
 } from "./view.js";
 
@@ -17,6 +18,9 @@ const MIN_SCALE_CORES = 0.25;
 // An empty cell keeps this share of the mean area, so that it stays visible.
 const MIN_AREA_SHARE = 0.05;
 const MAX_LISTED_ADDRESSES = 8;
+
+// These take the place of the load's color, and are not on its scale.
+const STATE_COLORS = { UNAVAILABLE: "#14141c", UNKNOWN: "#9aa1ad" };
 
 const canvas = getElement("treemap");
 let tiles = [];
@@ -56,18 +60,25 @@ function computeTiles(cells, width, height) {
   return result;
 }
 
+const formatState = (cell) => cell.state.toLowerCase().replace("_", "-");
+
 function drawTile(context, { cell, left, top, right, bottom }, heat) {
   // Tiny tiles overlap slightly, because gaps between them would show as a moiré pattern.
   const side = Math.min(right - left, bottom - top);
   const gap = side < 7 ? -0.5 : Math.min(2, side / 12);
   const width = right - left - gap;
   const height = bottom - top - gap;
-  context.fillStyle = getHeatColor(heat);
+  context.fillStyle = STATE_COLORS[cell.state] ?? getHeatColor(heat);
   context.fillRect(left, top, width, height);
+  if (cell.state === "UNAVAILABLE") {
+    context.strokeStyle = "#ff4d61";
+    context.lineWidth = 2;
+    context.strokeRect(left + 1, top + 1, width - 2, height - 2);
+  }
   if (width < 28 || height < 20) {
     return;
   }
-  const lines = [cell.label, formatCompact(cell.point_count)];
+  const lines = [cell.label, cell.state === "HEALTHY" ? formatCompact(cell.point_count) : formatState(cell)];
   if (cell.read_replicas.length > 0) {
     lines.splice(1, 0, `+${formatCount(cell.read_replicas.length, "replica")}`);
   }
@@ -75,7 +86,7 @@ function drawTile(context, { cell, left, top, right, bottom }, heat) {
   if (context.measureText(cell.label).width > width - 10) {
     return;
   }
-  context.fillStyle = heat > 0.62 ? "#ffffff" : "#1b2230";
+  context.fillStyle = heat > 0.62 || cell.state === "UNAVAILABLE" ? "#ffffff" : "#1b2230";
   lines.slice(0, Math.floor((height - 6) / 14)).forEach((line, index) => {
     if (context.measureText(line).width <= width - 10) {
       context.globalAlpha = index === 0 ? 1 : 0.75;
@@ -97,22 +108,27 @@ export function renderTreemap(cells) {
   tiles = computeTiles(cells, width, height);
   tiles.forEach((tile) => drawTile(context, tile, tile.cell.scan_cores / scaleCores));
   getElement("heat-maximum").textContent = formatCount(scaleCores, "core");
-  canvas.ariaLabel = `A map of ${formatCount(cells.length, "cell")}`;
+  const unavailableCount = cells.filter((cell) => cell.state === "UNAVAILABLE").length;
+  canvas.ariaLabel = `A map of ${formatCount(cells.length, "cell")}, ${unavailableCount} unavailable`;
 }
 
 getElement("heat-scale").style.background =
   `linear-gradient(to right, ${[0, 0.25, 0.5, 0.75, 1].map(getHeatColor).join(", ")})`;
 
-attachTooltip(canvas, ({ offsetX: x, offsetY: y }) => {
-  const cell = tiles.find((tile) => x >= tile.left && x < tile.right && y >= tile.top && y < tile.bottom)?.cell;
-  return (
-    cell && [
-      `Cell ${cell.label}`,
+attachDetails(canvas, {
+  getCount: () => tiles.length,
+  findIndex: ({ offsetX: x, offsetY: y }) =>
+    tiles.findIndex((tile) => x >= tile.left && x < tile.right && y >= tile.top && y < tile.bottom),
+  reveal: (index) => getViewportPosition(canvas, tiles[index].left, tiles[index].top),
+  getLines: (index) => {
+    const { cell } = tiles[index];
+    return [
+      `Cell ${cell.label} (${formatState(cell)})`,
       `${formatCount(cell.point_count, "point")}, ${formatNumber(cell.write_rate)} writes/s`,
       `${formatNumber(cell.scan_rate)} scans/s on ${formatCount(cell.scan_cores, "core")}`,
       `Leader: ${cell.leader ?? "unknown"}`,
       `Voters: ${formatAddresses(cell.voters)}`,
       `Read replicas: ${formatAddresses(cell.read_replicas)}`,
-    ]
-  );
+    ];
+  },
 });

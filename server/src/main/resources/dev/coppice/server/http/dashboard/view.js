@@ -7,13 +7,15 @@ const HEAT_STOPS = [
   [204, 51, 52],
   [120, 16, 62],
 ];
+const INDEX_STEPS = { ArrowLeft: -1, ArrowUp: -1, ArrowRight: 1, ArrowDown: 1, Home: -Infinity, End: Infinity };
 const INTEGER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const FRACTION_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 2 });
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 const TIME_FORMAT = new Intl.DateTimeFormat("en-US", { timeStyle: "medium", hourCycle: "h23" });
 
 export const getElement = (id) => document.getElementById(id);
-export const formatNumber = (value) => (value < 10 ? FRACTION_FORMAT : INTEGER_FORMAT).format(value);
+export const formatNumber = (value) =>
+  (value ?? null) === null ? "unknown" : (value < 10 ? FRACTION_FORMAT : INTEGER_FORMAT).format(value);
 export const formatCompact = (value) => COMPACT_FORMAT.format(value);
 export const formatTime = (timeMillis) => TIME_FORMAT.format(timeMillis);
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
@@ -57,21 +59,64 @@ export function prepareCanvas(canvas) {
   return { context, width, height };
 }
 
-/** Shows the lines that `getLines` returns for a pointer event over `element`, if there are any. */
-export function attachTooltip(element, getLines) {
+/**
+ * Shows the details of an item of `element` on hover, on touch and by the arrow keys. `items` has `getCount()`,
+ * `findIndex(pointerEvent)`, `getLines(index)` and `reveal(index)`, which returns the item's viewport position.
+ */
+export function attachDetails(element, items) {
   const tooltip = getElement("tooltip");
-  element.addEventListener("pointermove", (event) => {
-    const lines = getLines(event);
-    tooltip.hidden = !lines;
-    if (lines) {
-      tooltip.textContent = lines.join("\n");
-      const clampOffset = (offset, limit) => `${Math.max(0, Math.min(offset + 14, limit - 8))}px`;
-      tooltip.style.left = "0";
-      tooltip.style.left = clampOffset(event.clientX, innerWidth - tooltip.offsetWidth);
-      tooltip.style.top = clampOffset(event.clientY, innerHeight - tooltip.offsetHeight);
+  let selectedIndex = 0;
+
+  function showItem(index, { x, y }) {
+    selectedIndex = index;
+    tooltip.hidden = false;
+    tooltip.textContent = items.getLines(index).join("\n");
+    const clampOffset = (offset, limit) => `${Math.max(0, Math.min(offset + 14, limit - 8))}px`;
+    tooltip.style.left = "0";
+    tooltip.style.left = clampOffset(x, innerWidth - tooltip.offsetWidth);
+    tooltip.style.top = clampOffset(y, innerHeight - tooltip.offsetHeight);
+  }
+
+  function hideItem() {
+    tooltip.hidden = true;
+  }
+
+  function selectItem(index) {
+    if (items.getCount() > 0) {
+      const clampedIndex = Math.max(0, Math.min(index, items.getCount() - 1));
+      showItem(clampedIndex, items.reveal(clampedIndex));
+    }
+  }
+
+  function handlePointer(event) {
+    const index = items.findIndex(event);
+    if (index < 0) {
+      hideItem();
+    } else {
+      showItem(index, { x: event.clientX, y: event.clientY });
+    }
+  }
+
+  element.tabIndex = 0;
+  element.setAttribute("aria-describedby", "tooltip");
+  element.addEventListener("pointermove", handlePointer);
+  element.addEventListener("click", handlePointer);
+  // A touch leaves the element when the finger lifts.
+  element.addEventListener("pointerleave", (event) => event.pointerType === "touch" || hideItem());
+  element.addEventListener("focus", () => element.matches(":focus-visible") && selectItem(selectedIndex));
+  element.addEventListener("blur", hideItem);
+  element.addEventListener("keydown", (event) => {
+    if (event.key === "Escape") {
+      hideItem();
+    } else if (event.key in INDEX_STEPS) {
+      event.preventDefault();
+      selectItem(selectedIndex + INDEX_STEPS[event.key]);
     }
   });
-  element.addEventListener("pointerleave", () => {
-    tooltip.hidden = true;
-  });
+}
+
+/** Converts an offset within `element` to a viewport position. */
+export function getViewportPosition(element, offsetX, offsetY) {
+  const { left, top } = element.getBoundingClientRect();
+  return { x: left + offsetX, y: top + offsetY };
 }

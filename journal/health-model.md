@@ -1,0 +1,32 @@
+# One health model
+
+## Problem
+
+An evaluation of 0.3.0 stopped two of three nodes. `status` listed all three as up with 0 points and exited with 0, and no log
+or metric changed. With 80% of the queries refused, the dashboard said "Healthy". Each interface derived its own verdict, from
+figures that only the directory had. Each status request also listed every cell on the directory's event loop.
+
+## Design
+
+`ClusterHealth` is a list of problems, at most one of each kind, so its size is constant. The directory's leader evaluates it
+every 0.4 s on a worker, directly after a round of the planner, and returns it with the reply to each load report. Every node thus
+has it for its metrics, log and probes without a further message. Status requests share the next evaluation, and the reply is
+encoded on the worker too.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When is a node absent? | The failure detector's verdict. After the loss of the directory's leader it needs an election, the first reports and 3 s, which exceeds 5 s by arithmetic. A shorter timeout would start needless repairs. | A node whose report is 1.3 s old is pinged, and is `UNKNOWN` if it does not answer. No decision depends on that state. |
+| What is known without the directory? | Pings between all nodes: a million connections at 1,000 nodes. | Metrics and logs report only the directory, and omit the other series. A status request makes one node call the others. |
+| Should `/readyz` fail in an outage? | Yes: a load balancer would remove every node for one unavailable cell, against the fifth guarantee. | It fails only on a node that has not recovered or is cut off. `/readyz/cluster` answers for the cluster. |
+| How is overload seen? | Refusals alone. Clients hold excess queries back, so nodes refuse few. | The demand that clients announce minus the queries taken, and the share of marked replies. |
+| Do refused writes count? | As overload: an import runs at that limit by design. | Only as a counter and an alert. |
+
+A first version called every group unavailable that had no leader for 3 s. In 1 of 60 simulated runs that stopped a single node,
+it raised a false alarm: an idle group elects only once its leader's node is declared down. That timeout now starts when none of the
+group's voters is `UNKNOWN`.
+
+## Measurements
+
+RESULTS
