@@ -29,4 +29,17 @@ group's voters is `UNKNOWN`.
 
 ## Measurements
 
-RESULTS
+On a shared 32-core machine, so these are hints. `python/run-checks -s tests/test_health.py` stops a majority in a cluster of five,
+with the directory's leader if it is a voter. The table has the seconds until the last of `status`, `/v1/cluster`, the metrics, the
+log, `/readyz/cluster` and the dashboard reported it.
+
+| Lost majority | Killed | Paused |
+|---|---|---|
+| A cell | 1.9, 1.5, 2.4 | 1.7, 1.9, 1.9 |
+| The directory | 2.9, 2.7, DK | 3.6, 3.1, DP |
+
+The dashboard of a paused node shows that after 4 s, where it took 16. `HealthTest` holds every node to 5 s in simulated time; it
+passed 160 outages, and 80 runs with one stopped node had no false alarm.
+
+With 33,000 cells and 1,000 nodes (medians of three runs), an evaluation takes 17 to 20 ms of a worker. A summary adds 3 to 4 ms and
+has 0.2 MB; the full status adds 36 to 42 ms and has 4.3 MB, which the event loop only copies.

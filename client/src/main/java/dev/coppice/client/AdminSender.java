@@ -26,6 +26,7 @@ import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.NoReply;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.rpc.StatusReplies;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
@@ -72,7 +73,7 @@ final class AdminSender {
         createDeadline(),
         reply -> Replies.complete(future, reply, StatusReply.class, status -> status));
     // The status of a large cluster has megabytes, which would delay the client's other requests.
-    return future.thenApplyAsync(StatusReply::decode);
+    return future.thenApplyAsync(StatusReplies::decode);
   }
 
   CompletableFuture<NodeStats> getNodeStats(String address) {

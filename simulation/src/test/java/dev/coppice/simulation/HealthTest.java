@@ -9,6 +9,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.StatusReplies;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.protocol.status.ClusterHealth.Level;
@@ -99,7 +100,8 @@ final class HealthTest {
     simulation.operator.call(
         survivors.getFirst().getAddress(), new StatusRequest(true), replies::add);
     simulation.events.runUntil(() -> !replies.isEmpty(), MAX_DELAY_NANOS);
-    assertThat(((StatusReply) replies.getFirst()).decode().health().hasProblem(kind)).isTrue();
+    assertThat(StatusReplies.decode((StatusReply) replies.getFirst()).health().hasProblem(kind))
+        .isTrue();
 
     simulation.faults.waitUntilEnded();
     simulation.convergence.waitUntilConverged();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.StatusReplies;
 import dev.coppice.protocol.status.ClusterHealth.Level;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.server.replica.Replica;
@@ -158,10 +159,9 @@ final class RestartRuleTest {
     var replies = new ArrayList<Message>();
     simulation.operator.call(machine.getAddress(), new StatusRequest(true), replies::add);
     simulation.events.runUntil(() -> !replies.isEmpty(), SECONDS.toNanos(5));
-    return ((StatusReply) replies.getFirst())
-        .decode().health().problems().stream()
-            .filter(problem -> problem.kind().getLevel() == Level.UNAVAILABLE)
-            .toList();
+    return StatusReplies.decode((StatusReply) replies.getFirst()).health().problems().stream()
+        .filter(problem -> problem.kind().getLevel() == Level.UNAVAILABLE)
+        .toList();
   }
 
   private void writePoints() {

@@ -4,8 +4,6 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.codec.RecordCodec;
-import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
 import java.util.List;
@@ -162,17 +160,7 @@ public sealed interface ClientMessage extends Message {
   record StatusRequest(boolean isSummary) implements ClientMessage {}
 
   /** The state of the cluster. It is encoded separately, so that no event loop need do that. */
-  record StatusReply(byte[] encodedStatus) implements ClientMessage {
-    private static final RecordCodec<ClusterStatus> CODEC = RecordCodec.of(ClusterStatus.class);
-
-    public static StatusReply encode(ClusterStatus status) {
-      return new StatusReply(CODEC.encode(status));
-    }
-
-    public ClusterStatus decode() {
-      return CODEC.decode(encodedStatus);
-    }
-  }
+  record StatusReply(byte[] encodedStatus) implements ClientMessage {}
 
   /** Asks for the counters of the receiving node. */
   record StatsRequest() implements ClientMessage {}

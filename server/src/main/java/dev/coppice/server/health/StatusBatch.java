@@ -1,7 +1,7 @@
 package dev.coppice.server.health;
 
-import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.StatusReplies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,8 +22,9 @@ final class StatusBatch {
   /** Encodes the replies on a worker, and returns the task that sends them on the owner thread. */
   Runnable prepareReplies(StatusBuilder builder) {
     Message summary =
-        summaryCallbacks.isEmpty() ? null : StatusReply.encode(builder.buildStatus(true));
-    Message full = fullCallbacks.isEmpty() ? null : StatusReply.encode(builder.buildStatus(false));
+        summaryCallbacks.isEmpty() ? null : StatusReplies.encode(builder.buildStatus(true));
+    Message full =
+        fullCallbacks.isEmpty() ? null : StatusReplies.encode(builder.buildStatus(false));
     return () -> {
       if (summary != null) {
         summaryCallbacks.forEach(onReply -> onReply.accept(summary));

@@ -9,6 +9,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.StatusReplies;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.protocol.status.ClusterHealth.Level;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
@@ -141,12 +142,13 @@ class StatusBuilderTest {
 
   @Test
   void keepsSummarySizeIndependentOfCellCount() {
-    int sizeBytes = StatusReply.encode(buildStatus(true)).encodedStatus().length;
+    int sizeBytes = StatusReplies.encode(buildStatus(true)).encodedStatus().length;
     LongStream.rangeClosed(3, 33_000).forEach(label -> placeGroup(label, 1, 2, 3));
-    StatusReply summary = StatusReply.encode(buildStatus(true));
+    StatusReply summary = StatusReplies.encode(buildStatus(true));
     assertThat(summary.encodedStatus().length).isLessThan(sizeBytes + 100);
-    assertThat(summary.decode().cellCounts().cellCount()).isEqualTo(33_000);
-    assertThat(StatusReply.encode(buildStatus(false)).decode().cells()).hasSize(33_000);
+    assertThat(StatusReplies.decode(summary).cellCounts().cellCount()).isEqualTo(33_000);
+    assertThat(StatusReplies.decode(StatusReplies.encode(buildStatus(false))).cells())
+        .hasSize(33_000);
   }
 
   private void observe(long nodeId, NodeHealth health) {
