@@ -36,7 +36,7 @@ log, `/readyz/cluster` and the dashboard reported it.
 | Lost majority | Killed | Paused |
 |---|---|---|
 | A cell | 1.9, 1.5, 2.4 | 1.7, 1.9, 1.9 |
-| The directory | 2.9, 2.7, DK | 3.6, 3.1, DP |
+| The directory | 2.9, 2.7, 2.6 | 3.6, 3.1, 4.8 |
 
 The dashboard of a paused node shows that after 4 s, where it took 16. `HealthTest` holds every node to 5 s in simulated time; it
 passed 160 outages, and 80 runs with one stopped node had no false alarm.

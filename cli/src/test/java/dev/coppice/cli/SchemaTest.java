@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.coppice.cli.format.Json;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.server.message.NodeMessage;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -46,7 +47,8 @@ class SchemaTest {
     current =
         new Formats(
             version.getInt(null),
-            Schema.describeTypes(List.of(ClientMessage.class, NodeMessage.class)),
+            Schema.describeTypes(
+                List.of(ClientMessage.class, NodeMessage.class, ClusterStatus.class)),
             Schema.describeTypes(listStoredTypes()));
     Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(Path.of("target", FILE_NAME), current);
   }

@@ -209,7 +209,7 @@ final class NodeServices implements GroupFactory {
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));
       case StatusRequest status -> getStatus(status, request);
       case PurgeRequest purge -> request.reply(purger.handleRequest(purge.purgeId()));
-      case DrainRequest drain -> callDirectory(drain, request::reply);
+      case DrainRequest drain -> callDirectory(drain, DIRECTORY_TIMEOUT_NANOS, request::reply);
       case HandoffReadiness readiness ->
           request.reply(
               HandoffWarmUp.answerProbe(readiness, replicas.getServing(readiness.label())));
@@ -225,9 +225,13 @@ final class NodeServices implements GroupFactory {
     }
   }
 
+  /** A directory that is known to be unavailable gets only the time of one attempt. */
   private void getStatus(StatusRequest status, Request request) {
     callDirectory(
         status,
+        health.getClusterHealth().isComplete()
+            ? DIRECTORY_TIMEOUT_NANOS
+            : DIRECTORY_TIMEOUT_NANOS / 3,
         reply -> {
           if (reply instanceof StatusReply) {
             request.reply(reply);
@@ -237,13 +241,13 @@ final class NodeServices implements GroupFactory {
         });
   }
 
-  private void callDirectory(ClientMessage message, Consumer<Message> onReply) {
+  private void callDirectory(ClientMessage message, long timeoutNanos, Consumer<Message> onReply) {
     context
         .caller()
         .callLeader(
             Ids.DIRECTORY,
             () -> new DirectoryRequest(message),
-            context.nanoTime() + DIRECTORY_TIMEOUT_NANOS,
+            context.nanoTime() + timeoutNanos,
             outcome -> onReply.accept(outcome.reply()));
   }
 
