@@ -15,7 +15,7 @@ final class BallSketches {
   private static final int MAX_DIFFERING_BIT_COUNT = 17;
 
   /** Where sketches do not discriminate, a search gives up at about the cost of a full scan. */
-  private static final int BALLS_PER_EVALUATION = 32;
+  private static final int BALLS_PER_EVALUATION = 8;
 
   private static final int QUANTILE_SAMPLE_SIZE = 255;
   private static final int GROUP_SIZE = 512;
@@ -32,7 +32,7 @@ final class BallSketches {
   private final long[] recentSketches = new long[RECENT_COUNT];
   private int nextRecentIndex;
 
-  private int evaluationBudget;
+  private int containingCount;
   private int bestBall;
   private double bestEstimate;
 
@@ -41,21 +41,22 @@ final class BallSketches {
   }
 
   /**
-   * Returns a ball with a similar sketch that contains {@code vector}, or {@link #NOT_FOUND}: the
-   * first with the vector near its center, or else the nearest. Other balls may contain the vector
-   * in either case.
+   * Returns the nearest of the balls with a similar sketch that contain {@code vector}, or {@link
+   * #NOT_FOUND}. Other balls may contain the vector in either case.
    */
   int findContainingBall(float[] vector) {
     addNewBalls();
     long sketch = computeSketch(vector);
-    evaluationBudget = sketchCount / BALLS_PER_EVALUATION;
-    bestBall = NOT_FOUND;
-    bestEstimate = Double.POSITIVE_INFINITY;
     boolean usesRecent = sketchCount > 4 * RECENT_COUNT;
-    if (usesRecent && search(vector, sketch, recentSketches, RECENT_COUNT, recentBalls)) {
-      return bestBall;
+    if (usesRecent) {
+      search(vector, sketch, recentSketches, RECENT_COUNT, recentBalls);
+      if (containingCount == 1 && chain.isNearCenter(bestBall, bestEstimate)) {
+        return bestBall;
+      }
     }
-    if (search(vector, sketch, sketches, sketchCount, null) && usesRecent) {
+    search(vector, sketch, sketches, sketchCount, null);
+    // Where balls overlap, a recent one would hide nearer ones.
+    if (usesRecent && containingCount == 1 && chain.isNearCenter(bestBall, bestEstimate)) {
       recentBalls[nextRecentIndex] = bestBall;
       recentSketches[nextRecentIndex] = sketches[bestBall];
       nextRecentIndex = (nextRecentIndex + 1) % RECENT_COUNT;
@@ -64,36 +65,38 @@ final class BallSketches {
   }
 
   /**
-   * Updates the best ball, and returns whether the vector is near its center.
+   * Sets the best ball and the number of containing balls.
    *
    * @param balls the ball of each of {@code values}; null if those are in the order of the chain
    */
-  private boolean search(
-      float[] vector, long sketch, long[] values, int count, int @Nullable [] balls) {
+  private void search(float[] vector, long sketch, long[] values, int count, int @Nullable [] balls) {
+    bestBall = NOT_FOUND;
+    bestEstimate = Double.POSITIVE_INFINITY;
+    containingCount = 0;
+    int evaluationBudget = sketchCount / BALLS_PER_EVALUATION;
     for (int start = 0; start < count && evaluationBudget > 0; start += GROUP_SIZE) {
       int end = Math.min(start + GROUP_SIZE, count);
       if (findMinimumBitCount(sketch, values, start, end) > MAX_DIFFERING_BIT_COUNT) {
         continue;
       }
       for (int index = start; index < end; index++) {
-        if (Long.bitCount(values[index] ^ sketch) <= MAX_DIFFERING_BIT_COUNT
-            && evaluationBudget-- > 0
-            && evaluateBall(balls == null ? index : balls[index], vector)) {
-          return true;
+        if (Long.bitCount(values[index] ^ sketch) <= MAX_DIFFERING_BIT_COUNT) {
+          evaluationBudget--;
+          evaluateBall(balls == null ? index : balls[index], vector);
         }
       }
     }
-    return false;
   }
 
-  private boolean evaluateBall(int ball, float[] vector) {
+  private void evaluateBall(int ball, float[] vector) {
     double estimate = chain.estimateSquaredDistance(ball, vector);
-    if (estimate >= bestEstimate || !chain.isSurelyInside(ball, estimate)) {
-      return false;
+    if (ball != bestBall && chain.isSurelyInside(ball, estimate)) {
+      containingCount++;
+      if (estimate < bestEstimate) {
+        bestBall = ball;
+        bestEstimate = estimate;
+      }
     }
-    bestBall = ball;
-    bestEstimate = estimate;
-    return chain.isNearCenter(ball, estimate);
   }
 
   /** Has no branch, so that the compiler vectorizes it. */

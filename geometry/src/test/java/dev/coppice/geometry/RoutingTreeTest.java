@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class RoutingTreeTest {
@@ -157,18 +158,18 @@ class RoutingTreeTest {
     }
   }
 
-  @Test
-  void likelyLeafIsExactAmongDisjointBalls() {
+  @ParameterizedTest
+  @CsvSource({"2000, 3, false", "9000, 3, false", "9000, 12, true"})
+  void likelyLeafIsThatOfTheNearestCenter(int ballCount, double radius, boolean isCover) {
     SplittableRandom random = new SplittableRandom(1);
-    int ballCount = 2000;
     float[] centers = new float[ballCount * 64];
     for (int index = 0; index < centers.length; index++) {
       centers[index] = (float) random.nextGaussian(100, 1);
     }
     double[] radii = new double[ballCount];
-    Arrays.fill(radii, 3);
+    Arrays.fill(radii, radius);
     RoutingTree tree = new RoutingTree(64);
-    tree.merge(List.of(createRoot(new Division.Balls(centers, radii))));
+    tree.merge(List.of(createRoot(new Division.Balls(centers, radii, isCover))));
     for (int ball = 0; ball < ballCount; ball++) {
       float[] query = new float[64];
       for (int axis = 0; axis < query.length; axis++) {

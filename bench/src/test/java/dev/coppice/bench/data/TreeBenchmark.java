@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * Builds a routing tree with the planners, and reports the cells that an exact top-20 query visits
- * and the CPU time of routing.
+ * and the time of routing.
  *
  * <p>Arguments: {@code DATA POINT_COUNT CLUSTER_SIZE MAX_CELL_SIZE SEED MODE...}. The data is a
  * family, or a directory with base.npy and queries.npy. A mode is {@code bulk}, which holds only a
@@ -170,7 +170,7 @@ final class TreeBenchmark {
     int cellCount = tree.findOwners(TreeNode.ROOT_ID).length;
     // The mean omits the widest 0.5%: outliers, which need nearly every cell of any tree.
     return ("cells=%d nodes=%d visits=%.2f p90=%d p99=%d leaves=%.1f likely=%.3f"
-            + " coordinatorUs=%.1f clientUs=%.1f %s")
+            + " coordinatorUs=%s clientUs=%s %s")
         .formatted(
             cellCount,
             tree.getNodeCount(),
@@ -210,15 +210,20 @@ final class TreeBenchmark {
         .formatted(microseconds, sizes[sizes.length * 99 / 100], sizes[sizes.length - 1]);
   }
 
-  /** Returns the mean CPU time per query in the last of the passes of about two seconds. */
-  private double measureMicroseconds(Consumer<Query> route) {
-    long passNanos = 0;
-    for (long totalNanos = 0; totalNanos < 2_000_000_000L; totalNanos += passNanos) {
-      long startNanos = THREADS.getCurrentThreadCpuTime();
-      queries.forEach(route);
-      passNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+  /** Returns the median and the mean time per query in the last of three or more passes. */
+  private String measureMicroseconds(Consumer<Query> route) {
+    double[] microseconds = new double[queries.size()];
+    long endNanos = System.nanoTime() + 2_000_000_000L;
+    for (int pass = 0; pass < 3 || System.nanoTime() < endNanos; pass++) {
+      for (int index = 0; index < microseconds.length; index++) {
+        long startNanos = System.nanoTime();
+        route.accept(queries.get(index));
+        microseconds[index] = (System.nanoTime() - startNanos) / 1e3;
+      }
     }
-    return passNanos / 1e3 / queries.size();
+    Arrays.sort(microseconds);
+    return "%.1f/%.1f"
+        .formatted(microseconds[microseconds.length / 2], Arrays.stream(microseconds).average().orElseThrow());
   }
 
   /** Consecutive queries and their smallest squared distances so far, ascending. */

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Finds the clusters of a sample at any scale: the connected components of its neighbor graph,
+ * Finds the clusters of a sample at any scale: the {@link Communities} of its neighbor graph,
  * without the edges that are long for the density at either end.
  */
 final class ClusterFinder {
-  private static final int MIN_CLUSTER_SIZE = 6;
+  static final int MIN_CLUSTER_SIZE = 6;
 
   /** The neighbor whose distance measures the density at a point. */
   private static final int DENSITY_RANK = 3;
@@ -43,18 +43,23 @@ final class ClusterFinder {
    * @param points one or more points in random order
    */
   static List<Probe> createProbes(List<float[]> points, boolean isCounted) {
-    return createProbes(points, new NeighborGraph(points, false), isCounted);
+    return createProbes(points, new NeighborGraph(points, false), isCounted, 1);
   }
 
-  /** Like {@link #createProbes(List, boolean)}, with the neighbor graph of {@code points}. */
-  static List<Probe> createProbes(List<float[]> points, NeighborGraph graph, boolean isCounted) {
+  /**
+   * Like {@link #createProbes(List, boolean)}, with the neighbor graph of {@code points}.
+   *
+   * @param queryShare the points in a query's ball, as a share of those that one sampled point stands for; at most 1
+   */
+  static List<Probe> createProbes(List<float[]> points, NeighborGraph graph, boolean isCounted, double queryShare) {
     List<List<Probe>> components = new ArrayList<>();
     List<Probe> unclustered = new ArrayList<>();
     for (IntList component : findComponents(graph, points.size())) {
       boolean isLarge = component.size() >= MIN_CLUSTER_SIZE;
       List<Probe> members = new ArrayList<>();
+      double scale = isLarge ? StrictMath.pow(queryShare, estimateInverseDimension(graph, component)) : 0;
       for (int point : component) {
-        double radius = isLarge ? graph.getDistance(point, 0) : 0;
+        double radius = isLarge ? scale * graph.getDistance(point, 0) : 0;
         members.add(new Probe(points.get(point), radius, Probe.NO_CLUSTER, isCounted));
       }
       if (isLarge) {
@@ -76,8 +81,21 @@ final class ClusterFinder {
     return probes;
   }
 
+  /**
+   * The logarithm of the ratio of the second to the first neighbor's distance has the mean {@code 1
+   * / d} in {@code d} intrinsic dimensions. Duplicates are ignored.
+   */
+  private static double estimateInverseDimension(NeighborGraph graph, IntList component) {
+    return component
+        .intStream()
+        .mapToDouble(point -> StrictMath.log(graph.getDistance(point, 1) / graph.getDistance(point, 0)))
+        .filter(Double::isFinite)
+        .average()
+        .orElse(0);
+  }
+
   private static List<IntList> findComponents(NeighborGraph graph, int pointCount) {
-    DisjointSets sets = new DisjointSets(pointCount);
+    Communities communities = new Communities(pointCount);
     for (int point = 0; point < pointCount; point++) {
       for (int rank = 0; rank < NeighborGraph.NEIGHBOR_COUNT; rank++) {
         int neighbor = graph.getNeighbor(point, rank);
@@ -86,11 +104,11 @@ final class ClusterFinder {
         if (Double.isFinite(first + second)
             && Math.max(first, second) <= MAX_DENSITY_RATIO * Math.min(first, second)
             && graph.getDistance(point, rank) <= MAX_EDGE_RATIO * Math.min(first, second)) {
-          sets.unite(point, neighbor);
+          communities.addEdge(point, neighbor, graph.hasNeighbor(neighbor, point));
         }
       }
     }
-    return sets.listSets();
+    return communities.findCommunities();
   }
 
   /**

@@ -69,6 +69,15 @@ final class NeighborGraph {
     return neighbor == NO_NEIGHBOR ? point : neighbor;
   }
 
+  boolean hasNeighbor(int point, int other) {
+    for (int rank = 0; rank < NEIGHBOR_COUNT; rank++) {
+      if (neighbors[point * NEIGHBOR_COUNT + rank] == other) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the distance to the neighbor of the given rank, or infinity if none was found. */
   double getDistance(int point, int rank) {
     return Math.sqrt(squaredDistances[point * NEIGHBOR_COUNT + rank]);

@@ -6,7 +6,9 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** A node of a {@link DraftTree}, with the probes that intersect it. Compared by identity. */
 final class Region {
   /** Only a bulk import has more probes than this, so a node's plans use one thread. */
-  private static final int PROBES_PER_TASK = 1 << 16;
+  private static final int MAX_SEQUENTIAL_PROBE_COUNT = 1 << 16;
+
+  /** A probe visits only this many children, the nearest, which bounds the time where little prunes. */
+  private static final int MAX_VISIT_COUNT = 8;
+
+  private static final int PROBES_PER_TASK = 1 << 14;
 
   /** The radius of the smallest ball that this region descends from, or infinity. */
   final double enclosingRadius;
@@ -76,7 +83,7 @@ final class Region {
     int chunkCount = Math.ceilDiv(visitors.size(), PROBES_PER_TASK);
     IntStream chunks = IntStream.range(0, chunkCount);
     List<IntList> routesByChunk =
-        (chunkCount > 1 ? chunks.parallel() : chunks)
+        (visitors.size() > MAX_SEQUENTIAL_PROBE_COUNT ? chunks.parallel() : chunks)
             .mapToObj(chunk -> routeVisitors(newDivision, chunk * PROBES_PER_TASK))
             .toList();
     int visitorIndex = 0;
@@ -104,13 +111,27 @@ final class Region {
   private IntList routeVisitors(Division newDivision, int firstIndex) {
     RoutingTree tree = createTree(newDivision);
     IntList routes = new IntArrayList();
+    // Each has a lower bound in its high half, whose bits sort like its value, and a child.
+    LongArrayList visits = new LongArrayList();
     for (Probe probe :
         visitors.subList(firstIndex, Math.min(firstIndex + PROBES_PER_TASK, visitors.size()))) {
+      visits.clear();
       tree.findLeaves(
           probe.center(),
           probe.radius() * probe.radius(),
-          (leaf, _) -> routes.add((int) leaf.id() - 1));
-      routes.add(~((int) tree.findLeaf(probe.center()).id() - 1));
+          (leaf, bound) -> visits.add((long) Float.floatToIntBits((float) bound) << Integer.SIZE | leaf.id() - 1));
+      int home = (int) tree.findLeaf(probe.center()).id() - 1;
+      if (visits.size() > MAX_VISIT_COUNT) {
+        Arrays.sort(visits.elements(), 0, visits.size());
+        visits.size(MAX_VISIT_COUNT);
+      }
+      routes.add(home);
+      visits.forEach((long visit) -> {
+        if ((int) visit != home) {
+          routes.add((int) visit);
+        }
+      });
+      routes.add(~home);
     }
     return routes;
   }

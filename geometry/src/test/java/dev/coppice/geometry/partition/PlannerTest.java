@@ -11,6 +11,7 @@ import dev.coppice.geometry.partition.ModelCluster.Query;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -83,6 +84,17 @@ class PlannerTest {
     cluster.importPoints(points, MAX_CELL_SIZE);
     assertThat(cluster.getTree().getNode(TreeNode.ROOT_ID).getChildCount()).isEqualTo(10 + 1);
     assertThat(CoverInvariants.checkNodes(cluster.getTree().getNodes())).isBetween(400, 410);
+  }
+
+  @Test
+  void thinSampleDoesNotChainNeighboringClusters() {
+    SplittableRandom random = new SplittableRandom(1);
+    SyntheticData data = new SyntheticData(SyntheticData.Family.DRIVES, 5000, random);
+    List<float[]> points = IntStream.range(0, 80_000).mapToObj(row -> data.samplePoint(row % 5000, random)).toList();
+    Map<Integer, Integer> sizes = Probe.countByCluster(ClusterFinder.createProbes(points, true));
+    sizes.remove(Probe.NO_CLUSTER);
+    assertThat(sizes).hasSizeGreaterThan(4000);
+    assertThat(Collections.max(sizes.values())).isLessThan(200);
   }
 
   @Test
