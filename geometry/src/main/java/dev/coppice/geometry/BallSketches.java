@@ -69,7 +69,8 @@ final class BallSketches {
    *
    * @param balls the ball of each of {@code values}; null if those are in the order of the chain
    */
-  private void search(float[] vector, long sketch, long[] values, int count, int @Nullable [] balls) {
+  private void search(
+      float[] vector, long sketch, long[] values, int count, int @Nullable [] balls) {
     bestBall = NOT_FOUND;
     bestEstimate = Double.POSITIVE_INFINITY;
     containingCount = 0;

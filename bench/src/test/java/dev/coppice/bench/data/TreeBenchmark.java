@@ -223,7 +223,9 @@ final class TreeBenchmark {
     }
     Arrays.sort(microseconds);
     return "%.1f/%.1f"
-        .formatted(microseconds[microseconds.length / 2], Arrays.stream(microseconds).average().orElseThrow());
+        .formatted(
+            microseconds[microseconds.length / 2],
+            Arrays.stream(microseconds).average().orElseThrow());
   }
 
   /** Consecutive queries and their smallest squared distances so far, ascending. */

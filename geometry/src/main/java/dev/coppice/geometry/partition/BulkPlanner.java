@@ -75,8 +75,10 @@ public final class BulkPlanner {
       return singleCell;
     }
     List<float[]> points = Vectors.sampleRows(dimension, sample, MAX_SAMPLE_SIZE, random);
-    double queryShare = Math.min(1, (double) SubtreeSampler.NEIGHBOR_COUNT * points.size() / totalCount);
-    List<Probe> probes = ClusterFinder.createProbes(points, new NeighborGraph(points, true), true, queryShare);
+    double queryShare =
+        Math.min(1, (double) SubtreeSampler.NEIGHBOR_COUNT * points.size() / totalCount);
+    List<Probe> probes =
+        ClusterFinder.createProbes(points, new NeighborGraph(points, true), true, queryShare);
     DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
     List<List<Region>> groups =
         divideIntoCells(draft, probes, 1, totalCount, targetCellSize, maxCellSize, random);

@@ -159,7 +159,8 @@ final class CenterSeparator {
   /** An unbounded leaf serves no cluster, so that it is never cut together with one. */
   private int findDominantCluster(Region leaf) {
     // The ball of a small cluster may have more visitors from a large neighbor than members.
-    boolean usesMembers = !separatesVisitors && leaf.members.size() >= ClusterFinder.MIN_CLUSTER_SIZE;
+    boolean usesMembers =
+        !separatesVisitors && leaf.members.size() >= ClusterFinder.MIN_CLUSTER_SIZE;
     Int2IntSortedMap counts = Probe.countByCluster(usesMembers ? leaf.members : leaf.visitors);
     int dominant = Probe.NO_CLUSTER;
     for (int cluster : counts.keySet()) {

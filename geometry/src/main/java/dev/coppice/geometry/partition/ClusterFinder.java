@@ -49,15 +49,18 @@ final class ClusterFinder {
   /**
    * Like {@link #createProbes(List, boolean)}, with the neighbor graph of {@code points}.
    *
-   * @param queryShare the points in a query's ball, as a share of those that one sampled point stands for; at most 1
+   * @param queryShare the points in a query's ball, as a share of those that one sampled point
+   *     stands for; at most 1
    */
-  static List<Probe> createProbes(List<float[]> points, NeighborGraph graph, boolean isCounted, double queryShare) {
+  static List<Probe> createProbes(
+      List<float[]> points, NeighborGraph graph, boolean isCounted, double queryShare) {
     List<List<Probe>> components = new ArrayList<>();
     List<Probe> unclustered = new ArrayList<>();
     for (IntList component : findComponents(graph, points.size())) {
       boolean isLarge = component.size() >= MIN_CLUSTER_SIZE;
       List<Probe> members = new ArrayList<>();
-      double scale = isLarge ? StrictMath.pow(queryShare, estimateInverseDimension(graph, component)) : 0;
+      double scale =
+          isLarge ? StrictMath.pow(queryShare, estimateInverseDimension(graph, component)) : 0;
       for (int point : component) {
         double radius = isLarge ? scale * graph.getDistance(point, 0) : 0;
         members.add(new Probe(points.get(point), radius, Probe.NO_CLUSTER, isCounted));
@@ -88,7 +91,8 @@ final class ClusterFinder {
   private static double estimateInverseDimension(NeighborGraph graph, IntList component) {
     return component
         .intStream()
-        .mapToDouble(point -> StrictMath.log(graph.getDistance(point, 1) / graph.getDistance(point, 0)))
+        .mapToDouble(
+            point -> StrictMath.log(graph.getDistance(point, 1) / graph.getDistance(point, 0)))
         .filter(Double::isFinite)
         .average()
         .orElse(0);

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Divides a neighbor graph into communities. Connected components would not do: in a thin sample a
@@ -18,6 +19,14 @@ final class Communities {
 
   /** Those edges must also number this share of the points of the smaller community. */
   private static final double MIN_MUTUAL_SHARE = 0.05;
+
+  /**
+   * A community next to one that is this many times larger is its fringe, as in real embeddings.
+   */
+  private static final int MIN_FRINGE_RATIO = 10;
+
+  /** Few rounds reach a fringe, and many would chain clusters again. */
+  private static final int FRINGE_ROUND_COUNT = 3;
 
   /** Receives the number of edges between two communities. */
   private interface LinkVisitor {
@@ -56,10 +65,7 @@ final class Communities {
     while (hasJoined) {
       hasJoined = joinOpenCommunities();
     }
-    int[] sizes = new int[pointCount];
-    for (int point = 0; point < pointCount; point++) {
-      sizes[sets.findRoot(point)]++;
-    }
+    int[] sizes = countPoints();
     visitLinks(
         mutualEdges,
         (community, other, edgeCount) -> {
@@ -68,7 +74,37 @@ final class Communities {
             sets.unite(community, other);
           }
         });
+    for (int round = 0; round < FRINGE_ROUND_COUNT; round++) {
+      absorbFringes();
+    }
     return sets.listSets();
+  }
+
+  /** Joins each community to its largest neighbor, if that is much larger. */
+  private void absorbFringes() {
+    int[] sizes = countPoints();
+    int[] largest = IntStream.range(0, pointCount).toArray();
+    visitLinks(
+        edges,
+        (community, other, _) -> {
+          if (sizes[other] > sizes[largest[community]]) {
+            largest[community] = other;
+          }
+        });
+    for (int community = 0; community < pointCount; community++) {
+      if (sizes[largest[community]] > MIN_FRINGE_RATIO * sizes[community]) {
+        sets.unite(community, largest[community]);
+      }
+    }
+  }
+
+  /** Returns the size of each community at the index of its root. */
+  private int[] countPoints() {
+    int[] sizes = new int[pointCount];
+    for (int point = 0; point < pointCount; point++) {
+      sizes[sets.findRoot(point)]++;
+    }
+    return sizes;
   }
 
   /** Returns whether any community joined another. */

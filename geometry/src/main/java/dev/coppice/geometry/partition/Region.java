@@ -18,7 +18,9 @@ final class Region {
   /** Only a bulk import has more probes than this, so a node's plans use one thread. */
   private static final int MAX_SEQUENTIAL_PROBE_COUNT = 1 << 16;
 
-  /** A probe visits only this many children, the nearest, which bounds the time where little prunes. */
+  /**
+   * A probe visits only this many children, the nearest, which bounds the time where little prunes.
+   */
   private static final int MAX_VISIT_COUNT = 8;
 
   private static final int PROBES_PER_TASK = 1 << 14;
@@ -119,18 +121,21 @@ final class Region {
       tree.findLeaves(
           probe.center(),
           probe.radius() * probe.radius(),
-          (leaf, bound) -> visits.add((long) Float.floatToIntBits((float) bound) << Integer.SIZE | leaf.id() - 1));
+          (leaf, bound) ->
+              visits.add(
+                  (long) Float.floatToIntBits((float) bound) << Integer.SIZE | leaf.id() - 1));
       int home = (int) tree.findLeaf(probe.center()).id() - 1;
       if (visits.size() > MAX_VISIT_COUNT) {
         Arrays.sort(visits.elements(), 0, visits.size());
         visits.size(MAX_VISIT_COUNT);
       }
       routes.add(home);
-      visits.forEach((long visit) -> {
-        if ((int) visit != home) {
-          routes.add((int) visit);
-        }
-      });
+      visits.forEach(
+          (long visit) -> {
+            if ((int) visit != home) {
+              routes.add((int) visit);
+            }
+          });
       routes.add(~home);
     }
     return routes;

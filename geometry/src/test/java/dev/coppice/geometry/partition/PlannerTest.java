@@ -90,7 +90,8 @@ class PlannerTest {
   void thinSampleDoesNotChainNeighboringClusters() {
     SplittableRandom random = new SplittableRandom(1);
     SyntheticData data = new SyntheticData(SyntheticData.Family.DRIVES, 5000, random);
-    List<float[]> points = IntStream.range(0, 80_000).mapToObj(row -> data.samplePoint(row % 5000, random)).toList();
+    List<float[]> points =
+        IntStream.range(0, 80_000).mapToObj(row -> data.samplePoint(row % 5000, random)).toList();
     Map<Integer, Integer> sizes = Probe.countByCluster(ClusterFinder.createProbes(points, true));
     sizes.remove(Probe.NO_CLUSTER);
     assertThat(sizes).hasSizeGreaterThan(4000);
