@@ -18,12 +18,16 @@ final class Ballot {
   private final Map<Long, Long> preVoteBootIds = new HashMap<>();
   private final Map<Long, Contact> contacts = new HashMap<>();
 
+  /** An erased voter, like a recovering one, counts only in a round that began after its loss. */
+  private long[] erasedVoters = new long[0];
+
   Ballot(Replica replica) {
     this.replica = replica;
   }
 
   void startRound() {
     grants.clear();
+    erasedVoters = Arrays.stream(replica.getQuorumVoters()).filter(replica::isErased).toArray();
   }
 
   /**
@@ -57,7 +61,7 @@ final class Ballot {
     return Quorum.isReached(replica, this::findGrantedState)
         ? new long[0]
         : Arrays.stream(replica.getQuorumVoters())
-            .filter(id -> findGrantedState(id) == null && replica.isErased(id))
+            .filter(id -> findGrantedState(id) == null && isErased(id))
             .toArray();
   }
 
@@ -69,7 +73,7 @@ final class Ballot {
   RecoveryState getErasedState() {
     long[] voters = replica.getConfiguration().voters();
     return replica.getCommitIndex() == PersistentState.BOOTSTRAP_INDEX
-            && 2 * Arrays.stream(voters).filter(replica::isErased).count() < voters.length
+            && 2 * Arrays.stream(voters).filter(this::isErased).count() < voters.length
         ? RecoveryState.RECOVERING
         : RecoveryState.EMPTY;
   }
@@ -107,6 +111,10 @@ final class Ballot {
   }
 
   private @Nullable RecoveryState withErasedVoter(long voterId, @Nullable RecoveryState state) {
-    return state == null && replica.isErased(voterId) ? getErasedState() : state;
+    return state == null && isErased(voterId) ? getErasedState() : state;
+  }
+
+  private boolean isErased(long voterId) {
+    return Arrays.stream(erasedVoters).anyMatch(id -> id == voterId);
   }
 }

@@ -25,6 +25,7 @@ enum RecoveryScript {
   DEMOTION_BY_DEPOSED_LEADER(3, group -> forgetTerm(group, () -> demote(group, 3))),
   LATE_APPEND(4, RecoveryScript::deliverAppendLate),
   LATE_VOTE_REQUEST(4, RecoveryScript::deliverVoteRequestLate),
+  LATE_ERASURE(4, RecoveryScript::eraseVoterDuringElection),
   REPEATED_CANDIDACY(3, RecoveryScript::repeatCandidacy),
   RESTARTS_AFTER_DEMOTION(3, RecoveryScript::restartAfterDemotion),
   OLD_AND_EMPTY_DISK(3, RecoveryScript::restoreOneDiskAndEmptyAnother),
@@ -124,23 +125,8 @@ enum RecoveryScript {
    * Members 2 and 4 vote for one candidate, before and after they commit an entry that it lacks.
    */
   private static void deliverVoteRequestLate(SimulatedGroup group) {
-    int secondWriteCount = group.getMember(2).disk.getDurableWriteCount();
     int fourthWriteCount = group.getMember(4).disk.getDurableWriteCount();
-    SimulatedNetwork.Filter isLate =
-        (_, toId, message) ->
-            toId == 4 && message instanceof VoteRequest request && !request.isPreVote();
-    List<Runnable> requests = group.network.recordDeliveries(isLate);
-    group.network.filter = isLate;
-    group.partition(1);
-    group.getMember(3).submit(RaftNode::campaign);
-    group.scheduler.runFor(DELIVERY_NANOS);
-    Runnable request = requests.getFirst();
-    group.getMember(3).pause();
-    group.network.healLinks();
-    group.partition(3);
-    restore(group, 2, secondWriteCount);
-    group.writeUntilReported(1);
-    group.waitUntil("recovery", () -> !group.getMember(2).hasLostState);
+    Runnable request = commitDuringElection(group);
 
     group.network.healLinks();
     group.partition(3, 4);
@@ -169,6 +155,40 @@ enum RecoveryScript {
     List.copyOf(duplicates).forEach(Runnable::run);
     group.scheduler.runFor(DELIVERY_NANOS);
     checkRecovery(group);
+  }
+
+  /** As {@link #deliverVoteRequestLate}, but member 4 is erased instead. */
+  private static void eraseVoterDuringElection(SimulatedGroup group) {
+    var _ = commitDuringElection(group);
+    group.getMember(4).crash();
+    group.getMember(4).isErased = true;
+    group.network.healLinks();
+    group.getMember(3).resume();
+    group.scheduler.runFor(OBSERVATION_NANOS);
+    group.writeUntilReported(1, 2, 3);
+  }
+
+  /**
+   * Pauses candidate 3 with the vote of member 2, which forgets it and commits an entry with
+   * members 1 and 4. Returns the delivery of the vote request to member 4.
+   */
+  private static Runnable commitDuringElection(SimulatedGroup group) {
+    int writeCount = group.getMember(2).disk.getDurableWriteCount();
+    SimulatedNetwork.Filter isLate =
+        (_, toId, message) ->
+            toId == 4 && message instanceof VoteRequest request && !request.isPreVote();
+    List<Runnable> requests = group.network.recordDeliveries(isLate);
+    group.network.filter = isLate;
+    group.partition(1);
+    group.getMember(3).submit(RaftNode::campaign);
+    group.scheduler.runFor(DELIVERY_NANOS);
+    group.getMember(3).pause();
+    group.network.healLinks();
+    group.partition(3);
+    restore(group, 2, writeCount);
+    group.writeUntilReported(1);
+    group.waitUntil("recovery", () -> !group.getMember(2).hasLostState);
+    return requests.getFirst();
   }
 
   private static void restartAfterDemotion(SimulatedGroup group) {
