@@ -35,9 +35,10 @@ log, `/readyz/cluster` and the dashboard reported it.
 
 | Lost majority | Killed | Paused |
 |---|---|---|
-| A cell | 1.9, 1.5, 2.4 | 1.7, 1.9, 1.9 |
-| The directory | 2.9, 2.7, 2.6 | 3.6, 3.1, 4.8 |
+| A cell | 1.1, 1.1, 1.6 | 3.2, 1.7, 2.3 |
+| The directory | 2.8, 2.9, 2.8 | 3.5, 2.9, 3.7 |
 
+Before a node shortened its wait for a directory that it knew to be unavailable, the last case took 3.1 to 4.8 s.
 The dashboard of a paused node shows that after 4 s, where it took 16. `HealthTest` holds every node to 5 s in simulated time; it
 passed 160 outages, and 80 runs with one stopped node had no false alarm.
 
