@@ -56,7 +56,7 @@ public final class HedgePolicy {
   public boolean isStopped(PeerState peer, long nowNanos) {
     return peer.isUnresponsive(nowNanos)
         || (peer.calls.size() >= STOPPED_CALL_COUNT
-            && peer.getSilenceNanos(nowNanos) > getDelayNanos() * 3 / 2);
+            && peer.getUnansweredNanos(nowNanos) > getDelayNanos() * 3 / 2);
   }
 
   public boolean tryAcquireToken() {

@@ -58,7 +58,7 @@ public final class PeerState {
   boolean isCreditTimerSet;
 
   /** When the first request since the last received envelope was sent. */
-  long silentSinceNanos = NOT_WAITING;
+  long unansweredSinceNanos = NOT_WAITING;
 
   /** An envelope has arrived since the last disconnect. */
   boolean isConnected;
@@ -81,7 +81,7 @@ public final class PeerState {
 
   /** Returns whether a request or a ping has been sent since the last received envelope. */
   boolean isAwaited() {
-    return silentSinceNanos != NOT_WAITING;
+    return unansweredSinceNanos != NOT_WAITING;
   }
 
   /** Notes that another peer was preferred, so that a short burst is soon forgotten. */
@@ -120,18 +120,18 @@ public final class PeerState {
         && nowNanos - scanReplyNanos < (calls.isEmpty() ? 2 : 4) * scanDelayNanos;
   }
 
-  long getSilenceNanos(long nowNanos) {
-    return isAwaited() ? nowNanos - silentSinceNanos : 0;
+  long getUnansweredNanos(long nowNanos) {
+    return isAwaited() ? nowNanos - unansweredSinceNanos : 0;
   }
 
   /** A peer that has reported a long queue is expected to be slow, and has no time for pings. */
-  long getExpectedSilenceNanos() {
+  long getExpectedDelayNanos() {
     return (long) (4e3 * reportedLoad);
   }
 
   public boolean isUnresponsive(long nowNanos) {
     return isDisconnected
-        || getSilenceNanos(nowNanos) > UNRESPONSIVE_NANOS + getExpectedSilenceNanos();
+        || getUnansweredNanos(nowNanos) > UNRESPONSIVE_NANOS + getExpectedDelayNanos();
   }
 
   /** Returns the expected wait in microseconds for a request that is sent now. */
@@ -139,6 +139,6 @@ public final class PeerState {
     double weight = LOAD_HALF_LIFE_NANOS / (LOAD_HALF_LIFE_NANOS + (nowNanos - lastReceiveNanos));
     return reportedLoad * loadWeight * weight
         + unreportedRequestCount * UNREPORTED_REQUEST_MICROS
-        + Math.max(0, getSilenceNanos(nowNanos) / 1e3 - LIGHT_LOAD_MICROS);
+        + Math.max(0, getUnansweredNanos(nowNanos) / 1e3 - LIGHT_LOAD_MICROS);
   }
 }

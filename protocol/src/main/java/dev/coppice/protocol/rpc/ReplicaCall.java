@@ -146,7 +146,7 @@ final class ReplicaCall {
     return false;
   }
 
-  /** A lasting silence is an outage, for which any node may have a partial result. */
+  /** A long wait shows an outage, for which any node may have a partial result. */
   private boolean hasProxyCredit(long nowNanos) {
     return queue.proxyWindow.hasCredit(nowNanos)
         || (target == ReadTarget.REPLICA_OR_PARTIAL_RESULT

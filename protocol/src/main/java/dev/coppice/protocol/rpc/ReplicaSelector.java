@@ -62,7 +62,8 @@ public final class ReplicaSelector {
     PeerState peer = rpc.getPeer(address);
     boolean isUnresponsive = peer.isUnresponsive(nowNanos);
     if (isUnresponsive
-        || (peer.getSilenceNanos(nowNanos) > HedgePolicy.MIN_DELAY_NANOS && peer.calls.isEmpty())) {
+        || (peer.getUnansweredNanos(nowNanos) > HedgePolicy.MIN_DELAY_NANOS
+            && peer.calls.isEmpty())) {
       rpc.ping(peer);
     }
     return isUnresponsive ? null : peer;
@@ -218,7 +219,7 @@ public final class ReplicaSelector {
       if ((best == null || computeRank(groupId, peer) > computeRank(groupId, best))
           && peer.hasOpenConnection(nowNanos)
           && peer.window.hasCredit(nowNanos)
-          && peer.getSilenceNanos(nowNanos) < HedgePolicy.MIN_DELAY_NANOS
+          && peer.getUnansweredNanos(nowNanos) < HedgePolicy.MIN_DELAY_NANOS
           && !triedPeers.contains(peer)) {
         best = peer;
       }

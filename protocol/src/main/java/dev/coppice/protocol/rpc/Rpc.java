@@ -33,21 +33,21 @@ import org.slf4j.LoggerFactory;
  * Pairs requests with replies and watches the peers.
  *
  * <p>A call has no timer of its own. One timer per busy peer expires calls, and pings the peer when
- * it falls silent, so that a call to a stopped process ends early while a slow request may take its
- * whole timeout. A call to the local address skips the transport.
+ * it stops responding, so that a call to a stopped process ends early while a slow request may take
+ * its whole timeout. A call to the local address skips the transport.
  */
 public final class Rpc implements Transport.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
   private static final long WATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
   private static final long MAX_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
-  private static final long MIN_SILENCE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MIN_RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   /** The request id of pings, whose replies only refresh the peer's state. */
   private static final long PING_REQUEST_ID = -1;
 
   record Call(
-      long startNanos, long deadlineNanos, long silenceTimeoutNanos, Consumer<Message> onReply) {}
+      long startNanos, long deadlineNanos, long responseTimeoutNanos, Consumer<Message> onReply) {}
 
   private final Scheduler scheduler;
   private final Transport transport;
@@ -179,7 +179,7 @@ public final class Rpc implements Transport.Listener {
    * Sends {@code request}, and later passes the reply or a {@link NoReply} to {@code onReply},
    * exactly once and never from within this method.
    *
-   * @param failureCount earlier attempts that got no reply; each one allows a longer silence
+   * @param failureCount earlier attempts that got no reply; each one allows a longer wait
    */
   public void call(
       String address,
@@ -190,16 +190,16 @@ public final class Rpc implements Transport.Listener {
     PeerState peer = getPeer(address);
     long nowNanos = scheduler.nanoTime();
     long requestId = nextRequestId++;
-    long silenceTimeoutNanos = MIN_SILENCE_TIMEOUT_NANOS << Math.min(failureCount / 2, 4);
+    long responseTimeoutNanos = MIN_RESPONSE_TIMEOUT_NANOS << Math.min(failureCount / 2, 4);
     peer.calls.put(
-        requestId, new Call(nowNanos, nowNanos + timeoutNanos, silenceTimeoutNanos, onReply));
+        requestId, new Call(nowNanos, nowNanos + timeoutNanos, responseTimeoutNanos, onReply));
     watch(peer);
     if (isLocal(address)) {
       Consumer<Message> onLocalReply =
           reply -> scheduler.defer(() -> complete(peer, requestId, reply));
       scheduler.defer(() -> handleRequest(new LocalRequest(request, onLocalReply)));
     } else {
-      peer.silentSinceNanos = Math.min(peer.silentSinceNanos, nowNanos);
+      peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
       peer.lastCallNanos = nowNanos;
       peer.unreportedRequestCount++;
       transmit(peer, requestId, request);
@@ -207,22 +207,22 @@ public final class Rpc implements Transport.Listener {
   }
 
   /**
-   * Asks the peer for a sign of life. The interval grows with its silence, because the pings of
-   * thousands of callers would keep a saturated node from recovering.
+   * Asks the peer for a sign of life. The interval grows while it is unresponsive, because the
+   * pings of thousands of callers would keep a saturated node from recovering.
    */
   public void ping(PeerState peer) {
     long nowNanos = scheduler.nanoTime();
     long intervalNanos =
         peer.isDisconnected
             ? PING_INTERVAL_NANOS
-            : peer.getExpectedSilenceNanos()
+            : peer.getExpectedDelayNanos()
                 + Math.clamp(
-                    peer.getSilenceNanos(peer.lastPingNanos) * 2,
+                    peer.getUnansweredNanos(peer.lastPingNanos) * 2,
                     PING_INTERVAL_NANOS,
                     MAX_PING_INTERVAL_NANOS);
     if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos) {
       peer.lastPingNanos = nowNanos;
-      peer.silentSinceNanos = Math.min(peer.silentSinceNanos, nowNanos);
+      peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
       transmit(peer, PING_REQUEST_ID, new PingRequest());
     }
   }
@@ -249,7 +249,7 @@ public final class Rpc implements Transport.Listener {
       peer.loadWeight = 1;
       peer.unreportedRequestCount = 0;
       peer.lastReceiveNanos = scheduler.nanoTime();
-      peer.silentSinceNanos = PeerState.NOT_WAITING;
+      peer.unansweredSinceNanos = PeerState.NOT_WAITING;
       if (!peer.isConnected) {
         peer.isConnected = true;
         connectedPeers.add(peer);
@@ -337,15 +337,16 @@ public final class Rpc implements Transport.Listener {
       return;
     }
     long nowNanos = scheduler.nanoTime();
-    long silenceNanos = peer.getSilenceNanos(nowNanos) - peer.getExpectedSilenceNanos();
+    long unansweredNanos = peer.getUnansweredNanos(nowNanos) - peer.getExpectedDelayNanos();
     // A peer that has shown life since the last request is only slow, and is asked less often.
     long quietNanos =
         peer.isAwaited()
             ? 0
             : Math.min(peer.lastReceiveNanos - peer.lastCallNanos, MAX_PING_INTERVAL_NANOS);
     if (!isLocal(peer.address)
-        && nowNanos - Math.max(peer.lastReceiveNanos, peer.isAwaited() ? peer.silentSinceNanos : 0)
-            >= Math.max(quietNanos, WATCH_INTERVAL_NANOS / 2 + peer.getExpectedSilenceNanos())) {
+        && nowNanos
+                - Math.max(peer.lastReceiveNanos, peer.isAwaited() ? peer.unansweredSinceNanos : 0)
+            >= Math.max(quietNanos, WATCH_INTERVAL_NANOS / 2 + peer.getExpectedDelayNanos())) {
       ping(peer);
     }
     watch(peer);
@@ -353,8 +354,8 @@ public final class Rpc implements Transport.Listener {
         peer,
         call ->
             nowNanos >= call.deadlineNanos()
-                || Math.min(silenceNanos, nowNanos - call.startNanos())
-                    > call.silenceTimeoutNanos());
+                || Math.min(unansweredNanos, nowNanos - call.startNanos())
+                    > call.responseTimeoutNanos());
   }
 
   private static void failCalls(PeerState peer, Predicate<Call> isFailed) {
