@@ -53,6 +53,17 @@ smaller bounds with membership changes and four or five voters. The model has no
   A replica with a corrupt segment keeps its member id and restarts empty, with no planner order. Together they repair the
   two-voter group that one lost disk used to stop for good.
 
+Erased voters and `CommitNotice` were then added to the model, which found two faults that no seed had. A paused candidate
+combined a forgotten vote with a voter that was erased later; the set of erased voters is now fixed at the start of each round
+(`LATE_ERASURE`). And two of four voters that keep running, while each takes the other for erased, both win a term; the guarantees
+exclude that. The searches below then completed without a violation. The start of a new group without an erased voter is not modelled.
+
+| Nodes, initial voters | Terms, entries | Restarts | Other | Million states |
+|---|---|---|---|---|
+| 2, 2 | 3, 2 | Any | | 0.5 |
+| 3, 2 and 3, 3 | 2, 2 | Any | Membership changes | 31 and 65 |
+| 4, 4 | 2, 2 | 1 | One loss; two losses with the erased nodes stopped | 5.5 and 9.2 |
+
 ## What the simulators found
 
 The Raft simulator with rollbacks found no safety violation in 100,000 seeds, but these ways to wait for good:
@@ -70,6 +81,12 @@ The Raft simulator with rollbacks found no safety violation in 100,000 seeds, bu
 
 Two ways to start new groups with a mere majority were rejected by reasoning. Boot ids in the first placement are stale if a
 duplicate order begins the split twice. A donor that retires the cell on an abort could retire one that another donor has filled.
+
+## Cost
+
+Three one-core nodes with 300,000 `drives` points served 6,000 queries/s and 3,000 writes/s, on a quiet machine, alternating
+between the commit that added the rule and its parent. Queries per CPU-second were 2,440, 2,587 and 2,736 with the rule, and 2,564,
+2,530 and 2,538 without: no difference beyond the noise. A new cell takes two more round trips.
 
 ## Halting
 

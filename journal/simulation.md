@@ -140,6 +140,7 @@ own scenario. The schedules of the [restart rule](restart-rule.md) run first, on
 | `recovery-before-commit` | 2 | `FORGOTTEN_TERM` | Two histories |
 | `acknowledgment-of-entry-from-before-start` | 61 | `LATE_APPEND` | Two histories |
 | `vote-in-election-from-before-start` | 7 | `LATE_VOTE_REQUEST` | Two histories |
+| `erasure-counts-in-earlier-election` | 8 | `LATE_ERASURE` | Two histories |
 | `repeated-vote` | 8 | `REPEATED_CANDIDACY` | A term is won twice |
 | `grant-for-earlier-run-counts` | 8 | `REPEATED_CANDIDACY` | A term is won twice |
 | `previous-configuration-ignored` | 5 | `DEMOTION_BY_DEPOSED_LEADER` | Two histories |
