@@ -40,9 +40,11 @@ final class SettingsOptions {
               + " for 'cluster start').")
   private @Nullable Integer shardCount;
 
+  /** {@link ClusterSettings} gives the trade-off; see journal/balancer.md. */
   @Option(names = "--no-balancer", description = "Do not react to query load.")
   private boolean isBalancerDisabled;
 
+  /** {@link ClusterSettings} gives the trade-off; see journal/query-batching.md. */
   @Option(
       names = "--no-leases",
       description = "Confirm each read with a majority instead of relying on bounded clock drift.")

@@ -16,6 +16,7 @@ final class SharedNodeOptions {
 
   @Mixin private final SettingsOptions settings = new SettingsOptions();
 
+  /** Also selects small storage sizes and short planner timers; see journal/balancer.md. */
   @Option(
       names = "--churn",
       hidden = true,

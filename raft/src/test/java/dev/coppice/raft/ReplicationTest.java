@@ -88,7 +88,7 @@ final class ReplicationTest {
   }
 
   @Test
-  void probesOfSilentMemberBackOff() {
+  void probesOfUnresponsiveMemberBackOff() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
     group.getMember(3).crash();
     group.writeUntilReported(1);

@@ -162,7 +162,8 @@ final class MajorityOutage {
     if (isShardLost) {
       coverage.increment("outage_writes_without_shard");
     } else if (isCellLost) {
-      // After an attempt at a silent node the client reports "unknown". The shard must have refused
+      // After an attempt at an unresponsive node the client reports "unknown". The shard must have
+      // refused
       // the write all the same.
       coverage.increment(
           write.refusedIds().length > 0 ? "outage_writes_refused" : "outage_writes_unknown");

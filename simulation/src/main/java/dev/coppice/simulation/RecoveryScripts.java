@@ -308,7 +308,7 @@ final class RecoveryScripts {
     }
     simulation.operator.stop();
     simulation.faults.waitUntilEnded();
-    // A victim that returned in time has spared one group, and its eviction may have cost another.
+    // A victim that returned in time kept one majority, and its eviction may have broken another.
     recoverAllGroups();
     restoreErasedDisks();
     workload.stop();

@@ -48,12 +48,13 @@ record WrittenCellMover(CoppiceClient client, Consumer<String> log) {
             .orElseThrow();
     String address = cell.leader();
     // Otherwise the drain would leave the groups with the most voters short of one.
-    boolean hasSpareNode =
+    boolean hasDestinationNode =
         status.nodes().stream().filter(node -> node.state() == NodeState.UP).count()
             > status.directory().voters().size();
-    if (address == null || !hasSpareNode) {
+    if (address == null || !hasDestinationNode) {
       log.accept(
-          "Cell %d is not moved: it has no leader, or no node is spare".formatted(cell.groupId()));
+          "Cell %d is not moved: it has no leader, or no other node can take it"
+              .formatted(cell.groupId()));
       return;
     }
     log.accept(

@@ -327,7 +327,7 @@ class PointReaderTest {
   }
 
   @Test
-  void exportNeverLosesItsIdsSilently() throws IOException {
+  void exportNeverLosesItsIdsWithoutError() throws IOException {
     Path path = export("backup.npy", IDS, VECTORS);
     export("other.npy", ROW_INDEXES, VECTORS);
     Path movedIds = Files.move(directory.resolve("backup.ids.npy"), directory.resolve("moved.npy"));

@@ -4,8 +4,13 @@ package dev.coppice.protocol.cluster;
  * Settings that are fixed when a cluster is created.
  *
  * @param maxCellSize the point count above which a cell splits
- * @param isBalancerEnabled whether the cluster reacts to query load
- * @param isLeaseEnabled whether replicas read under leases instead of ReadIndex
+ * @param isBalancerEnabled whether the cluster reacts to query load. {@code --no-balancer} saves
+ *     the copies for read replicas and moves, but a hotspot then saturates the nodes of its cell.
+ *     Use it as the baseline of a benchmark. See journal/balancer.md.
+ * @param isLeaseEnabled whether replicas read under leases instead of ReadIndex. {@code
+ *     --no-leases} makes reads independent of clocks, but adds a round to the voters, which raises
+ *     the p99 by half or more (journal/query-batching.md). Use it where a hypervisor can hide a
+ *     pause from the monotonic clock (journal/pauses.md).
  * @param isDiskTrusted whether a restarted replica counts at once, as in plain Raft. Any majority
  *     then serves, also after a restart of all nodes. It is off because one restored disk can then
  *     lose acknowledged writes; turn it on only where no disk is ever restored from a copy or a

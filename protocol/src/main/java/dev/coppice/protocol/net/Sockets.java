@@ -22,8 +22,8 @@ final class Sockets {
 
   /**
    * Closes a connection whose data stays unacknowledged. Otherwise the retransmission interval
-   * keeps doubling during a partition, and the connection stays silent long after the partition has
-   * healed. With this value, retransmissions on a LAN are at most 1.6 s apart.
+   * keeps doubling during a partition, and the connection carries no data long after the partition
+   * has healed. With this value, retransmissions on a LAN are at most 1.6 s apart.
    */
   private static final int USER_TIMEOUT_MILLIS = 3000;
 

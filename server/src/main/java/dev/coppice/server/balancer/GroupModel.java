@@ -84,7 +84,7 @@ final class GroupModel {
   @Nullable PlanPosition planPosition;
 
   /** When the planner began to add the read replicas that are being copied. */
-  long reliefStartNanos;
+  long scaleOutStartNanos;
 
   /** The demand that the read replicas were added for, or the highest since. */
   double provisionedCores;

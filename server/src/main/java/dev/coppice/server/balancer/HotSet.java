@@ -40,7 +40,7 @@ final class HotSet {
         .filter(Objects::nonNull)
         .filter(canJoin)
         .sorted(Comparator.comparingDouble(cell -> -cell.scanCores))
-        .limit(Priority.RELIEF.maxCopiesPerNode - 1)
+        .limit(Priority.SCALE_OUT.maxCopiesPerNode - 1)
         .forEach(cells::add);
     nodeCounts = new int[cells.size()];
     for (int index = 0; index < cells.size(); index++) {

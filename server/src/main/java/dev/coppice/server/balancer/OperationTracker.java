@@ -48,7 +48,7 @@ final class OperationTracker {
     budget.clear();
     for (PendingOperation operation : operations) {
       operation.chargeCopies(budget);
-      if (operation.priority == Priority.RELIEF
+      if (operation.priority == Priority.SCALE_OUT
           || (operation instanceof PendingHandoff handoff && handoff.recipient != null)) {
         lastUnsettledNanos = model.nowNanos;
       }

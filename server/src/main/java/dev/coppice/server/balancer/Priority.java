@@ -5,7 +5,7 @@ enum Priority {
   /** The replacement of a lost, draining or misplaced voter. */
   REPAIR(3),
   /** Read replicas for a hotspot. The limit admits the largest set of cells in one step. */
-  RELIEF(8),
+  SCALE_OUT(8),
   /** The split of an oversized cell, which must keep up with bulk writes. */
   SPLIT(6),
   /** Any other operation. Its limit also counts the copies of all other classes. */

@@ -124,7 +124,7 @@ final class ReadReplicaPolicy {
     // The reports of the other replicas follow the first within this time, and add to its step.
     boolean isRevised =
         first.isAddingReadReplicas()
-            && model.nowNanos - first.reliefStartNanos <= model.options.retryIntervalNanos() / 2;
+            && model.nowNanos - first.scaleOutStartNanos <= model.options.retryIntervalNanos() / 2;
     boolean isBatched =
         (isRevised || !first.isAddingReadReplicas())
             && first.members.learners().stream().noneMatch(ReplicaModel::isServing)
@@ -155,7 +155,7 @@ final class ReadReplicaPolicy {
     record Destination(NodeModel node, double roomCores) {}
     double minRoomCores = Math.max(ClusterModel.MIN_USEFUL_CORES, set.getWriteCores() / 2);
     return model.eligibleNodes.stream()
-        .filter(node -> budget.canReceive(Priority.RELIEF, node) && !set.isHeldBy(node))
+        .filter(node -> budget.canReceive(Priority.SCALE_OUT, node) && !set.isHeldBy(node))
         .map(node -> new Destination(node, set.computeRoomAfterAdding(node, utilization)))
         .filter(destination -> destination.roomCores() >= minRoomCores)
         .sorted(
@@ -170,7 +170,7 @@ final class ReadReplicaPolicy {
     cell.provisionedCores = Math.max(cell.provisionedCores, cell.getServableCores());
     cell.surplusTimer.reset();
     if (!cell.isAddingReadReplicas()) {
-      cell.reliefStartNanos = model.nowNanos;
+      cell.scaleOutStartNanos = model.nowNanos;
     }
     String reason =
         String.format(
@@ -189,7 +189,7 @@ final class ReadReplicaPolicy {
         target,
         null,
         EventKind.ADD_READ_REPLICA,
-        cell.isRepairing() ? Priority.REPAIR : Priority.RELIEF,
+        cell.isRepairing() ? Priority.REPAIR : Priority.SCALE_OUT,
         reason);
   }
 

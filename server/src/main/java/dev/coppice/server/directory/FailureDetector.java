@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /**
- * Decides which nodes have stopped reporting. Silence counts only while the directory leader could
- * have received a report, so neither a stall of the leader nor a burst of new connections after an
- * election marks healthy nodes as down.
+ * Decides which nodes have stopped reporting. Missing reports count only while the directory leader
+ * could have received them, so neither a stall of the leader nor a burst of new connections after
+ * an election marks healthy nodes as down.
  */
 final class FailureDetector {
   static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
@@ -22,7 +22,7 @@ final class FailureDetector {
   private long clockNanos;
 
   /**
-   * The end of the first reports that followed the election without a gap. The silence of a node
+   * The end of the first reports that followed the election without a gap. The timeout of a node
    * that has never reported to this leader counts from here.
    */
   private long firstReportClockNanos;

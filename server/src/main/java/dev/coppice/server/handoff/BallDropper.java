@@ -16,9 +16,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Rids a cell of its {@link UnusedBalls}: it borrows the overlaps of those that the cell can drop,
- * drops them, and plans the return of the overlaps and of the other balls. It holds only soft
- * state; the next run returns what an interrupted one has borrowed.
+ * Removes the {@link UnusedBalls} of a cell: it requests the overlaps of those that the cell can
+ * drop, drops them, and plans the return of the overlaps and of the other balls. It holds only soft
+ * state; the next run returns what an interrupted one has received.
  */
 final class BallDropper {
   /** A ball with a thousandth of the cell's points has some in a sample of this size. */
@@ -40,10 +40,10 @@ final class BallDropper {
   }
 
   void start() {
-    collector.collapse(() -> plan(UnusedBalls::planOverlaps, this::borrowOverlaps));
+    collector.collapse(() -> plan(UnusedBalls::planOverlaps, this::requestOverlaps));
   }
 
-  private void borrowOverlaps(SortedMap<Long, List<BallOverlap>> overlapsByDonor) {
+  private void requestOverlaps(SortedMap<Long, List<BallOverlap>> overlapsByDonor) {
     overlapsByDonor.forEach(
         (donorLabel, overlaps) ->
             requests.add(new OverlapTransferRequest(donorLabel, overlaps, cell.getLabel())));
@@ -60,7 +60,7 @@ final class BallDropper {
         request,
         isReceived -> {
           if (isReceived) {
-            collector.context().counters().increment(Counter.OVERLAPS_BORROWED);
+            collector.context().counters().increment(Counter.OVERLAPS_RECEIVED);
           } else if (retryCount++ < MAX_RETRY_COUNT) {
             requests.add(request);
           }

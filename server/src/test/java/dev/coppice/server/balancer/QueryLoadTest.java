@@ -19,7 +19,7 @@ final class QueryLoadTest {
 
   @ParameterizedTest
   @CsvSource({"1, 60, 1", "2, 80, 2", "3, 100, 3"})
-  void relievesHotspotAndDropsReplicasAfterIt(long seed, int cellCount, int hotCellCount) {
+  void scalesOutHotspotAndDropsReplicasAfterIt(long seed, int cellCount, int hotCellCount) {
     SimulatedCluster cluster = createServing(seed, cellCount);
     cluster.setHotspot(10, hotCellCount, 0.4);
     cluster.runFor(6);
@@ -62,7 +62,7 @@ final class QueryLoadTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
-  void relievesHotspotOfManyCellsThatShareTheirNodes(long seed) {
+  void scalesOutHotspotOfManyCellsThatShareTheirNodes(long seed) {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 60, 1200);
     cluster.demandCores = 24;
     cluster.runFor(5);
@@ -158,7 +158,7 @@ final class QueryLoadTest {
   }
 
   @Test
-  void relievesHotspotOnThousandNodesWithoutEqualizingThem() {
+  void scalesOutHotspotOnThousandNodesWithoutEqualizingThem() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(7, 1000, 640);
     cluster.demandCores = 90;
     cluster.setHotspot(100, 5, 0.44);

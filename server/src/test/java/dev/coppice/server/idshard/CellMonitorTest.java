@@ -38,7 +38,7 @@ final class CellMonitorTest implements CellMonitor.Prober {
   }
 
   @Test
-  void raftTrafficReplacesTheProbeUnlessWriteIsOverdue() {
+  void raftTrafficReplacesTheProbeUnlessWriteIsLate() {
     areNodesActive = true;
     monitor.recordWriteSent(LABEL);
 

@@ -38,7 +38,7 @@ class LogRecoveryFuzzTest {
         LogRecovery.recover(disk, record -> replayed.add(record.payload()));
         if (replayed.size() < payloads.size()) {
           assertThat(name.equals(names.getLast()) && !hasLastMarker(original, damaged))
-              .as("records were lost silently, seed %d", seed)
+              .as("records were lost without an error, seed %d", seed)
               .isTrue();
           tornCount++;
         }

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class HotspotReliefTest {
+class HotspotScaleOutTest {
   /** Everything takes ten times as long as on the machines whose costs are modelled. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
