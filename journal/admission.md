@@ -25,7 +25,7 @@ Single runs of the CPU-metered simulation (128 nodes, costs times 5 or 10), each
 | Symptom | Cause | Change |
 |---|---|---|
 | Collapse under uniform load | Hedges opened connections, whose handshakes caused more hedges | A hedge opens none |
-| Hot voters answered nothing | Clients dialed the other voters when theirs fell silent | A client dials only after an unmarked answer through a proxy |
+| Hot voters answered nothing | Clients dialed the other voters when theirs stopped responding | A client dials only after an unmarked answer through a proxy |
 | 1,600 scans/s on a voter | Proxies had no credits | A window per cell for proxies, and one request at a time to a congested node |
 | 900 pings/s on a voter | Timeouts ignored the load that it had reported | They grow by four times that load: 70 to 350 pings/s |
 
@@ -37,7 +37,9 @@ Single runs of the CPU-metered simulation (128 nodes, costs times 5 or 10), each
 | Late queries only to a lightly loaded node | 90 ms | 430 ms |
 | Credits spaced further apart above the target delay | 80 ms | 110 to 170 ms |
 
-- **Silence is not overload.** A coordinator that refused queries for a silent peer reported outages as `OVERLOADED`, and a proxy's
+- **Newest first hurts after a short stall.** It started at a wait of 25 ms, and single seconds had a p99 of 260 to 700 ms at 70%
+  load. It now starts at 200 ms, or once reads fail. The test's bound of 150 ms became 100 ms for one round and 200 ms for two.
+- **An unresponsive peer is not an overloaded one.** A coordinator that refused queries for such a peer reported outages as `OVERLOADED`, and a proxy's
   credits were held by queries for a dead cell: 21 of 1,400 outage seeds failed.
 - **Row counts misjudge cost.** A far query scores 1,000 rows per cell but prepares every part. With classes by rows, cheap queries
   beside a far flood had a p99 of 1.7 s (4 nodes); with classes by measured time, 27 ms (2 nodes, a smaller flood).

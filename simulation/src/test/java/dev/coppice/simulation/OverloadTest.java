@@ -38,8 +38,8 @@ class OverloadTest {
         .allSatisfy(
             second -> {
               assertThat(second.answerCount()).isGreaterThan(doubled.answerCount() * 9 / 10);
-              // Reading the sockets of all clients once takes 36 ms at these costs.
-              assertThat(second.p99Millis()).isLessThan(150);
+              // A far query has two rounds. Reading all clients once takes 36 ms at these costs.
+              assertThat(second.p99Millis()).isLessThan(isFar ? 200 : 100);
               assertThat(second.failedWriteCount()).isZero();
             });
     assertThat(after)

@@ -12,6 +12,7 @@ final class DemandTrend {
   private int openCount;
   private int peakCount;
   private long growthEndNanos;
+  private long sheddingEndNanos;
 
   void recordStart(long nowNanos) {
     if (++openCount > peakCount) {
@@ -29,7 +30,12 @@ final class DemandTrend {
    * Notes a read that found no credit in time, which hides the growth that it would have caused.
    */
   void recordShedRead(long nowNanos) {
+    sheddingEndNanos = nowNanos + MEMORY_NANOS;
     growthEndNanos = nowNanos + MEMORY_NANOS;
+  }
+
+  boolean isShedding(long nowNanos) {
+    return nowNanos < sheddingEndNanos;
   }
 
   boolean isGrowing(long nowNanos) {

@@ -23,8 +23,11 @@ final class ReadQueue {
   /** The interval of {@link #checkWaiters}, and the longest wait during an overload. */
   private static final long CHECK_INTERVAL_NANOS = HedgePolicy.MIN_DELAY_NANOS;
 
-  /** A queue is short while its oldest read has waited less than this. */
-  private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(25);
+  /** A queue is short while its oldest read has waited less than this, as after any stall. */
+  private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(200);
+
+  /** An older read has missed the latency target already. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(25);
 
   /** Bounds the memory. A longer queue is an overload as well. */
   private static final int MAX_LENGTH = 200_000;
@@ -138,16 +141,16 @@ final class ReadQueue {
     return maySend(waiters.getLast(), peer, nowNanos) ? waiters.removeLast() : null;
   }
 
-  /** While demand grows, a read that is late anyway gets only capacity that no other needs. */
+  /** In a long queue, a read that is late anyway gets only capacity that no other needs. */
   boolean maySend(ReplicaCall call, PeerState peer, long nowNanos) {
-    return call.getAgeNanos(nowNanos) <= SHORT_WAIT_NANOS
-        || !caller.demandTrend.isGrowing(nowNanos)
+    return call.getAgeNanos(nowNanos) <= LATE_NANOS
+        || !isNewestFirst(nowNanos)
         || peer.hasUnusedCapacity(nowNanos);
   }
 
   boolean mayOvertake(ReplicaCall call, long nowNanos) {
     return waiters.isEmpty()
-        || (isNewestFirst(nowNanos) && call.getAgeNanos(nowNanos) <= SHORT_WAIT_NANOS);
+        || (isNewestFirst(nowNanos) && call.getAgeNanos(nowNanos) <= LATE_NANOS);
   }
 
   /** Fails the expired reads, and offers the others to replicas that the group has gained. */
@@ -204,8 +207,9 @@ final class ReadQueue {
   }
 
   private boolean isNewestFirst(long nowNanos) {
-    return isOverloaded(nowNanos)
-        || (caller.demandTrend.isGrowing(nowNanos)
+    DemandTrend trend = caller.demandTrend;
+    return trend.isShedding(nowNanos)
+        || (trend.isGrowing(nowNanos)
             && !waiters.isEmpty()
             && waiters.element().getAgeNanos(nowNanos) > SHORT_WAIT_NANOS);
   }

@@ -90,7 +90,9 @@ public final class Admission {
    */
   int issueCredit(long queryNanos, long scanDelayNanos, boolean isLastCredit, long nowNanos) {
     int costClass = CostClass.classify(queryNanos);
-    long pauseNanos = Math.max(0, scheduleEndNanos[costClass] - nowNanos);
+    // No credit is valid before the queue that the query met has had time to drain.
+    long drainNanos = Math.clamp(scanDelayNanos - TARGET_DELAY_NANOS, 0, MAX_SCAN_DELAY_NANOS);
+    long pauseNanos = Math.max(drainNanos, scheduleEndNanos[costClass] - nowNanos);
     if (pauseNanos > MAX_PAUSE_NANOS) {
       pauseNanos = scheduler.getRandom().nextLong(MAX_PAUSE_NANOS / 2, MAX_PAUSE_NANOS * 3 / 2);
     } else if (isLastCredit) {
