@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -249,19 +250,23 @@ public final class ClusterMap {
 
   /** The same for a map that also has what this one held at {@code sinceMergeCount}. */
   MapDelta createDelta(long sinceVersion, long sinceMergeCount) {
-    var facts = new ArrayList<Fact>();
-    Consumer<Set<Key>> addFacts =
-        keys -> keys.forEach(key -> facts.add(requireNonNull(getFact(key))));
-    keysByPublishedVersion
-        .tailMap(Math.max(sinceVersion, UNPUBLISHED), false)
-        .values()
-        .forEach(addFacts);
-    keysByPublishedVersion
-        .headMap(-Math.max(0, sinceMergeCount), false)
-        .reversed()
-        .values()
-        .forEach(addFacts);
-    return createDelta(facts, version);
+    return createDelta(streamFacts(sinceVersion, sinceMergeCount).toList(), version);
+  }
+
+  /** Returns the facts of that delta lazily. */
+  Stream<Fact> streamFacts(long sinceVersion, long sinceMergeCount) {
+    return Stream.concat(
+            keysByPublishedVersion
+                .tailMap(Math.max(sinceVersion, UNPUBLISHED), false)
+                .values()
+                .stream(),
+            keysByPublishedVersion
+                .headMap(-Math.max(0, sinceMergeCount), false)
+                .reversed()
+                .values()
+                .stream())
+        .flatMap(Set::stream)
+        .map(key -> requireNonNull(getFact(key)));
   }
 
   /** Returns a delta of {@code facts}, which this map holds, that claims {@code deltaVersion}. */

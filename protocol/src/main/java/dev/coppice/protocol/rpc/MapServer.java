@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.Division;
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.MapCursor;
@@ -17,6 +18,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the cluster map: deltas to known clients, and pages to new ones. A client can send
@@ -33,6 +36,9 @@ public final class MapServer {
   private static final int MAX_SNAPSHOT_COUNT = 4;
   private static final int TYPICAL_FACT_BYTES = 64;
 
+  /** Deltas above {@link #PAGE_BYTES} leave a node at 20 MB/s at most (journal/scale.md). */
+  private static final long NANOS_PER_DELTA_BYTE = 50;
+
   private record Snapshot(long id, long createdNanos, List<MapDelta> pages) {}
 
   private final ClusterMap map;
@@ -42,19 +48,46 @@ public final class MapServer {
   /** Oldest first. Older snapshots let slow clients finish. */
   private final Deque<Snapshot> snapshots = new ArrayDeque<>();
 
+  private long nextLargeDeltaNanos;
+
   public MapServer(ClusterMap map, Scheduler scheduler) {
     this.map = map;
     this.scheduler = scheduler;
+    nextLargeDeltaNanos = scheduler.nanoTime();
     sourceId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
   }
 
-  /** Returns what the requester may lack. */
+  /**
+   * Returns what the requester may lack. After a large change of the map all nodes and clients lack
+   * megabytes, so a requester may have to ask another node. It always learns which nodes are
+   * evicted, because those must not serve.
+   */
   public SyncReply getDelta(SyncRequest request) {
     MapCursor cursor = request.cursor();
-    return new SyncReply(
-        map.createDelta(
-            request.sinceVersion(), cursor.sourceId() == sourceId ? cursor.mergeCount() : 0),
-        new MapCursor(sourceId, map.getMergeCount()));
+    long sinceMergeCount = cursor.sourceId() == sourceId ? cursor.mergeCount() : 0;
+    boolean isLarge = isLarge(map.streamFacts(request.sinceVersion(), sinceMergeCount));
+    if (isLarge && scheduler.nanoTime() < nextLargeDeltaNanos) {
+      List<Fact> evictedNodes =
+          List.copyOf(map.getNodes().stream().filter(NodeRecord::isEvicted).toList());
+      return new SyncReply(map.createDelta(evictedNodes, 0), cursor);
+    }
+    MapDelta delta = map.createDelta(request.sinceVersion(), sinceMergeCount);
+    if (isLarge) {
+      long byteCount = delta.facts().stream().mapToLong(MapServer::estimateBytes).sum();
+      nextLargeDeltaNanos = scheduler.nanoTime() + byteCount * NANOS_PER_DELTA_BYTE;
+    }
+    return new SyncReply(delta, new MapCursor(sourceId, map.getMergeCount()));
+  }
+
+  /** Returns what a map at {@code sinceVersion} may lack, or null if that exceeds a page. */
+  public static @Nullable MapDelta createSmallDelta(ClusterMap map, long sinceVersion) {
+    return isLarge(map.streamFacts(sinceVersion, 0)) ? null : map.createDelta(sinceVersion);
+  }
+
+  /** Returns whether {@code facts} exceed a page, and reads no more of them than that needs. */
+  public static boolean isLarge(Stream<Fact> facts) {
+    long[] byteCount = {0};
+    return facts.anyMatch(fact -> (byteCount[0] += estimateBytes(fact)) > PAGE_BYTES);
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.MapCursor;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.SyncReply;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
@@ -91,6 +92,27 @@ class MapServerTest {
     assertThat(server.getDelta(nextRequest).delta().facts()).containsExactly(second);
     assertThat(new MapServer(source, loop).getDelta(nextRequest).delta().facts())
         .containsExactly(first, second);
+  }
+
+  @Test
+  void refusesSecondLargeDeltaButReportsEvictions() {
+    ClusterMap source = SyntheticMap.create("unused:1", 10, 245, 245);
+    Fact evicted = source.getNodes().iterator().next().createEvicted();
+    source.publish(List.of(evicted));
+    var server = new MapServer(source, loop);
+    var request = new SyncRequest(0, MapCursor.NONE);
+    MapDelta first = server.getDelta(request).delta();
+    SyncReply refusal = server.getDelta(request);
+    SyncReply small = server.getDelta(new SyncRequest(source.getVersion() - 1, MapCursor.NONE));
+
+    assertEqualMaps(ClusterMap.create(first), source);
+    assertThat(refusal.delta().facts()).containsExactly(evicted);
+    assertThat(refusal.delta().version()).isZero();
+    assertThat(refusal.cursor()).isEqualTo(MapCursor.NONE);
+    assertThat(small.delta().version()).isEqualTo(source.getVersion());
+    assertThat(MapServer.createSmallDelta(source, 0)).isNull();
+    assertThat(MapServer.createSmallDelta(source, source.getVersion() - 1).facts())
+        .containsExactly(evicted);
   }
 
   private static void assertEqualMaps(ClusterMap actual, ClusterMap expected) {

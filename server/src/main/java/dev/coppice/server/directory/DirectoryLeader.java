@@ -14,6 +14,7 @@ import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.server.balancer.Decision;
@@ -134,7 +135,7 @@ public final class DirectoryLeader implements LeaderRole {
     }
     proposePending();
     return new ReportReply(
-        directory.map.createDelta(report.mapVersion()),
+        MapServer.createSmallDelta(directory.map, report.mapVersion()),
         !completelyReportedNodeIds.contains(nodeId),
         plannerRunner.findUrgentOrders(nodeId),
         status.getHealth());

@@ -1,5 +1,6 @@
 package dev.coppice.server.membership;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -7,6 +8,8 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.MapServer;
+import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.message.NodeMessage.NodeReport;
@@ -30,6 +33,11 @@ public final class LoadReporter {
 
   private static final long SURGE_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  /** The facts of a bulk import's plan can have tens of megabytes. */
+  private static final long LARGE_REPORT_TIMEOUT_NANOS = SECONDS.toNanos(4);
+
   private final NodeContext context;
   private final NodeRecord self;
   private final LoadSampler sampler;
@@ -39,6 +47,11 @@ public final class LoadReporter {
   private boolean isInFlight;
   private boolean hasReported;
   private boolean isReportWaiting;
+
+  /** Whether the last report got its delta. If not, unpublished facts may be published by now. */
+  private boolean isMapCurrent;
+
+  private boolean isFetchingMap;
   private boolean isCheckingSurges;
 
   public LoadReporter(
@@ -106,6 +119,25 @@ public final class LoadReporter {
     sendReport();
   }
 
+  /** Asks a random node first, so that a large change spreads through all nodes that have it. */
+  private void fetchMap(String directoryAddress) {
+    if (isFetchingMap) {
+      return;
+    }
+    isFetchingMap = true;
+    long version = context.map().getVersion();
+    MapSynchronizer synchronizer = context.synchronizer();
+    synchronizer.sync(
+        synchronizer.chooseAnyAddress(),
+        () -> {
+          if (context.map().getVersion() > version) {
+            isFetchingMap = false;
+          } else {
+            synchronizer.sync(directoryAddress, () -> isFetchingMap = false);
+          }
+        });
+  }
+
   private void sendReport() {
     isReportWaiting = isInFlight;
     if (isInFlight) {
@@ -113,6 +145,7 @@ public final class LoadReporter {
     }
     ClusterMap map = context.map();
     List<Fact> facts = map.getUnpublishedFacts();
+    boolean isLarge = MapServer.isLarge(facts.stream());
     ReportFilter.Selection selection =
         filter.selectReport(
             sampler.getLoad(), sampler.describeReplicas(), !facts.isEmpty(), context.nanoTime());
@@ -127,7 +160,7 @@ public final class LoadReporter {
             selection.replicas(),
             selection.isComplete(),
             map.getVersion(),
-            facts);
+            isLarge && !isMapCurrent ? List.of() : facts);
     isInFlight = true;
     sampler.onReportSent();
     context
@@ -135,12 +168,19 @@ public final class LoadReporter {
         .callLeader(
             Ids.DIRECTORY,
             () -> message,
-            context.nanoTime() + SECONDS.toNanos(1),
+            context.nanoTime()
+                + (isLarge && isMapCurrent ? LARGE_REPORT_TIMEOUT_NANOS : TIMEOUT_NANOS),
             outcome -> {
               isInFlight = false;
+              isMapCurrent = false;
               if (outcome.reply() instanceof ReportReply reply) {
-                map.merge(reply.delta());
-                hasReported = true;
+                if (reply.delta() == null) {
+                  fetchMap(requireNonNull(outcome.address()));
+                } else {
+                  map.merge(reply.delta());
+                  isMapCurrent = true;
+                  hasReported = true;
+                }
                 if (reply.health() != null) {
                   health.updateClusterHealth(reply.health());
                 }

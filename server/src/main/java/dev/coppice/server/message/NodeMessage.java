@@ -236,11 +236,12 @@ public sealed interface NodeMessage extends Message {
   /**
    * The map delta that the reporting node lacks.
    *
+   * @param delta null if it is large. The node then fetches it from any node that has it.
    * @param orders urgent orders that the node has not carried out. An overloaded node may be slow
    *     to accept the directory's connection, whereas the report's connection is known to work.
    */
   record ReportReply(
-      MapDelta delta,
+      @Nullable MapDelta delta,
       boolean needsCompleteReport,
       List<Operation> orders,
       @Nullable ClusterHealth health)
