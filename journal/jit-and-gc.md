@@ -50,3 +50,45 @@ which G1 then marked and expanded again. Two clusters ran side by side for 96 s,
 | G1 marking, share of a core | 0.9% | 0.3% |
 
 The heap of a busy node stays at 500 to 700 MB instead of 256 to 360. An idle node still trims above 400 MB.
+
+## Pauses under a write burst
+
+Four one-core nodes on a shared Zen 5 machine ran `towns` at 7,000 queries/s, with a hotspot and 5,000 writes/s, at 90% CPU. A node
+allocated 130 MB/s, a quarter of it in builds. G1 could not meet its goal of 5 ms and shrank eden to 30 MB, but a pause does not shrink
+with it.
+
+| Per hotspot phase of 14 s, all four nodes | Runs | Young pauses | Median, ms | GC share of the CPU |
+|---|---|---|---|---|
+| Previous options | 3 | 166 to 224 | 8 to 11 | 3.8 to 6.6% |
+| **Young generation of 160 or 192 MB, promotion after one collection, no concurrent refinement** | 4 | 23 to 37 | 9 to 14 | 0.3 to 0.7% |
+
+The three options were not measured apart, and two of those runs also had C2 at nice 8. With them the median one-second p99 of a phase without a split was 19 and 24 ms, against 29.
+The price is a minimum heap of 512 instead of 256 MB. Pauses during an import reached 146 ms.
+
+One run each at 10,000 queries/s, where the hotspot saturated the nodes, decided against the other collectors:
+
+| Collector | Queries per CPU-second: steady, first hotspot | Pauses |
+|---|---|---|
+| **G1** | 3,300, 2,700 | Up to 66 ms |
+| Serial, 128 MB young | 3,700, 2,730 | Median 15 to 17 ms, up to 94; a full collection is unbounded |
+| ZGC | 3,430, 2,390 | Up to 19 ms, since its threads wait for the one core |
+| Generational Shenandoah | 3,090, 1,760 | Up to 19 ms |
+
+## Compilation, again
+
+C2 takes 3 to 12% of the CPU in a node's first two minutes. A hotspot's arrival discarded 2 to 5 compiled methods per 4 s, and the
+first split 70.
+
+| Option | Result |
+|---|---|
+| C2 at nice 8 | The same p99 and up to 11% more CPU per query in two runs, since slow code runs longer |
+| C2 at nice 5 and 10 after a restart, at 3,000 queries/s | The backlog lasted 1 to 3 s and 4 to 6 s, against 3 s |
+| No speculation: `PerMethodTrapLimit=0` | 4 to 9% more CPU, and the same p99 |
+| AOT cache | Ready 0.5 to 2.1 s sooner in 6 of 6 pairs, about 13%. On a slow machine the first 6 s had no failed query, against thousands; on a faster one they did not differ. |
+| A class-data archive alone | Ready 0.4 to 1 s sooner |
+
+The AOT cache is documented but not the default: it needs a training run and an orderly stop for each jar and JDK, and the incubator module
+still disables class linking.
+
+In about 1 of 150 starts, C2 compiled `foldMinima` with a virtual call on its loop variable, so it kept allocating. The warm-up then
+waited 15 s and skipped the remaining kernels. With the loaded vector as the receiver, 600 starts took at most 1.7 s.

@@ -219,3 +219,67 @@ cell; *cold* picks one of 40 cells of 50,000 rows at random.
 Commit 69b3005 with seed 83, while fault tests used the other cores (load average up to 100): `blobs` 1,632, 1,787 and 1,256 queries/s per core,
 and `drives` 7,340 and 5,409. Commit 958a18d, which lacks the salts, gave 1,820 on `blobs` beside the third run. These runs do not separate the
 cost of the salts from the load; a quiet alternating comparison is still needed.
+
+## Many clusters of unequal size
+On `towns` a query scored 13,300 rows and re-ranked 340. Counters per part showed parts of 16,000 rows that mixed dozens of clusters
+and had 66-byte codes, and parts of 300 rows whose radius one outlier had raised to 600. Among many clusters no hyperplane has an
+empty gap, and small groups were never cleared of outliers.
+
+The partitioner now first looks for balls around sampled rows with an empty shell, in a histogram of distances, and filters the
+outliers of every group around a trimmed mean. The two were not measured apart. Together: 3,400 rows scored, 100 re-ranked, and 0.45
+to 0.50 of the time in paired runs. The other data sets did not change.
+
+## Ties and distant queries
+- Every copy of a vector took the exact distance and a checksum. Groups of 96 or more are now parts in id order, of which a scan reads k
+  rows. A test checks that 20,000 copies cost fewer than 1,000 rows; the time was not measured.
+- With a component of 1e6, rounding errors exceeded the extent of a part, so every row reached filter 6: 198 ms per query on `towns`.
+  Contracting the query toward the centroid gives 3.7 ms. About 7,000 rows still need the exact distance, because float32 cannot order
+  them. Flushing the shortlist earlier gained nothing.
+- Merging results into a sorted array took time quadratic in k. The collector now becomes a heap at the first offer out of order.
+
+## Verification and the kernel, in paired runs
+Separate processes differed by up to 2x on every machine available, so these are median ratios to release 0.3.0, with all builds loaded
+into one process and run alternately, at batches of 1 and 8. Identical builds differed by up to 7%.
+
+| Change, by itself after the first row | `blobs` | `drives` | `tiles` | `whitened` |
+|---|---|---|---|---|
+| **Blocks are dropped inside the short kernel** (with the new partitioner) | 1.02, 1.03 | 1.01, 0.99 | 0.91, 1.00 | 0.95, 0.91 |
+| No verification at all, as a limit | 0.93, 0.93 | 0.91, 0.90 | 0.87, 1.03 | 1.01, 0.94 |
+| Long stages verified once per batch, by a branch in the kernel | 1.22, 1.17 | 1.03, 1.00 | 0.97, 1.02 | 1.06, 0.96 |
+| Streaming a stage from 2.5 reads per block instead of 1.2 | 1.01, 1.03 | 1.01, 0.98 | 1.00, 1.04 | 1.06, 0.90 |
+| Stages from 28% of the variance instead of 40% | 1.01, 1.02 | 1.02, 0.99 | 1.00, 1.05 | 1.01, 0.88 |
+| Shorter codes: a latency term of 300 bytes | 1.12, 1.11 | 1.00, 0.99 | 0.97, 1.01 | 1.02, 0.88 |
+| Axes from 3,000 samples and 6 iterations | 1.05, 1.01 | 0.99, 0.99 | 0.93, 1.00 | 0.95, 0.89 |
+| Parts of 12,000 rows | 1.10, 1.05 | 1.08, 1.10 | 1.21, 1.24 | slower |
+
+Verifying 2, 4 or 8 interleaved streams changed `tiles` by 3% at most, and touching one line of each block first cost 28 to 36%.
+
+So verification costs 7 to 10% on clustered data and nothing measurable where little prunes: there the pass that verifies is also the one
+that waits for memory. No exact way was found to win it back. The short kernel is 37 vector instructions per block, 19 cycles on Zen 4,
+and takes about 25. On `tiles`, 7,100 blocks pass the boxes and only about 1,500 the first stage, but a convex bound on 32 rows in 12
+dimensions is two to three times wider than their extent along one direction, so better boxes are not in reach either.
+
+One process measured `photos` at 1.14 to 1.27 in all batch sizes; four others gave 0.90 to 1.09. The cause was not found.
+
+## A write burst on one cell
+One store ran one task at a time. With a tenth of a core, a merge of 100,000 rows took seconds, and meanwhile every scan read the growing
+buffer at 10 to 20 ns per row. `WriteBurstBenchmark` reproduces that with 5,000 writes/s and 3,000 queries/s.
+
+- Flushes and small merges now run beside a large merge.
+- The merge ratio is the scans per write instead of three times that. Rewrites per row: 4.2 to 5.3 with the old factor, 3.1 to 3.5 with
+  1, and 2.9 to 3.2 with 0.5. Flushing four times less often saved 0.3 rewrites and made scans slower.
+- Buffers are scanned a chunk at a time, the axes come from the scatter matrix, and narrow projections use two accumulators. These were
+  not timed alone.
+- Cells always build codes, so that queries after an import do not scan raw rows.
+
+| Median of 9 runs on Zen 5: release 0.3.0, **now** | `drives` | `towns` |
+|---|---|---|
+| Maintenance per write, us | 12.5, **10.4** | 15.8, **10.2** |
+| Scan during the burst, us | 65, **61** | 192, **97** |
+| Scan in the worst second, us | 145, **76** | 388, **146** |
+| The same in the worst run | 702, **101** | 1,631, **309** |
+| Scan after the burst, when merged, us | 48, **44** | 63, **55** |
+
+Rows scored per query still grow 1.5 to 2.7 times on `drives`, and stay there once the cell is merged: the burst makes the hot region 15
+times denser. Encoding each row on arrival with the model of an existing part was not built. Rows outside that model's ranges would need a
+second path, and the buffer was only a fifth of a scan once flushes were prompt.
