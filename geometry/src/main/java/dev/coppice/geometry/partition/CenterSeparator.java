@@ -100,15 +100,14 @@ final class CenterSeparator {
     Int2IntSortedMap visitorCounts = Probe.countByCluster(leaf.visitors);
     Int2IntSortedMap prunedCounts =
         Probe.countByCluster(
-            leaf.visitors.stream().filter(probe -> isPruned(probe, dominant)).toList());
+            leaf.visitors.stream().filter(probe -> separatesVisitors && isPruned(probe, dominant)).toList());
     List<float[]> centers = new ArrayList<>();
     for (int cluster : streamVisitingClusters(leaf).toArray()) {
       int size = sizes[cluster];
       int prunedCount = prunedCounts.get(cluster);
       if (cluster == dominant
           || memberCounts.get(cluster) >= MIN_MEMBER_SHARE * size
-          || (separatesVisitors
-              && prunedCount >= MIN_PRUNED_SHARE * visitorCounts.get(cluster)
+          || (prunedCount >= MIN_PRUNED_SHARE * visitorCounts.get(cluster)
               && prunedCount >= MIN_VISITOR_SHARE * size)) {
         centers.add(clusterBalls.get(cluster).center());
       }
