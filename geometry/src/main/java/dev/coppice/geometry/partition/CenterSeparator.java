@@ -100,7 +100,9 @@ final class CenterSeparator {
     Int2IntSortedMap visitorCounts = Probe.countByCluster(leaf.visitors);
     Int2IntSortedMap prunedCounts =
         Probe.countByCluster(
-            leaf.visitors.stream().filter(probe -> separatesVisitors && isPruned(probe, dominant)).toList());
+            leaf.visitors.stream()
+                .filter(probe -> separatesVisitors && isPruned(probe, dominant))
+                .toList());
     List<float[]> centers = new ArrayList<>();
     for (int cluster : streamVisitingClusters(leaf).toArray()) {
       int size = sizes[cluster];

@@ -6,9 +6,9 @@ import java.util.List;
  * Gives the clusters of a sample regions of their own. It decides the shape of the top of the tree.
  *
  * <p>The default is the cover tree. The system property {@code coppice.tree=ordered} selects
- * ordered balls instead, in the process that has it; a tree may mix both. They visit up to 10%
- * fewer cells where isotropic clusters arrive online, but more where clusters overlap, and their
- * bulk plan for many clusters cuts every cluster that arrives later (journal/cover-tree.md).
+ * ordered balls instead, in the process that has it; a tree may mix both. They visit about 5% more
+ * cells overall, but can visit 10% fewer where small overlapping clusters arrive one after another.
+ * Turn them on only if TreeBenchmark shows a gain on such data (journal/cover-tree.md).
  */
 sealed interface Separator permits CoverSeparator, OrderedBallSeparator {
   /** Returns a separator for a split, whose plan every node and client must soon hold. */
