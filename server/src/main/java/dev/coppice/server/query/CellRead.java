@@ -36,6 +36,7 @@ final class CellRead {
   int noReplyCount;
   int refusalCount;
   boolean isRetry;
+  LocalScanner.Readiness localReadiness = LocalScanner.Readiness.NOT_READY;
 
   /** The latest cover has skipped a replica because of its load. */
   boolean hasOverloadedReplica;

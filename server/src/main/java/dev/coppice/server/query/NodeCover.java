@@ -3,6 +3,7 @@ package dev.coppice.server.query;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.rpc.PeerState;
 import dev.coppice.protocol.rpc.ReplicaSelector;
+import dev.coppice.server.query.LocalScanner.Readiness;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -31,6 +32,10 @@ final class NodeCover {
     final PeerState peer;
     final boolean isLocal;
     final List<CellRead> reads = new ArrayList<>(4);
+
+    /** The node is the local one, and holds a lease for each of the cells. */
+    boolean isLeased;
+
     private double waitMicros;
     private boolean isConnected = true;
 
@@ -40,6 +45,12 @@ final class NodeCover {
     Assignment(PeerState peer, boolean isLocal) {
       this.peer = peer;
       this.isLocal = isLocal;
+      isLeased = isLocal;
+    }
+
+    void addRead(CellRead read) {
+      reads.add(read);
+      isLeased &= read.localReadiness == Readiness.LEASED;
     }
   }
 
@@ -90,12 +101,14 @@ final class NodeCover {
       boolean isLocal = nodeId == context.nodeId();
       if (peer == null
           || read.triedPeers.contains(peer)
-          || !(mayConnect || isLocal || selector.isConnected(peer, nowNanos))
-          || (isLocal
-              && !read.isRetry
-              && localScanner.getReadiness(read.label, nowNanos)
-                  == LocalScanner.Readiness.NOT_READY)) {
+          || !(mayConnect || isLocal || selector.isConnected(peer, nowNanos))) {
         continue;
+      }
+      if (isLocal) {
+        read.localReadiness = localScanner.getReadiness(read.label, nowNanos);
+        if (read.localReadiness == Readiness.NOT_READY && !read.isRetry) {
+          continue;
+        }
       }
       if (!isLocal && peer.isOverloaded(Admission.MAX_QUERY_DELAY_NANOS, nowNanos)) {
         read.hasOverloadedReplica = true;
@@ -148,7 +161,7 @@ final class NodeCover {
       assignments.add(best);
       prepareAlternatives(best, hosts);
     }
-    best.reads.add(read);
+    best.addRead(read);
   }
 
   /** Returns null for a cell with read replicas, whose load needs all of them. */

@@ -104,7 +104,8 @@ final class ScanDispatcher {
 
   /** Reads the home cell locally if possible, because the client has chosen this node by load. */
   void startHomeRead(CellRead read, long nowNanos) {
-    if (localScanner.getReadiness(read.label, nowNanos) == Readiness.NOT_READY) {
+    read.localReadiness = localScanner.getReadiness(read.label, nowNanos);
+    if (read.localReadiness == Readiness.NOT_READY) {
       startReads(List.of(read), Integer.MAX_VALUE, nowNanos);
       return;
     }
@@ -112,7 +113,7 @@ final class ScanDispatcher {
     var local =
         new Assignment(
             context.rpc().getPeer(requireNonNull(context.rpc().getLocalAddress())), true);
-    local.reads.add(read);
+    local.addRead(read);
     send(local, nowNanos);
   }
 
@@ -204,7 +205,6 @@ final class ScanDispatcher {
     long[] labels = new long[count];
     double[] lowerBounds = new double[count];
     boolean isRetry = false;
-    boolean isLeased = assignment.isLocal;
     int noReplyCount = 0;
     for (int index = 0; index < count; index++) {
       CellRead read = assignment.reads.get(index);
@@ -215,12 +215,11 @@ final class ScanDispatcher {
       read.openAttemptCount++;
       isRetry |= read.isRetry;
       noReplyCount = Math.max(noReplyCount, read.noReplyCount);
-      isLeased = isLeased && localScanner.getReadiness(read.label, nowNanos) == Readiness.LEASED;
     }
     openAttempts.add(attempt);
     ScanRequest request = owner.createRequest(labels, lowerBounds, isRetry, nowNanos);
     attempt.costClass = request.costClass();
-    if (!isLeased) {
+    if (!assignment.isLeased) {
       setTimer(
           attempt,
           caller.getHedgePolicy().getDelayNanos()

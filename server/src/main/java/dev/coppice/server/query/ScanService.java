@@ -55,7 +55,7 @@ public final class ScanService implements LocalScanner {
     if (replica == null) {
       return Readiness.NOT_READY;
     }
-    if (replica.tryReadUnderLease()) {
+    if (replica.requestLease()) {
       return Readiness.LEASED;
     }
     return isStalled(replica, nowNanos) ? Readiness.NOT_READY : Readiness.NEEDS_BARRIER;

@@ -46,6 +46,15 @@ final class ReadBarrier {
   }
 
   boolean tryReadUnderLease() {
+    boolean hasLease = requestLease();
+    if (hasLease) {
+      context.counters().increment(Counter.LEASE_READS);
+    }
+    return hasLease;
+  }
+
+  /** Asks for a lease or its renewal, and returns whether one is valid now. */
+  boolean requestLease() {
     if (!isLeaseEnabled || isClosed || context.rpc().getPauseDetector().mayHaveHiddenPause()) {
       return false;
     }
@@ -53,11 +62,7 @@ final class ReadBarrier {
       scheduleFlush.run();
     }
     // The read takes effect now, so the lease need not outlast the scan that follows.
-    if (!raft.hasReadLease()) {
-      return false;
-    }
-    context.counters().increment(Counter.LEASE_READS);
-    return true;
+    return raft.hasReadLease();
   }
 
   void awaitReadIndex(Consumer<Boolean> onDone) {

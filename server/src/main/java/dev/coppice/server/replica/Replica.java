@@ -176,6 +176,11 @@ public final class Replica {
     return readBarrier.tryReadUnderLease();
   }
 
+  /** Returns whether a read could start under a lease, without starting one. */
+  public boolean requestLease() {
+    return readBarrier.requestLease();
+  }
+
   /** As {@link #read}, but answers {@code request} itself if the read fails. */
   public void read(Request request, Runnable onReady) {
     read(
