@@ -259,7 +259,7 @@ that waits for memory. No exact way was found to win it back. The short kernel i
 and takes about 25. On `tiles`, 7,100 blocks pass the boxes and only about 1,500 the first stage, but a convex bound on 32 rows in 12
 dimensions is two to three times wider than their extent along one direction, so better boxes are not in reach either.
 
-One process measured `photos` at 1.14 to 1.27 in all batch sizes; four others gave 0.90 to 1.09. The cause was not found.
+One process measured `photos` at 1.14 to 1.27 in all batch sizes; six others gave 0.90 to 1.09. The cause was not found.
 
 ## A write burst on one cell
 One store ran one task at a time. With a tenth of a core, a merge of 100,000 rows took seconds, and meanwhile every scan read the growing
