@@ -56,4 +56,10 @@ final class CopyBudget {
         Math.max(nextOptimizationNanos, model.nowNanos - model.elapsedNanos)
             + model.options.settleTimeNanos() / Math.max(1, model.eligibleNodes.size());
   }
+
+  /** Returns whether the copies in flight are too few to raise the load of many nodes. */
+  boolean isNearlyUnused() {
+    return totalCopyCount * NODES_PER_OPTIONAL_COPY * NODES_PER_OPTIONAL_COPY
+        < model.eligibleNodes.size();
+  }
 }

@@ -57,6 +57,10 @@ final class HotSet {
     return cells.stream().mapToDouble(cell -> cell.scanCores).sum();
   }
 
+  double getSteadyCores() {
+    return cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
+  }
+
   /** Returns the cores that each node spends on repeating the writes of all cells. */
   double getWriteCores() {
     return cells.stream().mapToDouble(cell -> cell.writeCores).sum();

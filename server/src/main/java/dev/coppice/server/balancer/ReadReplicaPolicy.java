@@ -27,6 +27,8 @@ final class ReadReplicaPolicy {
   private final OperationTracker tracker;
   private final CopyBudget budget;
   private final Allocator allocator;
+  private double totalScanCores;
+  private double totalSteadyCores;
 
   ReadReplicaPolicy(
       ClusterModel model, OperationTracker tracker, CopyBudget budget, Allocator allocator) {
@@ -43,6 +45,8 @@ final class ReadReplicaPolicy {
           node.overloadTimer.update(
               isOverloaded(node), model.nowNanos, 2 * model.options.retryIntervalNanos());
     }
+    totalScanCores = model.cells.stream().mapToDouble(cell -> cell.scanCores).sum();
+    totalSteadyCores = model.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
     // Copies in flight come first, because they have a claim on their destinations' room.
     List<GroupModel> candidates =
         model.cells.stream()
@@ -98,10 +102,13 @@ final class ReadReplicaPolicy {
   }
 
   /**
-   * An overload that the set dominates, or of twice the limit, is a hotspot. A smaller excess over
-   * many cells can be noise or the cost of a copy, and has to last.
+   * An overload of twice the limit is a hotspot, and so is one that a set dominates whose share of
+   * all demand has doubled. Any other excess can be noise, uneven placement or the cost of copies.
+   * It has to last, and gets few copies at a time, because they would add to it.
    */
   private boolean isDue(HotSet set) {
+    boolean hasSurged =
+        set.getDemandCores() * totalSteadyCores > 2 * set.getSteadyCores() * totalScanCores;
     return set.cells
         .getFirst()
         .members
@@ -110,8 +117,8 @@ final class ReadReplicaPolicy {
         .anyMatch(
             node ->
                 isOverloaded(node)
-                    && (node.isOverloadSustained
-                        || isDominatedBy(node, set)
+                    && ((node.isOverloadSustained && budget.isNearlyUnused())
+                        || (hasSurged && isDominatedBy(node, set))
                         || node.offeredCores > 2 * model.getLimitUtilization() * node.getCores()));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,26 @@ final class QueryLoadTest {
     cluster.runFor(6);
     assertThat(cluster.runFor(340)).isLessThan(1.3 * MEAN_UTILIZATION);
     assertThat(cluster.getCells().get(10).getNodes(false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void addsFewReplicasAtOnceWhenUnevenLoadRisesEverywhere(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 100, 600);
+    List<SimulatedGroup> cells = cluster.getCells();
+    var random = new SplittableRandom(seed);
+    cells.forEach(cell -> cell.popularity = Math.exp(0.7 * random.nextGaussian()));
+    IntStream.range(0, cells.size() / 6)
+        .forEach(
+            index -> SimulatedCluster.shareQueries(cells.subList(6 * index, 6 * index + 6), 0.5f));
+    cluster.demandCores = 25;
+    cluster.runFor(60);
+    cluster.clearHistory();
+
+    cluster.demandCores = 75;
+    cluster.runFor(2);
+
+    assertThat(cluster.countEvents(EventKind.ADD_READ_REPLICA)).isLessThan(8);
   }
 
   @Test
