@@ -26,7 +26,7 @@ probably because the JIT compiler shares the one core; that was not profiled. Th
 1.2, 0.7 and 0.6 s. A JSON upsert of 10,000 points with 1,024 dimensions (212 MB) took 4.7 s on a cold JVM.
 
 ## End to end
-docs/http-api.md has the current figures. On a one-core node with 200,000 `drives` points, a search cost 42 us of CPU from the
+On a one-core node with 200,000 `drives` points, a search cost 42 us of CPU from the
 Java client, 65 us in a binary batch, 82 us in a JSON batch and 143 us alone. By thread, in other runs, JSON took 13-15 us per
 search, the gateway's routing client 8-12 us in a batch and 16-23 us alone, and the HTTP I/O thread 53-63 us alone, over a third
 of it in the kernel. Two changes aimed at single searches, the largest gap. Neither was kept at first.
@@ -34,7 +34,7 @@ of it in the kernel. Two changes aimed at single searches, the largest gap. Neit
 | Change | Result |
 |---|---|
 | HTTP and the routing client on one epoll event loop, which saves two thread changes; a plain buffer for small bodies | 76 us on that thread, against 68-81 us on the two before. One run, which ended early: the plain buffer was released twice. |
-| One I/O thread per two cores | 31,800 searches/s (31,100-32,200) against 32,600 (31,900-32,900), and 244 us of CPU against 221 us; 3 nodes of 4 cores, 3 alternating runs. The generators were the limit; see below. The TLS table of docs/security.md comes from this build. |
+| One I/O thread per two cores | 31,800 searches/s (31,100-32,200) against 32,600 (31,900-32,900), and 244 us of CPU against 221 us; 3 nodes of 4 cores, 3 alternating runs. The generators were the limit; see below. The TLS figures below come from this build. |
 
 The one-core figures predate the removal of the launcher's `dontinline` rules for the server's classes. Not tried: starting the
 searches of a JSON batch while the rest is parsed. A connection now waits for parsing, searching and encoding in turn.
@@ -57,6 +57,37 @@ the kernel, 17% parsed JSON and 8% wrote it.
 
 With 1 million points on 2 cores the scans fill both cores, and neither kept change shows above the noise of 15%. A single
 search remains bound by its own read and write system calls, and by fewer queries per scan pass.
+
+## Throughput in 0.3.0
+These runs precede the adaptive batch window and the credits.
+
+Searches for 20 neighbors in 1 million `drives` points of 64 dimensions, without writes, on one node with 2 cores. The load is
+closed-loop, with 512 searches in flight on every path. JSON components have up to 17 digits. Each figure is the median and range
+of 3 runs on a 32-vCPU AMD EPYC virtual machine whose other cores were all busy.
+
+```sh
+bin/coppice workload drives drives-1m --count 1000000 --seed 7 --duration 10
+bin/coppice cluster start --data-dir data --nodes 1 --cores-per-node 2
+bin/coppice import drives-1m/base.npy
+taskset -c 2 python3 tools/http_throughput.py http://127.0.0.1:7401 drives-1m/p0_queries.npy \
+  --processes 2 --duration 1.5 --warm-up-rounds 3 --rounds 5
+```
+
+| Path | Thousand searches/s | Share of the Java client | Node CPU per search, us |
+|---|---|---|---|
+| Java client | 24.9 (23.1-25.3) | | 74 |
+| HTTP batch, binary (the Python client) | 19.7 (17.3-20.5) | 79% | 85 |
+| HTTP batch, JSON | 14.0 (13.4-16.1) | 56% | 113 |
+| HTTP single | 10.5 (10.5-11.0) | 42% | 187 |
+| Java client, by id | 22.8 (20.4-25.4) | | 73 |
+| HTTP batch, by id | 15.3 (14.8-16.1) | 67% | 106 |
+| HTTP single, by id | 10.0 (9.9-10.3) | 44% | 193 |
+
+A single search shares its system calls with no other search, so send batches where throughput matters.
+
+In the same benchmark on 3 nodes of 4 cores with `--processes 9`, TLS changes search throughput by -3% for the
+Java client and 0 to +2% for HTTP batches, and slows `coppice import` by 14% (medians of 3 alternating pairs of runs). Single HTTP
+searches on the 2-core node, with 512 handshakes per 1.5 s, are 20 to 37% slower. Reuse connections.
 
 ## Request memory
 At first only bodies and batch results counted against the budget. Twelve clients that sent 27 MB of JSON zeros each ended a
