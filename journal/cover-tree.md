@@ -38,6 +38,22 @@ Uniting parents that queries cross failed: a united parent has a more central me
 A nesting ratio of 0.85 instead of 0.5, 15% larger balls, and five times the sample gained little or lost. On `drives` at 200M
 points, 16 bisectors instead of 4, a wider level raise and 32 visits per probe all left 11.6 cells: the queries do cross those bisectors.
 
+Mean cells of a top-20 query over two seeds; in parentheses, with the planner of 0.3.0:
+
+| Data | Points | Cluster size | Cell size | Bulk import | Random order | Drifting order | Routing |
+|---|---|---|---|---|---|---|---|
+| `towns` | 1M | 1,500 | 130,000 | 1.08 (1.44) | 1.00 (1.01) | 1.09 (1.08) | 1 us |
+| `towns` | 1.25M | 375 | 32,500 | 1.38 (1.40) | 1.27 (1.27) | 1.83 (1.90) | 3 us |
+| `blobs` | 1.25M | 12,500 | 32,500 | 1.25 (1.25) | 1.27 (1.24) | 1.25 (1.25) | 2 us |
+| `blobs` | 1.25M | 1,250 | 32,500 | 1.00 (1.00) | 1.02 (1.02) | 1.04 (1.02) | 1 us |
+| `drives` | 1.25M | 12,500 | 32,500 | 1.33 (1.36) | 1.30 (1.38) | 2.47 (2.57) | 2 us |
+| `drives` | 1.25M | 1,250 | 32,500 | 1.71 (2.49) | 1.60 (2.51) | 2.57 (2.34) | 9 us |
+| `tiles`, one seed | 800,000 | | 32,500 | 18.1 (19.4) | 18.6 (18.7) | | 5 us |
+| `photos`, one seed | 800,000 | | 32,500 | 34.2 (32.2) | 27.4 (26.9) | | 7 us |
+| `towns` | 50M | 1,500 | 130,000 | 1.67 (1.81) | | | 4 us |
+| `blobs` | 50M | 50,000 | 130,000 | 1.39 (1.39) | | | 1 us |
+| `drives` | 50M | 50,000 | 130,000 | 2.31 (2.54) | | | 3 us |
+
 ## Finding clusters
 
 | Change | Reason and result |

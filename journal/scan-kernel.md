@@ -135,6 +135,14 @@ dimensions a cluster spans seven parts, and a dozen per part made scans 20% slow
 A searched store merged as eagerly at ten writes per scan as at one. Scaling the merge ratio by scans per write took the
 rewrites per row from 7.0 to 3.3, for 4.5 instead of 2.2 segments on average (100,000 rows, ten writes per scan).
 
+The resulting policy:
+
+| State of the store | Flushes at | Merges a segment that is at most | Compacts at |
+|---|---|---|---|
+| Only written to, or an ID shard's | 4,096 rows | 1/7 of all smaller ones | 50% deleted |
+| Being searched | 128 rows, once scanning them has cost as much as a flush | 0.4 to 3 times all smaller ones: the scans per write | 25% deleted |
+| Idle | 128 rows | 8 times all smaller ones (1/7 in an ID shard) | 20% deleted |
+
 ## Warming up only the kernels
 Synthetic builds and searches took 4.7 to 6 s on one core, and compiled the scan with a profile that real queries refuted.
 
