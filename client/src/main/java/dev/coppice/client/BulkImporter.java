@@ -41,11 +41,10 @@ public final class BulkImporter {
 
   private static final long MAX_RUN_BYTES = 4L << 30;
   private static final Path TEMPORARY_DIRECTORY = Path.of(System.getProperty("java.io.tmpdir"));
-  private static final Duration PARTITION_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   /** The import is correct without the planned cells, so it starts once no more of them appear. */
-  private static final int MAX_UNCHANGED_POLL_COUNT = 75;
+  private static final int MAX_UNCHANGED_POLL_COUNT = 150;
 
   private final CoppiceClient client;
   private final int dimension;
@@ -112,16 +111,15 @@ public final class BulkImporter {
             client.getSettings().maxCellSize(),
             new SplittableRandom(totalCount));
     CoppiceClient.await(client.<@Nullable Void>submitAdmin(admin -> admin.partition(plan)));
-    long deadlineNanos = System.nanoTime() + PARTITION_TIMEOUT.toNanos();
-    int previousCellCount = 0;
+    int maxCellCount = 0;
     int unchangedPollCount = 0;
-    while (System.nanoTime() < deadlineNanos && unchangedPollCount < MAX_UNCHANGED_POLL_COUNT) {
+    while (unchangedPollCount < MAX_UNCHANGED_POLL_COUNT) {
       int cellCount = client.getStatusSummary().cellCounts().leafOwnerCount();
       if (cellCount >= plan.leafGroups().size()) {
         return;
       }
-      unchangedPollCount = cellCount == previousCellCount ? unchangedPollCount + 1 : 0;
-      previousCellCount = cellCount;
+      unchangedPollCount = cellCount <= maxCellCount ? unchangedPollCount + 1 : 0;
+      maxCellCount = Math.max(maxCellCount, cellCount);
       sleepNanos(POLL_INTERVAL.toNanos());
     }
   }
@@ -157,6 +155,7 @@ public final class BulkImporter {
   }
 
   private void startRun() throws IOException {
+    CoppiceClient.await(client.<@Nullable Void>submitAdmin(AdminSender::syncMap));
     long cellCount =
         getTreeNodes().stream().filter(TreeNode::isLeaf).map(TreeNode::owner).distinct().count();
     if (cellCount * ROWS_PER_CELL_WRITE <= batcher.getMaxRowCount()) {

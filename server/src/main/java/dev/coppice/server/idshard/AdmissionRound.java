@@ -1,5 +1,7 @@
 package dev.coppice.server.idshard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
@@ -34,6 +36,11 @@ final class AdmissionRound {
   /** The least that a round takes of a request, however small the chunks are. */
   private static final int MIN_SLICE_ROW_COUNT = 64;
 
+  /** In a wide tree the first vector of each cluster takes up to a millisecond to route. */
+  private static final long MAX_DURATION_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final int ROWS_PER_CLOCK_READ = 16;
+
   final List<ShardBatch.Admission> admissions = new ArrayList<>();
   final List<AdmittedRows> admittedRows = new ArrayList<>();
 
@@ -45,7 +52,9 @@ final class AdmissionRound {
   private final IdShard shard;
 
   /** Routing and applying half a chunk stalls the event loops for a few milliseconds. */
-  private final int maxRowCount;
+  private int maxRowCount;
+
+  private final long deadlineNanos;
 
   /** The ids of this batch and of the requests that wait, so that each id is served in order. */
   private final LongSet reservedIds = new LongOpenHashSet();
@@ -57,6 +66,7 @@ final class AdmissionRound {
     this.context = context;
     this.leader = leader;
     shard = leader.getShard();
+    deadlineNanos = context.nanoTime() + MAX_DURATION_NANOS;
     maxRowCount =
         Math.max(
             MIN_SLICE_ROW_COUNT,
@@ -109,10 +119,15 @@ final class AdmissionRound {
           remainingIds.add(ids[row]);
           mustWait |= health == Health.UNDECIDED;
         }
+        if (row % ROWS_PER_CLOCK_READ == ROWS_PER_CLOCK_READ - 1
+            && (mustWait || !rows.isEmpty())
+            && context.nanoTime() > deadlineNanos) {
+          maxRowCount = rows.size();
+        }
       }
     }
     if (mustWait) {
-      if (rows.size() < (isPartialAdmissionDue ? 1 : maxRowCount)) {
+      if (rows.isEmpty() || (!isPartialAdmissionDue && rows.size() < maxRowCount)) {
         return false;
       }
       write.availableLabels.clear();
