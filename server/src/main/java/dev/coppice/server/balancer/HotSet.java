@@ -73,6 +73,10 @@ final class HotSet {
         .sum();
   }
 
+  int getNodeCount() {
+    return nodeCounts[0];
+  }
+
   boolean isHeldBy(NodeModel node) {
     return streamCells(node).count() == cells.size();
   }

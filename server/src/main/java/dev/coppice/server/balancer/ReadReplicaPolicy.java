@@ -23,6 +23,12 @@ final class ReadReplicaPolicy {
    */
   private static final double BATCHING_FACTOR = 1.5;
 
+  /**
+   * A replica serves this many times what it spends on repeating the writes. Beyond that count it
+   * is cheaper to let callers move the nodes' other queries away.
+   */
+  private static final double MIN_SCAN_TO_WRITE_RATIO = 2;
+
   private final ClusterModel model;
   private final OperationTracker tracker;
   private final CopyBudget budget;
@@ -140,11 +146,10 @@ final class ReadReplicaPolicy {
     set.withdrawDemand();
     double utilization = model.getTargetUtilization();
     if (!(isRevised ? set.fits(utilization, factor) : set.fits(model.getLimitUtilization(), 1))) {
+      double maxNodeCount = set.getDemandCores() / (MIN_SCAN_TO_WRITE_RATIO * set.getWriteCores());
       Map<GroupModel, Membership> targets = new LinkedHashMap<>();
       for (NodeModel node : rankDestinations(set, utilization)) {
-        // A reserve is not worth a replica that spends much of its room on writes.
-        boolean isCostly = set.computeRoomAfterAdding(node, utilization) < 2 * set.getWriteCores();
-        if (set.fits(utilization, isCostly ? 1 : factor)) {
+        if (set.fits(utilization, factor) || set.getNodeCount() >= maxNodeCount) {
           break;
         }
         for (GroupModel cell : set.addNode(node)) {
@@ -157,14 +162,12 @@ final class ReadReplicaPolicy {
     set.assignDemand(utilization);
   }
 
-  /** A replica must serve more than it spends on repeating the writes. */
   private List<NodeModel> rankDestinations(HotSet set, double utilization) {
     record Destination(NodeModel node, double roomCores) {}
-    double minRoomCores = Math.max(ClusterModel.MIN_USEFUL_CORES, set.getWriteCores() / 2);
     return model.eligibleNodes.stream()
         .filter(node -> budget.canReceive(Priority.SCALE_OUT, node) && !set.isHeldBy(node))
         .map(node -> new Destination(node, set.computeRoomAfterAdding(node, utilization)))
-        .filter(destination -> destination.roomCores() >= minRoomCores)
+        .filter(destination -> destination.roomCores() + set.getWriteCores() >= ClusterModel.MIN_USEFUL_CORES)
         .sorted(
             Comparator.<Destination, Boolean>comparing(
                     destination -> model.nowNanos < destination.node().suspectUntilNanos)

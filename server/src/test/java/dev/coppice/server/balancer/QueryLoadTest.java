@@ -74,6 +74,16 @@ final class QueryLoadTest {
   }
 
   @Test
+  void keepsRepeatedWritesCheaperThanScans() {
+    SimulatedCluster cluster = createServing(3, 80);
+    SimulatedGroup cell = cluster.getCells().get(10);
+    cell.writeRate = 0.3 * SimulatedCluster.WRITES_PER_CORE;
+    cluster.setHotspot(10, 1, 0.25);
+    cluster.runFor(10);
+    assertThat(cell.replicas.size()).isBetween(6, 8);
+  }
+
+  @Test
   void dropsReplicasOfOldHotspotWhileNewOneLasts() {
     SimulatedCluster cluster = createServing(4, 80);
     cluster.setHotspot(10, 1, 0.4);
