@@ -23,6 +23,9 @@ final class HotSet {
   /** The share of a cell's queries that must need another cell for it to join the set. */
   private static final double MIN_SHARED_QUERY_SHARE = 0.25;
 
+  /** Each new node receives all cells, so this bounds the time until it serves them. */
+  private static final int MAX_CELL_COUNT = 4;
+
   /** The cell with the most demand comes first. */
   final List<GroupModel> cells = new ArrayList<>();
 
@@ -40,7 +43,7 @@ final class HotSet {
         .filter(Objects::nonNull)
         .filter(canJoin)
         .sorted(Comparator.comparingDouble(cell -> -cell.scanCores))
-        .limit(Priority.SCALE_OUT.maxCopiesPerNode - 1)
+        .limit(MAX_CELL_COUNT - 1)
         .forEach(cells::add);
     nodeCounts = new int[cells.size()];
     for (int index = 0; index < cells.size(); index++) {

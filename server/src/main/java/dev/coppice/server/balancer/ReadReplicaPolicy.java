@@ -167,7 +167,9 @@ final class ReadReplicaPolicy {
     return model.eligibleNodes.stream()
         .filter(node -> budget.canReceive(Priority.SCALE_OUT, node) && !set.isHeldBy(node))
         .map(node -> new Destination(node, set.computeRoomAfterAdding(node, utilization)))
-        .filter(destination -> destination.roomCores() + set.getWriteCores() >= ClusterModel.MIN_USEFUL_CORES)
+        .filter(
+            destination ->
+                destination.roomCores() + set.getWriteCores() >= ClusterModel.MIN_USEFUL_CORES)
         .sorted(
             Comparator.<Destination, Boolean>comparing(
                     destination -> model.nowNanos < destination.node().suspectUntilNanos)
