@@ -16,19 +16,22 @@ from browser import start_browser
 from local_cluster import LAUNCHER, REPOSITORY
 
 URL_PREFIX = "Dashboard: "
-LOAD_PREFIX = "Sending "
+HOTSPOT_PHASE = "hotspot-1"
 
 
 def wait_for_read_replica(url: str) -> None:
-    """Fails with a connection error if the demo ends first."""
-    while not any(cell["read_replicas"] for cell in urllib3.request("GET", url + "/v1/cluster").json()["cells"]):
+    """Waits until the hottest cell has one. Fails with a connection error if the demo ends first."""
+    while True:
+        cells = urllib3.request("GET", url + "/v1/cluster").json()["cells"]
+        if max(cells, key=lambda cell: cell["scan_rate"] or 0)["read_replicas"]:
+            return
         time.sleep(0.5)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, default=REPOSITORY / "docs/images/hotspot.png")
-    parser.add_argument("--delay", type=float, default=14, help="seconds after the first read replica")
+    parser.add_argument("--delay", type=float, default=14, help="seconds after the hot cell's first read replica")
     arguments = parser.parse_args()
 
     command = [str(LAUNCHER), "demo", "--phase-seconds=25"]
@@ -36,8 +39,8 @@ def main() -> None:
         try:
             assert demo.stdout
             url = next(line for line in demo.stdout if line.startswith(URL_PREFIX)).removeprefix(URL_PREFIX).strip()
-            next(line for line in demo.stdout if line.startswith(LOAD_PREFIX))
             browser.get(url)
+            next(line for line in demo.stdout if HOTSPOT_PHASE in line)
             wait_for_read_replica(url)
             time.sleep(arguments.delay)
             arguments.output.parent.mkdir(parents=True, exist_ok=True)

@@ -58,10 +58,10 @@ public final class Demo {
 
   /**
    * The share of its three nodes that the hotspot's scans would take at the cost of uniform
-   * queries. They cost less, because the cell stays in the cache. Shared cores also run the client
-   * and every node's JIT compiler.
+   * queries. They cost less than half of that, because the cell stays in the cache and messages
+   * share system calls. Shared cores also run the client and every node's JIT compiler.
    */
-  private static final double PINNED_SCAN_UTILIZATION = 1.5;
+  private static final double PINNED_SCAN_UTILIZATION = 3;
 
   private static final double SHARED_SCAN_UTILIZATION = 0.4;
 
