@@ -82,3 +82,6 @@ points, and one cell per node keeps the record. The simulator's tests also passe
 A rebuild that only removed nodes once collected 11 cells into one for no gain. The criterion is now query cost, with a leaf at 2%
 of a cell. A required gain of 12% instead of 25% gave 2.30 instead of 2.42 cells on drifting `drives` (3 seeds; 0.3.0: 2.59), which
 is within the noise, so 25% stays.
+
+When checks for unused balls shared the planner's budget with rebuilds, churn on a real node grew the tree by 2 nodes per second, to 474:
+rebuilds took every slot. With an interval of their own it stayed at 100 to 200.

@@ -18,7 +18,9 @@ import java.util.function.ToDoubleFunction;
 /**
  * Orders the improvements of the routing tree: fan-out repairs, subtree rebuilds and the removal of
  * unused balls. Planning one costs a leader CPU time even if it then declines, so each needs
- * evidence in the reports, and all share the budget of {@link CopyBudget#canOptimize}.
+ * evidence in the reports, and repairs and rebuilds share the budget of {@link
+ * CopyBudget#canOptimize}. Checks for unused balls have their own interval: under churn, rebuilds
+ * would use up that budget, and the tree would grow without bound.
  */
 final class TreePolicy {
   /** The share of scans that must be avoidable. Leaders decline a smaller gain. */
@@ -55,6 +57,7 @@ final class TreePolicy {
   private final CopyBudget budget;
   private final RebuildCandidates candidates = new RebuildCandidates();
   private long lastSearchNanos;
+  private long lastCheckNanos;
 
   TreePolicy(ClusterModel model, OperationTracker tracker, CopyBudget budget) {
     this.model = model;
@@ -75,16 +78,20 @@ final class TreePolicy {
         cellToCheck = cell;
       }
     }
-    planRebuilds(tree);
-    if (cellToRepair != null && tryReserve(cellToRepair)) {
-      startRepair(cellToRepair);
-    }
-    if (cellToCheck != null && tryReserve(cellToCheck)) {
+    if (cellToCheck != null
+        && model.nowNanos - lastCheckNanos >= model.options.retryIntervalNanos()
+        && budget.canStartOptionalCopy()
+        && tracker.ensureLeader(cellToCheck)) {
+      lastCheckNanos = model.nowNanos;
       startCheck(
           cellToCheck,
           "The cell has changed, and some of its "
               + cellToCheck.leafCount
               + " leaves may be unused.");
+    }
+    planRebuilds(tree);
+    if (cellToRepair != null && tryReserve(cellToRepair)) {
+      startRepair(cellToRepair);
     }
   }
 
