@@ -28,13 +28,9 @@ import org.jspecify.annotations.Nullable;
  * java.io.tmpdir}. A failure to write it throws {@link UncheckedIOException}.
  */
 public final class BulkImporter {
-  private static final int MIN_BATCH_ROW_COUNT = 2048;
-
   /** Planning needs up to about 14 bytes of heap for each sampled component. */
   private static final int MAX_SAMPLE_COMPONENT_COUNT =
       (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 20);
-
-  private static final int ROWS_PER_TREE_NODE = 16;
 
   /** The cost of a cell's log entry is small once it has this many rows. */
   private static final int ROWS_PER_CELL_WRITE = 32;
@@ -76,7 +72,7 @@ public final class BulkImporter {
         new ShardBatcher(
             client.getSettings(),
             ThreadLocalRandom.current().nextInt(client.getSettings().shardCount()),
-            this::computeBatchRowCount,
+            uploads::getBatchRowCount,
             uploads::send);
   }
 
@@ -192,11 +188,6 @@ public final class BulkImporter {
     return new UncheckedIOException(
         "cannot sort the rows in java.io.tmpdir=%s: %s".formatted(TEMPORARY_DIRECTORY, cause),
         cause);
-  }
-
-  /** A shard divides each batch among the cells, so more cells need larger batches. */
-  private int computeBatchRowCount() {
-    return Math.max(MIN_BATCH_ROW_COUNT, ROWS_PER_TREE_NODE * client.getStats().treeNodeCount());
   }
 
   /** Like every wait of the client, this one is not interruptible. */

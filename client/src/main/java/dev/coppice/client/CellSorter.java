@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /**
  * Sorts one run of an import's rows by cell, so that a batch concerns few cells however many there
- * are (journal/bulk-load.md). The vectors wait in a temporary file.
+ * are (journal/bulk-import.md). The vectors wait in a temporary file.
  */
 final class CellSorter implements AutoCloseable {
   /** The ids, the sort keys and a permutation, with the unused capacity of a list. */

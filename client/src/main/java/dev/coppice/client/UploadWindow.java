@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The batches of an import that are in flight. A shard has at most one, so the rows of an id apply
  * in order. Their number follows the latency, so that any number of importers fill a cluster of any
- * size without timeouts.
+ * size without timeouts. So does their size, because one large batch can be slow by itself.
  */
 final class UploadWindow {
   /** Starts an upsert. A repeated {@code sequence} marks a retry. */
@@ -24,6 +24,7 @@ final class UploadWindow {
 
   private static final int INITIAL_SIZE = 4;
   private static final int MAX_SIZE = 64;
+  private static final int MIN_BATCH_ROW_COUNT = 64;
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   /** The delays double, and add up to about a minute, which outlasts the restart of a node. */
@@ -40,6 +41,7 @@ final class UploadWindow {
   private final LongConsumer sleepNanos;
   private final Deque<Upload> uploads = new ArrayDeque<>();
   private double size = INITIAL_SIZE;
+  private int batchRowCount = MIN_BATCH_ROW_COUNT;
   private long lastSequence;
 
   UploadWindow(
@@ -51,6 +53,11 @@ final class UploadWindow {
     this.onAcknowledged = onAcknowledged;
     this.nanoClock = nanoClock;
     this.sleepNanos = sleepNanos;
+  }
+
+  /** Returns how many rows the next batch should have. */
+  int getBatchRowCount() {
+    return batchRowCount;
   }
 
   /** Sends a batch, after waiting for room in the window and for the shard's previous batch. */
@@ -75,14 +82,23 @@ final class UploadWindow {
     return uploader.upload(batch, sequence).thenApply(_ -> nanoClock.getAsLong() - startNanos);
   }
 
+  private void recordLatency(long latencyNanos, int rowCount) {
+    boolean isFast = latencyNanos < TARGET_LATENCY_NANOS;
+    // One window of results changes the size by half.
+    size = Math.clamp(size + (isFast ? 0.5 : -0.5), 1, MAX_SIZE);
+    if (4 * latencyNanos < TARGET_LATENCY_NANOS) {
+      batchRowCount = Math.max(batchRowCount, 2 * rowCount);
+    } else if (!isFast && size <= INITIAL_SIZE) {
+      batchRowCount = Math.clamp(rowCount / 2, MIN_BATCH_ROW_COUNT, batchRowCount);
+    }
+  }
+
   private void awaitOldest() {
     Upload upload = uploads.remove();
     CompletableFuture<Long> latencyNanos = upload.latencyNanos();
     for (int attempt = 1; ; attempt++) {
       try {
-        // One window of results changes the size by half.
-        boolean isFast = CoppiceClient.await(latencyNanos) < TARGET_LATENCY_NANOS;
-        size = Math.clamp(size + (isFast ? 0.5 : -0.5), 1, MAX_SIZE);
+        recordLatency(CoppiceClient.await(latencyNanos), upload.batch().ids().length);
         onAcknowledged.accept(upload.batch().ids().length);
         return;
       } catch (WriteException e) {

@@ -42,6 +42,34 @@ final class UploadWindowTest {
     assertThat(acknowledgedCounts).isEmpty();
   }
 
+  @Test
+  void adaptsTheBatchSizeToTheTimePerRow() {
+    long[] nowNanos = {0};
+    long[] nanosPerRow = {10_000};
+    var timedWindow =
+        new UploadWindow(
+            (batch, _) -> {
+              nowNanos[0] += nanosPerRow[0] * batch.ids().length;
+              return CompletableFuture.completedFuture(null);
+            },
+            _ -> {},
+            () -> nowNanos[0],
+            _ -> {});
+    Runnable sendBatches =
+        () -> {
+          for (int index = 0; index < 200; index++) {
+            int rowCount = timedWindow.getBatchRowCount();
+            timedWindow.send(new PointBatch(new long[rowCount], new float[rowCount]), 0);
+          }
+        };
+
+    sendBatches.run();
+    assertThat(timedWindow.getBatchRowCount()).isEqualTo(32_768);
+    nanosPerRow[0] = 1_500_000;
+    sendBatches.run();
+    assertThat(timedWindow.getBatchRowCount()).isEqualTo(512);
+  }
+
   private CompletableFuture<@Nullable Void> upload(PointBatch batch, long sequence) {
     sequences.add(sequence);
     return failureCount-- > 0
