@@ -23,6 +23,15 @@ Replay still holds the log tail on the heap, so a tail near the heap's size need
 | Refusing writes while queries wait | Not built. Writes would fail during every query overload. |
 | A rate that follows the queries' delay and the indexing backlog, with a floor (chosen) | A flood waits in the queue, and the floor keeps ordinary writes out of it. |
 
+On 3 one-core nodes with 4,000 queries/s, 12 Python connections upserted 500,000 points (1 million in the second row). One run per row:
+
+| Version | Failed queries | Failed single writes | Query p99 (ms) | Points/s |
+|---|---|---|---|---|
+| 882d336 | 135,636 | 0 | Timeout | 13,500 |
+| One throttle, rate times or divided by 1.25 per 100 ms | 0 | 133 | 1,040 | 13,500 |
+| Small writes apart; paced handoff copies | 0 | 0 | 212 | 10,900 |
+| Rate times 1.06 or 0.7; the seal waits for its replicas | 0 | 0 | 61 | 10,000 |
+
 A request used to be admitted whole, so a batch of 8,192 rows was routed and applied in one turn. A round now takes about 900 rows.
 
 The first queue polled every 10 ms and started whatever waited, between the write ticks. That went unnoticed by the tests and showed as 10 TCP

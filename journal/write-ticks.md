@@ -135,3 +135,15 @@ With 16 nodes on 7 cores every variant saturated the machine, at 1.1 to 1.4 ms p
 
 Shipping each segment to the read replicas was not built. Builds cost about 22 us per write and replica, of which writing and verifying the file, which
 a receiver would still do, is about a third.
+
+### The whole burst
+
+`tools/write_burst.py`, seeds 2 to 4, alternating on the same VM, whose speed varied by a third. Both builds were 82% to 89% busy.
+
+| Build | CPU per write (us) | Write p99 (ms) | Query p99 (ms) | Worst second (ms) |
+|---|---|---|---|---|
+| 882d336, 64 shards | 598, 565, 593 | 225, 311, 196 | 42, 74, 41 | 102, 220, 96 |
+| 16 shards, frozen handoffs, low-priority planning | 563, 512, 577 | 132, 152, 132 | 24, 46, 39 | 48, 1,368, 573 |
+
+The changes were not separated. The worst seconds came some seconds after the first split, and their cause was not found. In an earlier
+pair of runs 256 shards took 6.1 cores in the burst and 16 took 5.6.
