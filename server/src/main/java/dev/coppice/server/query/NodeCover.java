@@ -27,6 +27,12 @@ final class NodeCover {
   /** What a scan saves on the replica that all coordinators prefer, by sharing its pass. */
   private static final double AFFINITY_SAVING = 0.4;
 
+  /**
+   * After this many replicas, a round of attempts goes on with the voters alone. A cell can have
+   * hundreds of read replicas, and those that are not ready tend to be so together.
+   */
+  private static final int MAX_TRIED_COUNT = 2;
+
   /** The reads that one node gets in one request. */
   static final class Assignment {
     final PeerState peer;
@@ -86,7 +92,9 @@ final class NodeCover {
       Placement placement = context.map().getPlacement(read.label);
       if (placement != null) {
         addHosts(read, placement.voterNodeIds(), hosts);
-        addHosts(read, placement.learnerNodeIds(), hosts);
+        if (read.triedPeers.size() < MAX_TRIED_COUNT) {
+          addHosts(read, placement.learnerNodeIds(), hosts);
+        }
       }
       hostsByRead.add(hosts);
     }
