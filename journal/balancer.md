@@ -38,6 +38,7 @@ Single runs on 16 one-core nodes on two VMs with TLS, unless stated.
 | A new cell that no voter had created yet was "repaired" to one voter (the leader refused) | A voter goes unreplaced only if all others serve, and the order is withdrawn if it returns | |
 | Clients report waiting queries in bursts, and the planner followed the highest sample: 27 replicas where 11 do | A saturated node takes no short samples; only the first 0.5 s revises a step | 11 to 19, on three seeds of the simulator |
 | At 86% CPU each node has little room, so a hotspot with 5,000 writes/s went to all 16 nodes | A replica must serve twice what its writes cost | No gain measured: the first step often precedes the first report of the writes |
+| 128 simulated nodes at a tenth of the speed: replicas without data forwarded queries to the voters, the copy crawled, and the planner grew to 115 replicas | They refuse such queries; no further step until one serves (changed together) | 44 replicas, and 9,400 of 12,000 queries/s after 15 s. The previous planner passed this case in 12 s. |
 | 98 nodes: a hotspot copied 6.6 to 9.7 GB, and saturated the machines' links | At most 4 cells in a set instead of 8 | Not measured |
 
 ## Results

@@ -145,7 +145,15 @@ final class ReadReplicaPolicy {
     double factor = isBatched ? BATCHING_FACTOR : 1;
     set.withdrawDemand();
     double utilization = model.getTargetUtilization();
-    if (!(isRevised ? set.fits(utilization, factor) : set.fits(model.getLimitUtilization(), 1))) {
+    // Until a new replica serves, retries inflate the demand, and more copies would slow the first.
+    boolean isWaiting =
+        first.isAddingReadReplicas()
+            && !isRevised
+            && first.members.learners().stream().noneMatch(ReplicaModel::isServing);
+    if (!isWaiting
+        && !(isRevised
+            ? set.fits(utilization, factor)
+            : set.fits(model.getLimitUtilization(), 1))) {
       double maxNodeCount = set.getDemandCores() / (MIN_SCAN_TO_WRITE_RATIO * set.getWriteCores());
       Map<GroupModel, Membership> targets = new LinkedHashMap<>();
       for (NodeModel node : rankDestinations(set, utilization)) {

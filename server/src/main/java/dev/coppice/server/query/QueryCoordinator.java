@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
@@ -9,6 +10,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.HdrHistogram.Histogram;
 
 /** Admits queries and measures their latency. */
@@ -21,7 +23,7 @@ public final class QueryCoordinator {
   private static final int NEIGHBOR_BYTES = 64;
 
   private final NodeContext context;
-  private final LocalScanner localScanner;
+  private final ScanService scanService;
   private final Admission admission;
   private final Histogram latencyMicros = new Histogram(2);
   private final long maxActiveBytes;
@@ -29,7 +31,7 @@ public final class QueryCoordinator {
 
   public QueryCoordinator(NodeContext context, ScanService scanService, Admission admission) {
     this.context = context;
-    localScanner = scanService;
+    this.scanService = scanService;
     this.admission = admission;
     maxActiveBytes = MAX_ACTIVE_BYTES_PER_CORE * context.workers().getCoreCount();
   }
@@ -43,13 +45,26 @@ public final class QueryCoordinator {
     long scanNanos = CostClass.estimateFirstScanNanos(message.k());
     activeBytes += query.byteCount;
     if (activeBytes > maxActiveBytes
+        || (!scanService.areAllServing(nowNanos) && isAwaitingCopy(message))
         || admission.shouldRefuseQuery(CostClass.classify(scanNanos), nowNanos)) {
-      localScanner.recordDemand(
+      scanService.recordDemand(
           context.map().getTree().findLikelyLeaf(message.vector()).owner(), message.demandCount());
       query.onReply(new BusyReply(query.getPauseMicros(scanNanos, 0, true)));
     } else {
-      QueryExecution.start(context, localScanner, message, query, nowNanos);
+      QueryExecution.start(context, scanService, message, query, nowNanos);
     }
+  }
+
+  /**
+   * Returns whether this node is listed as a read replica of the query's home cell, but has no copy
+   * yet. Forwarding such queries would flood the voters that are sending the copy.
+   */
+  private boolean isAwaitingCopy(SearchRequest message) {
+    long label = context.map().getTree().findLikelyLeaf(message.vector()).owner();
+    Placement placement = context.map().getPlacement(label);
+    return placement != null
+        && LongArrayList.wrap(placement.learnerNodeIds()).contains(context.nodeId())
+        && !scanService.isServing(label);
   }
 
   private final class ActiveQuery implements QueryExecution.Listener {

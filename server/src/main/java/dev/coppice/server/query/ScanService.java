@@ -9,6 +9,7 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.query.LocalScanner.Readiness;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -36,6 +37,9 @@ public final class ScanService implements LocalScanner {
     long progressNanos;
   }
 
+  private long nextServingCheckNanos;
+  private boolean areAllServing;
+
   public ScanService(
       NodeContext context, ReplicaSet replicas, ScanScheduler scheduler, Admission admission) {
     this.context = context;
@@ -59,6 +63,19 @@ public final class ScanService implements LocalScanner {
       return Readiness.LEASED;
     }
     return isStalled(replica, nowNanos) ? Readiness.NOT_READY : Readiness.NEEDS_BARRIER;
+  }
+
+  /** Returns whether all local replicas were serving at most {@link #STALL_NANOS} ago. */
+  boolean areAllServing(long nowNanos) {
+    if (nowNanos >= nextServingCheckNanos) {
+      nextServingCheckNanos = nowNanos + STALL_NANOS;
+      areAllServing = replicas.getAll().stream().allMatch(Replica::isServing);
+    }
+    return areAllServing;
+  }
+
+  boolean isServing(long label) {
+    return replicas.getServing(label) != null;
   }
 
   @Override
