@@ -82,6 +82,15 @@ The Raft simulator with rollbacks found no safety violation in 100,000 seeds, bu
 Two ways to start new groups with a mere majority were rejected by reasoning. Boot ids in the first placement are stale if a
 duplicate order begins the split twice. A donor that retires the cell on an abort could retire one that another donor has filled.
 
+## Long runs
+
+| Run | Commit | Result |
+|---|---|---|
+| `simulation/run 1000000 100000`, with 14,830 rollbacks and 8,583 empty disks | 6219308 | No wrong answer or lost write. Two seeds of `coppice recover` fail: in 1064385, evicted nodes resume while the only other node is down, and never learn of their eviction; in 1089729, the script stops every node. |
+| `coppice chaos --duration 3600` on eight cores | b05157f | 403 faults, 375,400 acknowledged writes, 521,429 exact searches and no violation. Three rounds needed `recover --trust-disks`. |
+
+Both precede the fix of `LATE_ERASURE`.
+
 ## Cost
 
 Three one-core nodes with 300,000 `drives` points served 6,000 queries/s and 3,000 writes/s, on a quiet machine, alternating
