@@ -1,6 +1,5 @@
 package dev.coppice.geometry;
 
-
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -1,6 +1,5 @@
 package dev.coppice.server.replica;
 
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
