@@ -6,7 +6,7 @@ row for each message to a cell.
 
 | Option | Result |
 |---|---|
-| Sort the buffered rows by cell | Not built. The importer would route every row, and would load one cell at a time. |
+| Sort the buffered rows by cell | Built later; see below |
 | Buffer the rows by shard (chosen) | As many rows per cell message for the same memory, without routing: about 15 at 550 cells |
 
 A shard has one batch in flight, which also keeps the rows of an id in order. The number of batches in flight follows their
@@ -24,3 +24,30 @@ about 1 GB/s, with the cores about a third busy or less.
 A vector is stored 8 times (5 ID shard and 3 cell replicas), each time in the WAL and in a segment, which is 4.5 KB. Merges and
 checkpoints add 3 KB. Fewer checkpoints and merges could thus gain at most two thirds. Beyond that, the importer would have to
 send finished segments that bypass the WAL, or ID shards would have to store a leaf id instead of the vector. Neither was built.
+
+## Sorting by cell
+The guess above, 15 rows per cell message, was wrong: an ID shard admits about 1,000 rows per round, so with 625 cells nearly
+every row was a log entry of its own. On 98 one-core nodes (`journal/scale.md`) the importers were idle, the nodes 45% busy, and
+the load ran at 184,000 points/s.
+
+| Option | Result, one run each |
+|---|---|
+| Build segments offline and install them | Not built. It needs a second write path, with its own ordering against concurrent writes. |
+| Sort in the heap | Rejected. 32 rows for each pair of 256 shards and 30,000 cells are 63 GB. |
+| **Sort runs of up to 4 GiB in a temporary file, by a salted hash of the cell** | About 430,000 points/s while all importers ran, and 50 million in 159 s. Generators divided the ids by shard in the same change. |
+
+Sorting by label would load few nodes at a time, because adjacent cells share their nodes.
+
+## 30,000 cells
+84 nodes, 60,000 clusters of `blobs`, 30 million points in cells of at most 1,400, and 256 shards. The target of 5,000 points/s
+per core was missed by a factor of 23, and the load was stopped at 3.3 million points.
+
+| Finding | Change | Points/s |
+|---|---|---|
+| The importer counted cells before it had the whole map, and did not sort. A shard routed 1,000 rows in one turn at 1 to 3 ms each, and nodes were marked as down. | The importer waits for the map. A round ends after 20 ms. | From 500 to 1,700; no node down |
+| One batch took 3.5 s, so each window stayed at 1 and 81 nodes were idle. | The batch size follows the latency, from 256 rows. | 4,000 |
+| The same | From 64 rows, and 12 importers instead of 3 | 18,000, with the nodes 50% busy |
+
+Over half of that CPU time was `BallNeighbors.createList`: the first vector of each cluster costs each node a scan of all 60,000
+centers. That is about 3 CPU-minutes per node and restart, whatever the number of points. A node had only 6 rows per cluster to spread it over; at
+3 billion points on 400 nodes it has 125. Computing all lists as one tiled matrix product should be ten times faster, and was not built.
