@@ -134,9 +134,13 @@ final class ReadQueue {
     }
   }
 
+  /** Returns null if no read is for {@code peer}, which may have lost its replica of the group. */
   private @Nullable ReplicaCall pollWaiter(PeerState peer, long nowNanos) {
-    if (waiters.isEmpty() || !isNewestFirst(nowNanos)) {
-      return waiters.pollFirst();
+    if (waiters.isEmpty() || !caller.selector.hasReplica(peer, groupId)) {
+      return null;
+    }
+    if (!isNewestFirst(nowNanos)) {
+      return waiters.removeFirst();
     }
     return maySend(waiters.getLast(), peer, nowNanos) ? waiters.removeLast() : null;
   }

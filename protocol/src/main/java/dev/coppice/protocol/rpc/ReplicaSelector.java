@@ -136,6 +136,22 @@ public final class ReplicaSelector {
     return placement != null && placement.learnerNodeIds().length > 0;
   }
 
+  boolean hasReplica(PeerState peer, long groupId) {
+    Placement placement = map.getPlacement(groupId);
+    return placement != null
+        && (containsPeer(placement.voterNodeIds(), peer)
+            || containsPeer(placement.learnerNodeIds(), peer));
+  }
+
+  private boolean containsPeer(long[] nodeIds, PeerState peer) {
+    for (long nodeId : nodeIds) {
+      if (peer.address.equals(map.getAddress(nodeId))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Lets {@code queue} wait for {@code peer} and the other replicas of the last choice. */
   void awaitCredit(GroupCaller caller, ReadQueue queue, PeerState peer) {
     for (PeerState awaited : connected.isEmpty() ? List.of(peer) : List.copyOf(connected)) {

@@ -97,6 +97,22 @@ class QueryRoutingTest {
   }
 
   @Test
+  void sendsNoWaitingQueryToAFormerReplica() {
+    var cluster = new ScriptedCluster(2);
+    cluster.map.publish(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
+    cluster.nodes.forEach(node -> node.pauseMicros = 30_000);
+    cluster.searchRepeatedly(0, 1000);
+    ScriptedNode readReplica = cluster.nodes.get(3);
+    assertThat(readReplica.searchCount).isPositive();
+
+    cluster.map.publish(List.of(new Placement(1, 3, new long[] {1, 2, 3}, new long[0])));
+    cluster.searchRepeatedly(0, 500);
+    readReplica.searchCount = 0;
+    cluster.searchRepeatedly(0, 1000);
+    assertThat(readReplica.searchCount).isZero();
+  }
+
+  @Test
   void failsNoQueryOfAFixedNumberOfCallers() {
     var cluster = new ScriptedCluster(1);
     cluster.nodes.forEach(node -> node.pauseMicros = 1000);
