@@ -31,6 +31,7 @@ final class CellRead {
 
   // The attempts of the scan in flight.
   final List<PeerState> triedPeers = new ArrayList<>(0);
+  long startNanos;
   long deadlineNanos;
   int openAttemptCount;
   int noReplyCount;

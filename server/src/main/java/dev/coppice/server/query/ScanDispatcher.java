@@ -141,6 +141,7 @@ final class ScanDispatcher {
 
   private void prepareRead(CellRead read, long nowNanos) {
     read.triedPeers.clear();
+    read.startNanos = nowNanos;
     read.deadlineNanos = Math.min(deadlineNanos, nowNanos + CELL_TIMEOUT_NANOS);
     read.openAttemptCount = 0;
     read.noReplyCount = 0;
@@ -166,12 +167,10 @@ final class ScanDispatcher {
     if (!idleReads.isEmpty()) {
       // A first attempt skips a local replica that is not ready; only a retry waits for it.
       boolean isFirst = idleReads.stream().noneMatch(read -> read.isRetry);
-      long elapsedNanos = nowNanos - (idleReads.getFirst().deadlineNanos - CELL_TIMEOUT_NANOS);
-      context
-          .scheduler()
-          .schedule(
-              isFirst ? 0 : HedgePolicy.getBackoffNanos(elapsedNanos / 4),
-              () -> startNextRound(idleReads));
+      long elapsedNanos = nowNanos - idleReads.getFirst().startNanos;
+      schedule(
+          isFirst ? 0 : HedgePolicy.getBackoffNanos(elapsedNanos / 4),
+          () -> startNextRound(idleReads));
     }
   }
 
@@ -240,12 +239,14 @@ final class ScanDispatcher {
   }
 
   private void setTimer(Attempt attempt, long delayNanos) {
-    attempt.timer =
-        context
-            .scheduler()
-            .schedule(
-                Math.min(delayNanos, Math.max(0, deadlineNanos - context.nanoTime())),
-                () -> checkAttempt(attempt));
+    attempt.timer = schedule(delayNanos, () -> checkAttempt(attempt));
+  }
+
+  /** Runs {@code task} after {@code delayNanos}, or at the query's deadline if that is earlier. */
+  private Scheduler.Timer schedule(long delayNanos, Runnable task) {
+    return context
+        .scheduler()
+        .schedule(Math.min(delayNanos, Math.max(0, deadlineNanos - context.nanoTime())), task);
   }
 
   private static void cancelTimer(Attempt attempt) {
@@ -269,8 +270,12 @@ final class ScanDispatcher {
     if (!reads.isEmpty()) {
       setTimer(attempt, HedgePolicy.getBackoffNanos(nowNanos - attempt.sentNanos));
       PeerState peer = attempt.assignment.peer;
-      // Only the latest attempt of a read is hedged.
-      reads.removeIf(read -> !read.triedPeers.isEmpty() && !read.triedPeers.getLast().equals(peer));
+      // Of several open attempts of a read, only the latest is hedged.
+      reads.removeIf(
+          read ->
+              read.openAttemptCount > 1
+                  && !read.triedPeers.isEmpty()
+                  && !read.triedPeers.getLast().equals(peer));
       // A handshake would add load to a node that is only slow.
       HedgePolicy policy = caller.getHedgePolicy();
       boolean mayConnect = attempt.assignment.isLocal || peer.isUnresponsive(nowNanos);

@@ -16,6 +16,7 @@ import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.NodeTuning;
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How many scans a coordinator without local replicas sends. The home cell of each query is 0. */
 class QueryExecutionTest {
@@ -36,6 +38,7 @@ class QueryExecutionTest {
   private final ScriptedCluster cluster = new ScriptedCluster(CELL_COUNT);
   private final NodeContext context = createContext();
   private double maxDistance = Double.POSITIVE_INFINITY;
+  private int timeoutMillis = 10_000;
 
   @Test
   void scansOnlyTheCellsThatTheBallMeets() {
@@ -67,6 +70,47 @@ class QueryExecutionTest {
     assertThat(countScannedCells()).isEqualTo(32);
     assertThat(reply.missingCells()).hasSize(CELL_COUNT - 31).startsWith(1);
     assertThat(reply.exactWithinDistance()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300, 1000})
+  void returnsAPartialResultWithinAShortTimeout(int timeoutMillis) {
+    this.timeoutMillis = timeoutMillis;
+    cluster.scanSquaredDistance = 1;
+    cluster.nodes.subList(3, 6).forEach(node -> node.redirectsScans = true);
+    CompletableFuture<Message> reply = startQuery(true, false);
+    cluster.scheduler.advanceMillis(timeoutMillis - 1);
+    assertThat(((SearchReply) reply.resultNow()).missingCells()).containsExactly(2);
+  }
+
+  @Test
+  void retriesACellAsSoonWithAShortTimeoutAsWithALongOne() {
+    timeoutMillis = 1000;
+    cluster.scanSquaredDistance = 0;
+    List<ScriptedNode> replicas = cluster.nodes.subList(0, 3);
+    replicas.forEach(node -> node.redirectsScans = true);
+    CompletableFuture<Message> reply = startQuery(false, false);
+    cluster.scheduler.advanceMillis(50);
+    replicas.forEach(node -> node.redirectsScans = false);
+    cluster.scheduler.advanceMillis(20);
+    assertThat(reply.resultNow()).isInstanceOf(SearchReply.class);
+  }
+
+  @Test
+  void hedgesAStuckScanAgainAfterItsHedgesHaveFailed() {
+    cluster.scanSquaredDistance = 0;
+    List<ScriptedNode> replicas = cluster.nodes.subList(0, 3);
+    replicas.forEach(node -> node.ignoresScans = true);
+    CompletableFuture<Message> reply = startQuery(false, false);
+    List<ScriptedNode> otherReplicas =
+        replicas.stream().filter(node -> node.scanRequestCount == 0).toList();
+    assertThat(otherReplicas).hasSize(2);
+    otherReplicas.forEach(node -> node.ignoresScans = false);
+    otherReplicas.forEach(node -> node.redirectsScans = true);
+    cluster.scheduler.advanceMillis(100);
+    otherReplicas.forEach(node -> node.redirectsScans = false);
+    cluster.scheduler.advanceMillis(900);
+    assertThat(reply.resultNow()).isInstanceOf(SearchReply.class);
   }
 
   @Test
@@ -144,7 +188,8 @@ class QueryExecutionTest {
   private CompletableFuture<Message> startQuery(boolean allowPartial, boolean isWide) {
     var reply = new CompletableFuture<Message>();
     var request =
-        new SearchRequest(new float[1], 1, allowPartial, 10_000, isWide, 1, false, maxDistance);
+        new SearchRequest(
+            new float[1], 1, allowPartial, timeoutMillis, isWide, 1, false, maxDistance);
     var listener =
         new QueryExecution.Listener() {
           @Override

@@ -19,6 +19,7 @@ import dev.coppice.protocol.message.ClientMessage.MapCursor;
 import dev.coppice.protocol.message.ClientMessage.MapPage;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.SyncReply;
@@ -124,6 +125,7 @@ final class ScriptedCluster implements Transport {
     boolean isOverloaded;
     boolean isPaused;
     boolean ignoresSearches;
+    boolean ignoresScans;
     int searchCount;
     int syncCount;
     int scanRequestCount;
@@ -131,6 +133,7 @@ final class ScriptedCluster implements Transport {
     int pauseMicros;
     final LongArrayList scannedLabels = new LongArrayList();
     @Nullable ErrorCode scanError;
+    boolean redirectsScans;
     private long openNanos;
 
     @Override
@@ -140,7 +143,10 @@ final class ScriptedCluster implements Transport {
       }
       var reply =
           new Envelope(envelope.requestId(), true, 0, loadMicros, answer(envelope.message()));
-      if (!isPaused && !(ignoresSearches && envelope.message() instanceof SearchRequest)) {
+      boolean isIgnored =
+          (ignoresSearches && envelope.message() instanceof SearchRequest)
+              || (ignoresScans && envelope.message() instanceof ScanRequest);
+      if (!isPaused && !isIgnored) {
         scheduler.schedule(
             Math.max(0, openNanos - scheduler.nanoTime()) + MILLISECONDS.toNanos(latencyMillis),
             () -> requireNonNull(listener).onEnvelope(this, reply));
@@ -163,6 +169,7 @@ final class ScriptedCluster implements Transport {
           yield isOverloaded ? new BusyReply(500_000) : createReply(search);
         }
         case QuorumProbe _ -> scanError == null ? new OkReply() : new ErrorReply(scanError, "");
+        case ScanRequest _ when redirectsScans -> new RedirectReply(0, null);
         case ScanRequest scan -> {
           scanRequestCount++;
           scannedLabels.addAll(LongArrayList.wrap(scan.labels()));
