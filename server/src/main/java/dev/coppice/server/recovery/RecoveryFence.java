@@ -65,13 +65,21 @@ final class RecoveryFence {
     return switch (message) {
       case RecoveryRequest request
           when request.recoveryVersion() != 0 && isSuperseded(request.recoveryVersion()) ->
-          new ErrorReply(ErrorCode.INVALID_ARGUMENT, "another recovery has started");
+          new ErrorReply(
+              ErrorCode.INVALID_ARGUMENT,
+              "another recovery has started: recoveryVersion=%d is superseded by %d"
+                  .formatted(request.recoveryVersion(), recovery.version()));
       case CellWrite write when write.recoveryVersion() < recovery.version() ->
-          new ErrorReply(ErrorCode.INVALID_ARGUMENT, "the write precedes a step of a recovery");
+          new ErrorReply(
+              ErrorCode.INVALID_ARGUMENT,
+              "the write precedes a step of a recovery: recoveryVersion=%d is less than %d"
+                  .formatted(write.recoveryVersion(), recovery.version()));
       case HandoffStage stage -> checkDonor(stage.attempt());
       case HandoffActivate activate -> checkDonor(activate.attempt());
       case NodeReport report when isEvicted(report.node().nodeId()) ->
-          new ErrorReply(ErrorCode.UNAVAILABLE, "a recovery has evicted the node");
+          new ErrorReply(
+              ErrorCode.UNAVAILABLE,
+              "a recovery has evicted the node at " + report.node().address());
       case GetRequest get ->
           checkReadable(Ids.findShardIndex(get.id(), map.getSettings().shardCount()));
       case ExportRequest export -> checkReadable(export.shardIndex());
