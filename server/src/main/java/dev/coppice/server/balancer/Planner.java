@@ -115,12 +115,6 @@ public final class Planner {
     return orders;
   }
 
-  /** Returns the node's last reported load, or null if it has not reported. */
-  public @Nullable NodeLoad getNodeLoad(long nodeId) {
-    NodeModel node = model.findNode(nodeId);
-    return node == null ? null : node.load;
-  }
-
   /** Returns the state of a group as of the last call to {@link #plan}. */
   public GroupLoad getGroupLoad(long groupId) {
     GroupModel group = model.findGroup(groupId);

@@ -80,10 +80,6 @@ public final class CellLoad {
     queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).forEach(querySample::add);
   }
 
-  public double getMeanScanNanos() {
-    return meanScanNanos;
-  }
-
   /** Returns the mean time of the scans since the previous call, or of earlier ones if none ran. */
   public double takeIntervalMeanScanNanos() {
     double nanos = intervalScanCount == 0 ? meanScanNanos : intervalScanNanos / intervalScanCount;
