@@ -220,7 +220,6 @@ public final class ReplicaSelector {
 
   /** Returns any node that is not among {@code triedPeers}. */
   @Nullable PeerState chooseRandomNode(List<PeerState> triedPeers) {
-    connected.clear();
     PeerState peer = rpc.getPeer(synchronizer.chooseAnyAddress());
     return triedPeers.contains(peer) ? null : peer;
   }

@@ -24,6 +24,10 @@ final class CostClass {
     return SCAN_NANOS + k * NEIGHBOR_NANOS;
   }
 
+  static boolean isMostExpensive(int costClass) {
+    return costClass == COUNT - 1;
+  }
+
   static int classify(long queryNanos) {
     return queryNanos < CHEAP_QUERY_NANOS
         ? 0

@@ -182,7 +182,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
         message.k(),
         neighbors.getSquaredRadius(),
         (long) ((nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO)
-            + (costClass == CostClass.COUNT - 1
+            + (CostClass.isMostExpensive(costClass)
                 ? Math.max(slackNanos, WIDE_SLACK_NANOS)
                 : slackNanos),
         deadlineNanos - nowNanos,
@@ -245,10 +245,18 @@ final class QueryExecution implements ScanDispatcher.Owner {
   @Override
   public void refuse() {
     if (!isDone) {
-      isDone = true;
-      dispatcher.close();
-      listener.onReply(new BusyReply(listener.getPauseMicros(queryNanos, maxDelayNanos, true)));
+      close();
+      replyAsBusy();
     }
+  }
+
+  private void close() {
+    isDone = true;
+    dispatcher.close();
+  }
+
+  private void replyAsBusy() {
+    listener.onReply(new BusyReply(listener.getPauseMicros(queryNanos, maxDelayNanos, true)));
   }
 
   /** Only a cell that is nearer than a failed one can shrink the ball enough to exclude that. */
@@ -280,13 +288,12 @@ final class QueryExecution implements ScanDispatcher.Owner {
       reads.add(coverage.startRead(label, lowerBounds.get(label)));
     }
     queryNanos = getScanNanos() * coverage.getScanCount();
-    if (CostClass.classify(queryNanos) == CostClass.COUNT - 1) {
+    if (CostClass.isMostExpensive(CostClass.classify(queryNanos))) {
       demandCount = Math.min(demandCount, 1);
     }
     int maxNodeCount = message.isWide() ? Integer.MAX_VALUE : MAX_NARROW_NODE_COUNT;
     if (!dispatcher.startReads(reads, maxNodeCount, nowNanos)) {
-      isDone = true;
-      dispatcher.close();
+      close();
       listener.onReply(new WideQueryReply());
     }
   }
@@ -325,19 +332,14 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   private void finish(Long2DoubleMap missingCells) {
-    isDone = true;
-    dispatcher.close();
+    close();
     // One scan is an atomic read; several need the departures since the query started.
     boolean hasOutdatedReads = (hasDepartureGap && coverage.getScanCount() > 1) || hasDroppedBall();
     if (hasOutdatedReads && (missingCells.isEmpty() || isPartialPossible)) {
       restart(missingCells);
-      return;
-    }
-    if (missingCells.isEmpty()) {
+    } else if (missingCells.isEmpty()) {
       replyWithNeighbors(missingCells);
-      return;
-    }
-    if (isPartialPossible) {
+    } else if (isPartialPossible) {
       context.counters().increment(Counter.QUERIES_PARTIAL);
       replyWithNeighbors(missingCells);
     } else {
@@ -424,7 +426,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   private void fail(ErrorReply error) {
     if (error.code() == ErrorCode.OVERLOADED) {
-      listener.onReply(new BusyReply(listener.getPauseMicros(queryNanos, maxDelayNanos, true)));
+      replyAsBusy();
     } else {
       context.counters().increment(Counter.QUERIES_FAILED);
       listener.onReply(error);

@@ -99,7 +99,7 @@ final class ScanPass {
         continue;
       }
       // No boundary helps the most expensive queries, so they stay out of the cell's sample.
-      boolean isSampled = nodeScan.request.costClass() < CostClass.COUNT - 1;
+      boolean isSampled = !CostClass.isMostExpensive(nodeScan.request.costClass());
       cell.getLoad()
           .recordCompletedScan(
               (double) elapsedNanos / searchCount,
