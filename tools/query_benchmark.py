@@ -50,7 +50,7 @@ class QueryBenchmark:
         self.arguments = arguments
         self.directory: Path = arguments.data_dir
         self.cluster = LocalCluster(self.directory / "cluster")
-        self.core_count: int = arguments.nodes * arguments.cores_per_node
+        self.first_client_core: int = arguments.first_core + arguments.nodes * arguments.cores_per_node
         self.max_rate: float = arguments.max_rate
         self.run_count = 0
 
@@ -58,7 +58,8 @@ class QueryBenchmark:
         """Starts the nodes that are down."""
         self.run_cluster_command(
             *("start", f"--nodes={self.arguments.nodes}", f"--cores-per-node={self.arguments.cores_per_node}"),
-            *(f"--base-port={self.arguments.base_port}", *shlex.split(self.arguments.cluster_options)),
+            *(f"--first-core={self.arguments.first_core}", f"--base-port={self.arguments.base_port}"),
+            *shlex.split(self.arguments.cluster_options),
         )
 
     def run_cluster_command(self, *options: str) -> None:
@@ -69,7 +70,7 @@ class QueryBenchmark:
         """Starts a generator. A workload directory stands for every scenario."""
         self.run_count += 1
         report_file = self.directory / f"report-{self.run_count}.json"
-        client_cores = f"{self.core_count}-{self.core_count + self.arguments.client_cores - 1}"
+        client_cores = f"{self.first_client_core}-{self.first_client_core + self.arguments.client_cores - 1}"
         data = shlex.split(self.arguments.data)
         has_directory = any(option.startswith("--workload") for option in data)
         command = [
@@ -185,6 +186,7 @@ def main() -> None:
     parser.add_argument("--steps", nargs="*", choices=STEPS, default=list(STEPS))
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--cores-per-node", type=int, default=1)
+    parser.add_argument("--first-core", type=int, default=0, help="the index of the first node's first core")
     parser.add_argument("--client-cores", type=int, default=4, help="the load generator's cores, after the nodes'")
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--duration", type=int, default=20, help="the seconds of a phase")
