@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 from pathlib import Path
 from typing import Any
 
@@ -59,6 +60,10 @@ def create_large_status(status: dict[str, Any], node_count: int, cell_count: int
     return status | {
         "health": "DEGRADED",
         "problems": [{"kind": "NODES_DOWN", "message": "db700:7400"}],
+        "events": [
+            {"time_ms": 0, "kind": "REPAIR", "label": cell["label"], "reason": "db700:7400 is down"}
+            for cell in cells[:200]
+        ],
         "nodes": nodes,
         "cells": cells,
     }
@@ -96,17 +101,21 @@ def test_fits_one_screen_with_1000_nodes(browser: WebDriver, cluster: LocalClust
     wait_for_text(browser, "figures", "999 / 1,000")
     assert browser.find_element(By.ID, "node-rows").text.startswith("db700:7400")
     assert len(browser.find_elements(By.CSS_SELECTOR, "#node-grid span")) == 1000
-    assert browser.execute_script(
-        "const page = document.documentElement;"
-        "return page.scrollWidth <= innerWidth && page.scrollHeight <= innerHeight"
+    page_size = browser.execute_script(
+        "const page = document.documentElement; return [page.scrollWidth, page.scrollHeight]"
     )
+    assert page_size == browser.execute_script("return [innerWidth, innerHeight]")
+    event_list = browser.find_element(By.CSS_SELECTOR, "#events .scroll")
+    assert event_list.size["height"] >= 3 * event_list.find_element(By.TAG_NAME, "tr").size["height"]
 
 
 def test_shows_details_and_earlier_samples_by_keyboard(browser: WebDriver, cluster: LocalCluster) -> None:
     url = cluster.get_url() + "/v1/cluster/summary"
     WebDriverWait(browser, 30).until(lambda _: len(urllib3.request("GET", url).json()["history"]) > 2)
     browser.get(cluster.get_url())
-    WebDriverWait(browser, 30).until(lambda _: "map of 1" in browser.find_element(By.ID, "treemap").accessible_name)
+    # The number of cells depends on what earlier tests wrote to the shared cluster.
+    treemap = browser.find_element(By.ID, "treemap")
+    WebDriverWait(browser, 30).until(lambda _: re.match(r"A map of [1-9]", treemap.accessible_name))
     for keys, expected in [
         (Keys.TAB, "Voters: "),
         (Keys.TAB + Keys.END, cluster.get_nodes()[-1]["address"]),
