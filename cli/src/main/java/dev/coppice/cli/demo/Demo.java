@@ -1,6 +1,6 @@
 package dev.coppice.cli.demo;
 
-import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.bench.data.Family;
 import dev.coppice.bench.data.Rows;
@@ -24,7 +24,6 @@ import dev.coppice.cli.format.Table;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.ClusterSettings;
-import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -57,13 +56,18 @@ public final class Demo {
   private static final int CHECK_COUNT = 1000;
 
   /**
-   * The share of its three nodes that the hotspot's scans would take at the cost of uniform
-   * queries. They cost less than half of that, because the cell stays in the cache and messages
-   * share system calls. Shared cores also run the client and every node's JIT compiler.
+   * The query rate of a hotspot, as a multiple of what the three voters of its cell answer during
+   * the calibration. They get faster afterwards, as the JIT compiler finishes.
    */
-  private static final double PINNED_SCAN_UTILIZATION = 3;
+  private static final double PINNED_LOAD_FACTOR = 1.6;
 
-  private static final double SHARED_SCAN_UTILIZATION = 0.4;
+  /** Where nodes share cores, read replicas add no capacity. */
+  private static final double SHARED_LOAD_FACTOR = 0.3;
+
+  private static final int CALIBRATION_BURST_SIZE = 512;
+
+  /** The pause after a calibration burst, as a multiple of the burst's duration. */
+  private static final int CALIBRATION_PAUSE_FACTOR = 2;
 
   /** On so few nodes, the three voters of a cell could absorb a smaller share without help. */
   private static final double HOT_QUERY_SHARE = 0.9;
@@ -135,8 +139,8 @@ public final class Demo {
       loader.partitionCluster();
       var load = loader.loadSlice(Generator.SINGLE);
 
-      output.println("Measuring the cost of a query.");
-      double hotQueryRate = chooseQueryRate(client, scenario.phases().getFirst().queries());
+      output.println("Measuring the capacity of one cell.");
+      double hotQueryRate = chooseQueryRate(client, scenario.phases().get(1).queries());
       Workload workload = setQueryRates(scenario, hotQueryRate);
       output.printf(
           "%nSending %,.0f exact top-%d queries/s, with writes. After %d s the rate rises to %,.0f,"
@@ -182,37 +186,28 @@ public final class Demo {
     return new Workload(scenario.k(), scenario.base(), phases, scenario.staleClientCount());
   }
 
-  /** Returns the rate at which a hotspot saturates the voters of a cell. */
-  private double chooseQueryRate(CoppiceClient client, Rows queries) {
-    double minCoresPerQuery = Double.POSITIVE_INFINITY;
-    for (int second = 0; second < scaleForCompilation(MAX_CALIBRATION_SECONDS); second++) {
-      sendQueriesForOneSecond(client, queries);
-      List<GroupStatus> cells = client.getStatus().cells();
-      double scanRate = cells.stream().mapToDouble(GroupStatus::scanRate).sum();
-      if (scanRate > 0) {
-        double scanCores = cells.stream().mapToDouble(GroupStatus::scanCores).sum();
-        minCoresPerQuery = Math.min(minCoresPerQuery, scanCores / scanRate);
-      }
+  /**
+   * Returns the query rate of a hotspot, from the fastest of many short bursts of {@code queries}.
+   * The pauses keep the planner from adding read replicas before the demo starts.
+   */
+  private double chooseQueryRate(CoppiceClient client, Rows queries) throws InterruptedException {
+    long endNanos =
+        System.nanoTime() + SECONDS.toNanos(scaleForCompilation(MAX_CALIBRATION_SECONDS));
+    long minBurstNanos = Long.MAX_VALUE;
+    for (long row = 0; System.nanoTime() < endNanos; row += CALIBRATION_BURST_SIZE) {
+      List<Query> burst =
+          LongStream.range(row, row + CALIBRATION_BURST_SIZE)
+              .mapToObj(index -> Query.create(queries.readRow(index % queries.count()), K))
+              .toList();
+      long startNanos = System.nanoTime();
+      client.searchBatch(burst);
+      long burstNanos = System.nanoTime() - startNanos;
+      minBurstNanos = Math.min(minBurstNanos, burstNanos);
+      Thread.sleep(Duration.ofNanos(CALIBRATION_PAUSE_FACTOR * burstNanos));
     }
-    double coresPerVoter =
-        isPinned ? PINNED_SCAN_UTILIZATION : SHARED_SCAN_UTILIZATION * coreCount / nodeCount;
-    return Math.max(
-        MIN_QUERY_RATE,
-        Math.ceil(CELL_VOTER_COUNT * coresPerVoter / HOT_QUERY_SHARE / minCoresPerQuery));
-  }
-
-  /** Keeps few queries in flight, so that no node is overloaded before the demo starts. */
-  private void sendQueriesForOneSecond(CoppiceClient client, Rows queries) {
-    int concurrency = Math.max(1, Math.min(coreCount, nodeCount) / 2);
-    long endNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
-    for (long row = 0; System.nanoTime() < endNanos; row += concurrency) {
-      LongStream.range(row, row + concurrency)
-          .mapToObj(
-              index ->
-                  client.searchAsync(Query.create(queries.readRow(index % queries.count()), K)))
-          .toList()
-          .forEach(CompletableFuture::join);
-    }
+    double maxQueryRate = CALIBRATION_BURST_SIZE * 1e9 / minBurstNanos;
+    double loadFactor = isPinned ? PINNED_LOAD_FACTOR : SHARED_LOAD_FACTOR;
+    return Math.max(MIN_QUERY_RATE, Math.ceil(loadFactor * maxQueryRate));
   }
 
   private void printReport(Report report) {
