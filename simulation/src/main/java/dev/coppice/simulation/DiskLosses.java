@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a run within the fault bound, and acts as the operator of groups that wait.
  *
  * <p>A machine may lose synced data once the previous one to do so reports that it has recovered,
- * which is what an operator sees. A group can wait for good only if one of its replicas has no data
- * left and another is recovering too. The operator then trusts the disks that have lost nothing.
+ * which is what an operator sees. A group may wait indefinitely only if an injected loss has left one
+ * of its replicas without data, and another has restarted and is recovering. The operator then trusts the
+ * disks that have lost nothing. Any other wait fails the run.
  */
 final class DiskLosses {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
@@ -79,9 +80,11 @@ final class DiskLosses {
             .filter(
                 replica ->
                     Arrays.stream(replica.getAwaitedNodeIds())
+                        .filter(damagedNodeIds::contains)
                         .anyMatch(nodeId -> hasNoData(nodeId, replica.getGroupId())))
             .mapToLong(Replica::getGroupId)
             .distinct()
+            .filter(this::hasRestartedReplica)
             .toArray();
     for (SimulatedMachine machine : cluster.getReadyMachines()) {
       boolean isIntact = !machine.equals(victim) || !damagedNodeIds.contains(machine.getNodeId());
@@ -95,6 +98,13 @@ final class DiskLosses {
         }
       }
     }
+  }
+
+  private boolean hasRestartedReplica(long groupId) {
+    return cluster.getReadyMachines().stream()
+        .filter(SimulatedMachine::hasCrashed)
+        .map(machine -> machine.findReplica(groupId))
+        .anyMatch(replica -> replica != null && replica.isRecovering() && !replica.isEmpty());
   }
 
   private boolean hasNoData(long nodeId, long groupId) {

@@ -28,6 +28,7 @@ final class SimulatedMachine {
   private @Nullable StepDetector stepDetector;
   private @Nullable Consumer<StepDetector.Occurrence> stepListener;
   private boolean isResetAllowed;
+  private boolean hasCrashed;
   private long crashWindowEndNanos;
   private long crashDowntimeNanos;
 
@@ -61,6 +62,10 @@ final class SimulatedMachine {
 
   boolean isRecovered() {
     return node != null && node.isRecovered();
+  }
+
+  boolean hasCrashed() {
+    return hasCrashed;
   }
 
   boolean isRunning() {
@@ -108,6 +113,7 @@ final class SimulatedMachine {
     }
     recordCounters();
     process.kill();
+    hasCrashed = true;
     node = null;
     stepDetector = null;
     if (isPowerLoss) {

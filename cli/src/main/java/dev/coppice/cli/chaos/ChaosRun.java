@@ -127,7 +127,7 @@ public final class ChaosRun {
         Thread.sleep(step.duration());
       }
     }
-    if (losesData(endOrder.getFirst())) {
+    if (losesData(endOrder.getFirst()) && steps.stream().anyMatch(ChaosRun::restartsIntactNode)) {
       releaseWaitingGroups();
     }
     boolean hasRecovered = awaitRecovery();
@@ -163,6 +163,10 @@ public final class ChaosRun {
         printProgress("recover failed: " + e.getMessage());
       }
     }
+  }
+
+  private static boolean restartsIntactNode(Step step) {
+    return step.kind() == FaultKind.KILL || step.kind() == FaultKind.STOP;
   }
 
   private static boolean losesData(Step step) {
