@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a run within the fault bound, and acts as the operator of groups that wait.
  *
  * <p>A machine may lose synced data once the previous one to do so reports that it has recovered,
- * which is what an operator sees. A group may wait indefinitely only if an injected loss has left one
- * of its replicas without data, and another has restarted and is recovering. The operator then trusts the
- * disks that have lost nothing. Any other wait fails the run.
+ * which is what an operator sees. A group may wait indefinitely only if an injected loss has left
+ * one of its replicas without data, and another has restarted and is recovering. The operator then
+ * trusts the disks that have lost nothing. Any other wait fails the run.
  */
 final class DiskLosses {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);

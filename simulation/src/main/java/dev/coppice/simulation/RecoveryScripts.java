@@ -12,6 +12,7 @@ import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.State;
@@ -54,6 +55,7 @@ final class RecoveryScripts {
       List.of("CellWrite", "CellWrite", "CellWrite", "CellWriteReply", "HandoffActivate");
   private static final long RUN_TIMEOUT_NANOS = MINUTES.toNanos(5);
   private static final long READ_ONLY_NANOS = SECONDS.toNanos(126);
+  private static final long HEALTH_DELAY_NANOS = SECONDS.toNanos(5);
   private static final int MAX_RUN_COUNT = 8;
 
   private final Simulation simulation;
@@ -324,6 +326,19 @@ final class RecoveryScripts {
       workload.getHistory().clear();
       workload.upsertAll();
       workload.requireSuccess("after a recovery with data loss");
+    }
+    checkReportedHealth();
+  }
+
+  /** The directory must accept the leaders of the rebuilt groups, or it never repairs them. */
+  private void checkReportedHealth() {
+    simulation.convergence.waitUntilConverged();
+    events.runFor(HEALTH_DELAY_NANOS);
+    for (SimulatedMachine machine : cluster.getReadyMachines()) {
+      ClusterHealth health = machine.getNode().getClusterHealth();
+      if (health == null || health.hasProblem(ClusterHealth.Kind.GROUPS_UNAVAILABLE)) {
+        throw new AssertionError("after the recovery the cluster reports health=" + health);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.Entry;
+import dev.coppice.raft.HardState;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
@@ -13,6 +14,12 @@ import java.util.List;
 
 /** What a recovery does to the local replicas of lost groups. */
 public final class GroupReplacer {
+  /**
+   * A new group's first term is its placement version shifted by this. It exceeds every term of the
+   * group that it replaces, because the planner ignores a leader whose term is below a known one.
+   */
+  private static final int FIRST_TERM_SHIFT = 32;
+
   private final ReplicaSet replicas;
 
   public GroupReplacer(ReplicaSet replicas) {
@@ -97,11 +104,18 @@ public final class GroupReplacer {
     PersistentState state =
         PersistentState.createBootstrap(
             new Configuration(placement.version(), voters, new long[0]));
+    var hardState =
+        new HardState(
+            placement.version() << FIRST_TERM_SHIFT,
+            0,
+            state.hardState().commitIndex(),
+            false,
+            false);
     if (firstCommand.length == 0) {
-      return state;
+      return new PersistentState(hardState, state.snapshot(), state.entries());
     }
     Entry first = state.entries().getFirst();
     var second = new Entry(first.term(), first.index() + 1, firstCommand, null);
-    return new PersistentState(state.hardState(), state.snapshot(), List.of(first, second));
+    return new PersistentState(hardState, state.snapshot(), List.of(first, second));
   }
 }
