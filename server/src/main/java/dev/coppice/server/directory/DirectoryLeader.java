@@ -250,7 +250,7 @@ public final class DirectoryLeader implements LeaderRole {
     failureDetector.advanceClock(nowNanos);
     for (NodeRecord node : List.copyOf(nodes.values())) {
       boolean isLive = node.state() == NodeState.UP || node.state() == NodeState.DRAINING;
-      if (isLive && failureDetector.isSilent(node.nodeId())) {
+      if (isLive && failureDetector.hasTimedOut(node.nodeId())) {
         updateNode(node.withState(NodeState.DOWN));
       } else if (node.state() == NodeState.DOWN && (isRemoved(node) || hasSuccessor(node))) {
         updateNode(node.withState(NodeState.REPLACED));

@@ -47,7 +47,7 @@ final class FailureDetector {
     reportClockByNodeId.put(nodeId, clockNanos);
   }
 
-  boolean isSilent(long nodeId) {
+  boolean hasTimedOut(long nodeId) {
     return clockNanos - reportClockByNodeId.getOrDefault(nodeId, firstReportClockNanos)
         > TIMEOUT_NANOS;
   }

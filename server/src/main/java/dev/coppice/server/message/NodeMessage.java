@@ -201,7 +201,7 @@ public sealed interface NodeMessage extends Message {
   record OverlapTransferRequest(long groupId, List<BallOverlap> overlaps, long collectorLabel)
       implements LeaderRequest {}
 
-  /** Gives a cell's leader the sampled queries of a replica that many visit in vain. */
+  /** Gives a cell's leader the sampled queries of a replica where many scans find no neighbor. */
   record QuerySampleUpdate(long groupId, List<QueryBall> queries) implements LeaderRequest {}
 
   /** Delivers a decision of the planner. It has no reply. */

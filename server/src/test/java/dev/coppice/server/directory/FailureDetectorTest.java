@@ -18,10 +18,10 @@ class FailureDetectorTest {
     detector.recordReport(2);
     advanceSeconds(2);
     detector.recordReport(2);
-    assertThat(detector.isSilent(1)).isFalse();
+    assertThat(detector.hasTimedOut(1)).isFalse();
     advanceSeconds(2);
-    assertThat(detector.isSilent(1)).isTrue();
-    assertThat(detector.isSilent(2)).isFalse();
+    assertThat(detector.hasTimedOut(1)).isTrue();
+    assertThat(detector.hasTimedOut(2)).isFalse();
   }
 
   @Test
@@ -29,9 +29,9 @@ class FailureDetectorTest {
     detector.recordReport(1);
     nowNanos += SECONDS.toNanos(30);
     advanceSeconds(1);
-    assertThat(detector.isSilent(1)).isFalse();
+    assertThat(detector.hasTimedOut(1)).isFalse();
     advanceSeconds(3);
-    assertThat(detector.isSilent(1)).isTrue();
+    assertThat(detector.hasTimedOut(1)).isTrue();
   }
 
   @Test
@@ -39,12 +39,12 @@ class FailureDetectorTest {
     for (long nodeId = 1; nodeId <= 10; nodeId++) {
       advanceSeconds(1);
       detector.recordReport(nodeId);
-      assertThat(detector.isSilent(99)).isFalse();
+      assertThat(detector.hasTimedOut(99)).isFalse();
     }
     advanceSeconds(4);
-    assertThat(detector.isSilent(99)).isTrue();
+    assertThat(detector.hasTimedOut(99)).isTrue();
     detector.recordReport(11);
-    assertThat(detector.isSilent(99)).isTrue();
+    assertThat(detector.hasTimedOut(99)).isTrue();
   }
 
   private void advanceSeconds(int seconds) {
