@@ -6,6 +6,7 @@ import dev.coppice.protocol.message.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,11 +168,13 @@ final class ReadQueue {
         || waiters.size() > MAX_LENGTH) {
       nextExpiryNanos = Long.MAX_VALUE;
       var calls = new ArrayList<>(waiters);
-      boolean isTooLong = calls.size() > MAX_LENGTH;
       waiters.clear();
+      List<ReplicaCall> excess = calls.subList(0, Math.max(0, calls.size() - MAX_LENGTH));
+      excess.forEach(call -> failWaiter(call, nowNanos));
+      excess.clear();
       calls.removeIf(
           call -> {
-            if (isTooLong || isExpired(call, nowNanos)) {
+            if (isExpired(call, nowNanos)) {
               failWaiter(call, nowNanos);
               return true;
             }
