@@ -56,10 +56,10 @@ public final class Demo {
   private static final int CHECK_COUNT = 1000;
 
   /**
-   * The query rate of a hotspot, as a multiple of what the three voters of its cell answer during
-   * the calibration. They get faster afterwards, as the JIT compiler finishes.
+   * The query rate of a hotspot per node, as a multiple of what three voters answer during the
+   * calibration. It saturates those voters, but not all nodes.
    */
-  private static final double PINNED_LOAD_FACTOR = 1.6;
+  private static final double PINNED_LOAD_FACTOR_PER_NODE = 0.2;
 
   /** Where nodes share cores, read replicas add no capacity. */
   private static final double SHARED_LOAD_FACTOR = 0.3;
@@ -206,7 +206,7 @@ public final class Demo {
       Thread.sleep(Duration.ofNanos(CALIBRATION_PAUSE_FACTOR * burstNanos));
     }
     double maxQueryRate = CALIBRATION_BURST_SIZE * 1e9 / minBurstNanos;
-    double loadFactor = isPinned ? PINNED_LOAD_FACTOR : SHARED_LOAD_FACTOR;
+    double loadFactor = isPinned ? PINNED_LOAD_FACTOR_PER_NODE * nodeCount : SHARED_LOAD_FACTOR;
     return Math.max(MIN_QUERY_RATE, Math.ceil(loadFactor * maxQueryRate));
   }
 

@@ -195,12 +195,16 @@ final class ReadReplicaPolicy {
     String reason =
         String.format(
             Locale.ROOT,
-            "The cell's %.0f scans/s need %.2f cores, and %.2f with the %d that share its queries,"
-                + " at a mean load of %.0f%%. It goes from %d to %d replicas.",
+            "The cell's %.0f scans/s need %.2f cores%s, at a mean load of %.0f%%. It goes from %d"
+                + " to %d replicas.",
             cell.scanRate,
             cell.scanCores,
-            set.getDemandCores(),
-            set.cells.size() - 1,
+            set.cells.size() == 1
+                ? ""
+                : String.format(
+                    Locale.ROOT,
+                    ", and %.2f with the cells that share its queries",
+                    set.getDemandCores()),
             100 * model.meanUtilization,
             cell.target.getSize(),
             target.getSize());
