@@ -245,7 +245,12 @@ public final class Node {
       // cluster.
       case JoinRequest _ when isIdentityDurable ->
           request.reply(new JoinReply(self, context == null ? null : context.map().createDelta(0)));
-      case Announcement announcement when announcer != null -> announcer.learn(announcement);
+      case Announcement announcement when announcer != null -> {
+        announcer.learn(announcement);
+        if (services != null) {
+          services.recovery.notifyIfEvicted(announcement.node());
+        }
+      }
       case Announcement announcement when joiner != null -> joiner.recordAnnouncement(announcement);
       // A sender that still waits repeats the write. One that has timed out may have a later write
       // acknowledged already.

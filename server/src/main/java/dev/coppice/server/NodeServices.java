@@ -93,7 +93,7 @@ final class NodeServices implements GroupFactory {
   private final SnapshotServer snapshotServer;
   private final MapServer mapServer;
   private final Purger purger;
-  private final RecoveryService recovery;
+  final RecoveryService recovery;
 
   NodeServices(
       NodeContext context,

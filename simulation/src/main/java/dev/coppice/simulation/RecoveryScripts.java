@@ -222,9 +222,10 @@ final class RecoveryScripts {
     }
     var voters = new ArrayList<>(cluster.getVoters(placement));
     boolean stopsAll = mayStopAll && Ids.isCell(groupId) && random.nextInt(4) == 0;
+    int targetCount = stopsAll ? voters.size() : Math.min(voters.size(), voters.size() / 2 + 1);
+    // During a move every node may be a voter, and a recovery needs one node as its coordinator.
     List<SimulatedMachine> targets =
-        voters.subList(
-            0, stopsAll ? voters.size() : Math.min(voters.size(), voters.size() / 2 + 1));
+        voters.subList(0, Math.min(targetCount, cluster.getMachines().size() - 1));
     int attemptCount = 0;
     do {
       Collections.shuffle(voters, random);

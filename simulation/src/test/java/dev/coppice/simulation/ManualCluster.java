@@ -39,6 +39,7 @@ final class ManualCluster {
     final InMemoryDisk disk;
     final SimulatedProcess process = new SimulatedProcess(environment);
     Node node;
+    boolean isEvicted;
 
     private Server(String address, InMemoryDisk disk) {
       this.address = address;
@@ -47,6 +48,11 @@ final class ManualCluster {
 
     long getNodeId() {
       return node.getContext().nodeId();
+    }
+
+    private void evict() {
+      isEvicted = true;
+      kill();
     }
 
     void kill() {
@@ -103,7 +109,7 @@ final class ManualCluster {
     Transport transport = network.createTransport(address, server.process, Role.NODE);
     var workers = new SimulatedWorkers(environment, server.process);
     server.process.execute(
-        () -> server.node = new Node(config, server.process, transport, workers, disk, () -> {}));
+        () -> server.node = new Node(config, server.process, transport, workers, disk, server::evict));
     waitUntil(() -> server.node != null);
     return server;
   }

@@ -144,6 +144,13 @@ public final class NodeAnnouncer {
           .forEach(node -> addresses.add(node.address()));
     } else if (random.nextInt(countLiveNodes()) >= SEED_ANNOUNCEMENT_COUNT) {
       return;
+    } else if (hasSupersededRecord(known)) {
+      // A node that is down may have evicted this one, and does not know its new address.
+      List<NodeRecord> downNodes =
+          map.getNodes().stream().filter(node -> node.state() == NodeState.DOWN).toList();
+      if (!downNodes.isEmpty()) {
+        addresses.add(downNodes.get(random.nextInt(downNodes.size())).address());
+      }
     }
     addresses.remove(self.address());
     addresses.forEach(address -> rpc.send(address, new Announcement(known, seeds)));

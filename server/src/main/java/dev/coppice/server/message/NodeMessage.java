@@ -34,6 +34,10 @@ public sealed interface NodeMessage extends Message {
   /** A member's current record, and the seeds with which it was started. It has no reply. */
   record Announcement(NodeRecord node, List<String> seeds) implements NodeMessage {}
 
+  /** The evicted nodes and the other nodes of the sender's map. It has no reply. */
+  record EvictionNotice(long senderNodeId, long[] evictedNodeIds, long[] memberNodeIds)
+      implements NodeMessage {}
+
   /** The seed's identity, and its map unless it has no cluster yet. */
   record JoinReply(NodeRecord node, @Nullable MapDelta map) implements NodeMessage {}
 

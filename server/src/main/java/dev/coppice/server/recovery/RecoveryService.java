@@ -7,6 +7,7 @@ import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.NodeMessage.EvictionNotice;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.replica.ReplicaSet;
@@ -24,6 +25,7 @@ public final class RecoveryService {
   private final NodeContext context;
   private final RecoveryFence fence;
   private final EvictionCheck evictionCheck;
+  private final EvictionNotifier evictionNotifier;
   private final RecoveryParticipant participant;
   private final Runnable onEvicted;
 
@@ -47,11 +49,16 @@ public final class RecoveryService {
     this.onEvicted = onEvicted;
     fence = new RecoveryFence(context);
     evictionCheck = new EvictionCheck(context, dispatcher);
+    evictionNotifier = new EvictionNotifier(context);
     participant = new RecoveryParticipant(context, store, self, replicas);
   }
 
   /** Returns true if {@code request} belongs to a recovery, or must not be dispatched now. */
   public boolean intercept(Request request) {
+    if (request.getMessage() instanceof EvictionNotice notice) {
+      evictionNotifier.handleNotice(notice);
+      return true;
+    }
     if (isEvicted || evictionCheck.tryHold(request)) {
       return true;
     }
@@ -74,6 +81,13 @@ public final class RecoveryService {
     return true;
   }
 
+  /** Notifies {@code node} if it is evicted; its address may be unknown to the map. */
+  public void notifyIfEvicted(NodeRecord node) {
+    if (fence.isEvicted(node.nodeId())) {
+      evictionNotifier.sendNotice(node.address());
+    }
+  }
+
   /** Call it at the start, and after each change of the map. */
   public void checkEviction() {
     if (!isEvicted && fence.isEvicted(context.nodeId())) {
@@ -87,6 +101,7 @@ public final class RecoveryService {
   public void tick() {
     checkEviction();
     evictionCheck.tick();
+    evictionNotifier.tick();
     fence.tick();
     participant.tick();
   }
