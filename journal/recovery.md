@@ -18,6 +18,18 @@ A node asks eight others for their maps at its start and after a pause of 4 s, a
 waits 5 s for a node, so a paused node that is evicted always checks. A node that keeps running behind a partition cannot
 be fenced without making all reads depend on the directory; the operator must stop it. That is why recovery is not automatic.
 
+That check and one notice from the coordinator were not enough. In seed 1064385 at 6219308, three evicted nodes resumed while the only
+survivor was down. They removed it from their groups, so neither side contacted the other again, and two clusters kept running.
+
+| Option | Assessment |
+|---|---|
+| Hold requests until every peer has answered | One dead node would block every restart. |
+| Repeat the check until a peer answers | Misses a partition, which starts no check. |
+| **About four nodes per second notify the evicted addresses, indefinitely** | Ends the second cluster once the two can communicate. A node with a new address announces it to nodes that are down, which answer with a notice. |
+
+A notice from a cluster that the receiver has evicted is only logged; after two opposite recoveries, both sides would otherwise set their
+data aside. `EvictionTest` covers these cases.
+
 Three kinds of message can still be in flight, and the receiver's map decides about each:
 
 | Message | Refused because |

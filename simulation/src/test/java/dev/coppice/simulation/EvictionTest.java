@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class EvictionTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1");
   private static final List<String> SEEDS = ADDRESSES.subList(0, 3);
+  private static final List<String> MOVED_SEEDS = List.of("b0:1", "b1:1", "b2:1");
   private static final int PARTITION_SECONDS = 240;
 
   private final ManualCluster cluster = new ManualCluster(1);
@@ -59,15 +60,32 @@ final class EvictionTest {
   }
 
   @Test
+  void nodesThatMoveBehindAPartitionLearnOfTheirEviction() {
+    partitionSurvivor();
+    runRecovery(survivor);
+    victims.forEach(Server::kill);
+    var movedServers = new ArrayList<Server>();
+    for (int index = 0; index < victims.size(); index++) {
+      movedServers.add(cluster.start(MOVED_SEEDS.get(index), MOVED_SEEDS, victims.get(index).disk));
+    }
+    cluster.waitUntilRecovered(movedServers);
+
+    cluster.runSeconds(PARTITION_SECONDS);
+    assertThat(movedServers).allMatch(server -> server.isEvicted);
+  }
+
+  @Test
   void recoveriesOnBothSidesOfAPartitionSetNoDataAside() {
     partitionSurvivor();
     runRecovery(survivor);
     // The other side rebuilds, and evicts, only if it has lost a group too.
     victims.subList(1, 3).forEach(Server::kill);
     runRecovery(victims.getFirst());
+    cluster.runSeconds(PARTITION_SECONDS);
     Server newServer = cluster.start("b0:1", List.of(survivor.address), new InMemoryDisk());
 
-    cluster.runSeconds(PARTITION_SECONDS);
+    cluster.runSeconds(20);
+    assertThat(newServer.node.isReady()).isTrue();
     assertThat(List.of(survivor, newServer, victims.getFirst()))
         .noneMatch(server -> server.isEvicted);
   }
@@ -77,7 +95,7 @@ final class EvictionTest {
         (source, destination, _) ->
             !source.startsWith("client")
                     && !destination.startsWith("client")
-                    && SEEDS.contains(source) != SEEDS.contains(destination)
+                    && source.equals(survivor.address) != destination.equals(survivor.address)
                 ? Rule.DROP
                 : 0,
         SECONDS.toNanos(PARTITION_SECONDS));

@@ -109,7 +109,9 @@ final class ManualCluster {
     Transport transport = network.createTransport(address, server.process, Role.NODE);
     var workers = new SimulatedWorkers(environment, server.process);
     server.process.execute(
-        () -> server.node = new Node(config, server.process, transport, workers, disk, server::evict));
+        () ->
+            server.node =
+                new Node(config, server.process, transport, workers, disk, server::evict));
     waitUntil(() -> server.node != null);
     return server;
   }
