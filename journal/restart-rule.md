@@ -111,3 +111,9 @@ ID shard threw while applying the mixture. Such clusters now advance terms by a 
 `System.nanoTime` stops during a suspend, so a lease outlived its expiry. Advancing the clock by jumps of the wall clock would be
 unsafe, because a leader would stop waiting for lease holders early. Nodes read `CLOCK_BOOTTIME` instead: 46 ns per call against
 39 ns in a loop on one virtual CPU of an AMD EPYC. No real suspend was tested; `LinuxTest` compares the clock with `/proc/uptime`.
+
+## A group that only looked new
+
+The exception for a new group first tested the commit index. With 256 ID shards, an idle shard's follower could stop before it had
+stored the first commit index. With an old copy of a second voter and the third erased, the two then started the group afresh and
+lost acknowledged writes, in 4 of 4 runs on real processes. The exception now needs an empty log, which `RecoveryTest` checks.

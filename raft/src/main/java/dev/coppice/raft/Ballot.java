@@ -68,11 +68,12 @@ final class Ballot {
   /**
    * Returns the state in which an erased voter counts. An empty one is kept out of an election by
    * all voters only because a second disk might be old. In a new group that needs no guard: the
-   * first commit needed every voter, so a majority that knows of none has nothing to lose.
+   * first commit needed every voter to hold an entry, and one that does votes for no empty log. Its
+   * commit index would prove nothing, because it may have stopped before it learned of that commit.
    */
   RecoveryState getErasedState() {
     long[] voters = replica.getConfiguration().voters();
-    return replica.getCommitIndex() == PersistentState.BOOTSTRAP_INDEX
+    return replica.log.getLastIndex() == PersistentState.BOOTSTRAP_INDEX
             && 2 * Arrays.stream(voters).filter(this::isErased).count() < voters.length
         ? RecoveryState.RECOVERING
         : RecoveryState.EMPTY;

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RecoveryTest {
   @ParameterizedTest
@@ -23,6 +24,31 @@ final class RecoveryTest {
     group.scheduler.runFor(3 * Scheduler.SECOND);
     assertThat(group.findLeader().map(leader -> leader.node.isReadyLeader()))
         .isEqualTo(isExpected ? Optional.of(true) : Optional.empty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void groupIsNotNewForAVoterThatMissedOnlyTheFirstCommitIndex(long seed) {
+    var group = new SimulatedGroup(seed, RaftOptions.createDefault(), 3, 0);
+    int initialWriteCount = group.getMember(1).disk.getDurableWriteCount();
+    group.scheduler.runUntil(
+        () -> group.findLeader().filter(leader -> leader.node.isReadyLeader()).isPresent(),
+        3 * Scheduler.SECOND);
+    SimulatedMember leader = group.findLeader().orElseThrow();
+    SimulatedMember lagging = group.getMember(leader.memberId % 3 + 1);
+    SimulatedMember restored = group.getMember(lagging.memberId % 3 + 1);
+    lagging.crash();
+    group.writeUntilReported(leader.memberId);
+
+    leader.crash();
+    leader.isErased = true;
+    restored.crash();
+    restored.rollBack(initialWriteCount);
+    restored.restart();
+    lagging.restart();
+    group.scheduler.runFor(5 * Scheduler.SECOND);
+
+    assertThat(group.findLeader()).isEmpty();
   }
 
   @ParameterizedTest
