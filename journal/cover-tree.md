@@ -21,7 +21,7 @@ A bisector with a ball of at least the same radius always prunes; one with a sma
 
 ## Result
 
-Over 25 cases (the table in docs/routing-tree.md), the geometric mean of cells visited is 0.95 of that of 0.3.0. The best case is
+Over 25 cases (the table below), the geometric mean of cells visited is 0.95 of that of 0.3.0. The best case is
 0.64 and the worst 1.10. That includes the changes to cluster finding, which ordered balls now get too. The cover tree is the default.
 
 | Change | Case | Without | With |
