@@ -1,6 +1,6 @@
 # From 8 nodes to 1,000
 
-Every run below is a single run on virtual machines whose network is tunneled: a plain TCP round trip takes 2.5 to 4 ms at
+Every run in this file is a single run on virtual machines whose network is tunneled: a plain TCP round trip takes 2.5 to 4 ms at
 the median and 7 to 9 ms at p99, and a message costs 100 to 200 us of CPU. Nodes have one core each and use TLS. Current
 figures are in `docs/capacity.md`.
 
@@ -50,3 +50,68 @@ encodes it.
 | Pages by published version | Rejected. A parent in the tree can be newer than its children, and a child without a parent is dropped. |
 | A stateless cursor into the tree | Rejected. A rebuild can remove the cursor's node. |
 | **Pages of a snapshot that recent clients share** | The first page has the nodes and ID shards, and queries take one more hop until the rest has arrived. |
+
+## Release 0.4.0
+
+50 million points of `drives` in 620 to 625 cells, 2,000 clients, 7 pinned nodes on each 8-core machine. The hosts took 2 to 23% of the
+busy time as steal, and the tunnel took over a core per machine. A TCP echo beside the load had p50 3 to 8 ms and p99 13 to 28 ms, and a machine
+copied about 100 MB/s. Writes were verified in all runs, but answers only where stated, because a check takes a minute. Builds
+differ, as fixes landed between the runs. `--cluster-size 5000` was not used: its plan took minutes until the cluster finder was
+changed (`journal/cover-tree.md`).
+
+### Uniform load on 98 nodes
+
+Steps of 10 s. Each entry is p99 in ms, then CPU time per answer in us.
+
+| Queries/s | 0.3.0 | First build, 2,000 answers checked | After 10d8a84 | The same build, nearly empty scans |
+|---|---|---|---|---|
+| 50,000 | 95, 780 | | 51, 905 | 162, 740 |
+| 60,000 | 106, 680 | 34, 670 | 48, 775 | |
+| 70,000 | 1,008, 635; 2,500 failed | | 67, 725 | |
+| 80,000 | 1,901, 610; 500 failed | 1,614, 620; 700 failed | 107, 640 | 73, 520 |
+| 90,000 | 30,000/s answered | | 313, 590 | |
+| 100,000 | 3,600/s answered | 82,000/s answered | 457, 540; 2 failed | |
+| 110,000 | 7,000/s answered | | 106, 520; 16 failed | 283, 460; 38 failed |
+| Nodes visited, p99 | 15 | 4 | 4 | 4 |
+
+- The first build took uneven uniform load for hotspots: with placement by locality, any set of cells dominates its nodes. It changed
+  1,400 replicas in 40 s, and the copies saturated the network. Its generators, with one thread each, were near their limit too.
+- The last column has 100,000 points of `blobs` in small cells: 550 vectors in 6 cells per query. It is an upper bound on the cost of an empty query,
+  and was disturbed by its own rebalancing. `drives` reaches 81 to 89% of its rate per CPU-second. CPU time per answer is no lower than in 0.3.0.
+- The profile of a node at about 80,000 queries/s: scans 27%, receiving with TLS 15%, dispatch 9%, sending 10%, routing 7%, the JIT compiler 13%, the WAL 4%.
+
+### Hotspots and faults on 98 nodes
+
+| Load | Failed queries | Latency | Copied |
+|---|---|---|---|
+| 30,000 of 50,000 queries/s on a region, then on another; replicas of the collapse still in place | 0, 0 | p99 up to 3.3 s; under 200 ms from second 8 | 6.6, 9.7 GB |
+| The same after 10d8a84, without those replicas | 131,000 and 201,000, nearly all within 9 and 13 s | p99 80 to 340 ms at the end | 3.2, 11.5 GB |
+| Again 5 minutes later, with 5,000 writes/s and a kill; 3,000 answers checked | 6 and 99, and 49 writes | p99 0.5 and 1.3 s over the phase | 7.3, 9.2 GB |
+| 48,000 of 60,000 queries/s are one vector; two runs, the second with replicas left | 6,700 within 6 s; 0 | p99 under 90 ms from second 6; 4 | 0.3, 0.03 GB |
+| 50,000 queries/s: a pause of 7 s, a restart and a kill, 20 s apart | 0 | Worst seconds 272, 262 and 125 ms; longest write 1.8 s | |
+| A kill, and 15 s later a pause of a node that shared 16 groups with it | 13,800 | Those groups returned only 7 s after the pause had ended. Not diagnosed. | |
+
+In the two runs with one vector, the uniform phase had p99 near 10 s. In the second, 5 of 20 generators left a warm-up of 30 s late.
+
+### 1,001 nodes
+
+Build be5d6b6. Planning and creating the cells took 20 s, and 48 importers loaded the points in 48 s. `docs/capacity.md` has the phases.
+
+- **The second hotspot was not relieved in 30 s.** The planner ordered 371 replicas of 14 cells within 0.8 s. But placement by locality puts
+  neighboring cells on different nodes of the *same machines*, so a few links carried all hot queries and the first copies. The TCP echo took up to
+  2.7 s, their nodes were marked as down 17 times in both hotspots, and a copy took 6 s at the median, against 3 s in the first hotspot. Not tried: spreading
+  adjacent voter sets over machines, and a first step of few replicas.
+- In the run with faults, all 87,871 failures were in the two generators of one machine. Its latency rose from second 23, 13 s after the kills, and
+  one process later reached its limit of 20,000 file descriptors with 21 clients. Whether the machine was slow, or reconnecting clients overloaded it, is not known.
+- Nodes visited rose to 12 at p99: a node holds two cell replicas, so neighbors cannot share nodes.
+
+### 30,000 cells
+
+- **The plan took the directory down, for good.** Its facts are over 20 MB, which every report's reply carried. The replies timed out after 1 s and were
+  sent again to 84 nodes. Now a reply carries at most 256 KiB; a node that lacks more asks a random node and then the directory, and each node sends large deltas
+  at 20 MB/s at most. Pages of a delta were not built: they need state for each requester. 30,787 cells now appear in 85 s, after 4 minutes of planning.
+- 42 nodes with 2,200 replicas each, 6 million points of `blobs` in 60,000 clusters: the load ran at 10,400 points/s (`journal/bulk-import.md`), and the live heap was 232 to 382 MB.
+- **A query that needs every cell takes 5 to 7 s at the median**, and up to 18 s. It runs in 15 rounds of 2,048 cells, and `LeafCoverage.findNeededCells`, which
+  revisits all remaining leaves several times per round, took 25 to 43% of a coordinator's CPU time. At 2,000 queries/s, two per second are such outliers; 22% of the queries
+  failed, and nodes were marked as down. None of 2,333 checked answers was wrong. Not fixed.
+- By profile, a load report takes about 20 ms of the event loop at 2,200 replicas. Stalls were not measured directly.
