@@ -57,7 +57,7 @@ public final class PartQuery {
     double factor = scale * scale;
     double offset = 0;
     if (squaredNorm > 2 * maxNorm * maxNorm) {
-      // docs/scan-proof.md, "Distant queries".
+      // journal/scan-proof.md, "Distant queries".
       double fullSquaredNorm = factor * Distance.computeSquaredDistance(query, map.centroid());
       double contraction = maxNorm / Math.sqrt(fullSquaredNorm);
       FeatureMap.normalize(query, map.centroid(), contraction * scale, normalized);

@@ -1,6 +1,6 @@
 # Proof that the scan filters are exact
 
-The filters are numbered as in [Segments and the scan kernel](scan-kernel.md).
+The filters are numbered as in [Segments and the scan kernel](../docs/scan-kernel.md).
 
 Let `d <= 4096` be the dimension, `u = 2^-24`, `q` the query and `r^2` the radius of the scan. Take any row `x` whose
 defined distance is at most `r^2`. The claim is that `x` passes filters 1 to 5. The radius only shrinks, so this also holds
