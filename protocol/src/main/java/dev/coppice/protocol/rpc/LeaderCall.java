@@ -35,6 +35,13 @@ final class LeaderCall {
   private final long groupId;
   private final Supplier<Message> createRequest;
   private final long deadlineNanos;
+
+  /**
+   * The least remaining time with which a refused request is sent again. An attempt that the
+   * deadline interrupts would turn the certain refusal into an unknown outcome.
+   */
+  private final long minOverloadRetryNanos;
+
   private final Consumer<GroupCaller.Outcome> onDone;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long overloadBackoffNanos;
@@ -59,6 +66,8 @@ final class LeaderCall {
     this.groupId = groupId;
     this.createRequest = createRequest;
     this.deadlineNanos = deadlineNanos;
+    minOverloadRetryNanos =
+        Math.min(MAX_ATTEMPT_NANOS, (deadlineNanos - caller.scheduler.nanoTime()) / 4);
     this.onDone = onDone;
   }
 
@@ -68,7 +77,8 @@ final class LeaderCall {
       finish(new RedirectReply(0, caller.map.getPlacement(groupId)), null);
       return;
     }
-    if (remainingNanos <= 0) {
+    boolean isRefused = lastOverload != null && !hasUnansweredAttempt;
+    if (remainingNanos <= 0 || (isRefused && remainingNanos < minOverloadRetryNanos)) {
       finish(lastOverload != null ? lastOverload : caller.createTimeoutError(groupId, true), null);
       return;
     }

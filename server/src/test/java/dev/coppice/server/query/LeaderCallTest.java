@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
@@ -17,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A read through {@code callLeader}, as an export sends it, to voters that lack a majority. */
+/** A read through {@code callLeader}, as an export sends it, to voters that refuse it. */
 class LeaderCallTest {
   private static final long LABEL = 1;
 
@@ -28,28 +27,44 @@ class LeaderCallTest {
   void asksAnotherVoterAfterAnIsolatedOne(int isolatedIndex) {
     cluster.nodes.get(isolatedIndex).scanError = ErrorCode.UNAVAILABLE;
 
-    assertThat(callLeader()).isInstanceOf(OkReply.class);
+    assertThat(callLeader(1).reply()).isInstanceOf(OkReply.class);
   }
 
   @Test
   void failsAsUnavailableIfEveryVoterIsIsolated() {
     cluster.nodes.forEach(node -> node.scanError = ErrorCode.UNAVAILABLE);
 
-    assertThat(((ErrorReply) callLeader()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(((ErrorReply) callLeader(1).reply()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
-  private Message callLeader() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 10, 60})
+  void refusalStaysCertainIfEveryAttemptIsAnOverload(int timeoutSeconds) {
+    for (ScriptedCluster.ScriptedNode node : cluster.nodes) {
+      node.scanError = ErrorCode.OVERLOADED;
+      node.latencyMillis = 120;
+    }
+
+    for (int callIndex = 0; callIndex < 20; callIndex++) {
+      GroupCaller.Outcome outcome = callLeader(timeoutSeconds);
+
+      assertThat(((ErrorReply) outcome.reply()).code()).isEqualTo(ErrorCode.OVERLOADED);
+      assertThat(outcome.hasUnansweredAttempt()).isFalse();
+    }
+  }
+
+  private GroupCaller.Outcome callLeader(int timeoutSeconds) {
     var rpc = new Rpc(cluster.scheduler, cluster, "caller");
     var caller =
         new GroupCaller(rpc, cluster.map, new MapSynchronizer(rpc, cluster.map, List.of("0")));
-    var reply = new CompletableFuture<Message>();
-    long timeoutNanos = SECONDS.toNanos(1);
+    var outcome = new CompletableFuture<GroupCaller.Outcome>();
+    long timeoutNanos = SECONDS.toNanos(timeoutSeconds);
     caller.callLeader(
         LABEL,
         () -> new QuorumProbe(LABEL),
         cluster.scheduler.nanoTime() + timeoutNanos,
-        outcome -> reply.complete(outcome.reply()));
-    cluster.scheduler.advanceMillis(2000);
-    return reply.resultNow();
+        outcome::complete);
+    cluster.scheduler.advanceMillis(1000L * (timeoutSeconds + 1));
+    return outcome.resultNow();
   }
 }
