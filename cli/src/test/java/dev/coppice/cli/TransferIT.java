@@ -43,7 +43,7 @@ class TransferIT {
     Path backup = directory.resolve("backup");
     Path checkpoint = directory.resolve("checkpoint.json");
     try {
-      cluster.create(1, "--dimension", DIMENSION);
+      cluster.create(1, "--dimension", DIMENSION, "--id-shards", 64);
       try (CoppiceClient client = cluster.connect()) {
         vectors[vectors.length - 1] = Float.NaN;
         assertThatThrownBy(() -> client.upsert(ids, vectors)).hasMessageContaining("point 149999");
