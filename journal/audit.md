@@ -3,7 +3,79 @@
 The project's own checkers share their authors' assumptions. This audit used a separate recorder, fault injector and
 checker by people who had not written the system. They are not committed.
 
-## Promises
+## Release 0.4.0
+
+### Promises
+
+| Source | Promise | Check |
+|---|---|---|
+| Guarantee 1 | Acknowledged writes survive kills, power loss, and one empty, corrupt, copied or snapshot-restored disk; an old and an empty disk stop the group | History |
+| Guarantee 2 | Searches are exact, also within `max_distance` and while points move or cells split, merge and gain read replicas | History, fuzzers |
+| Guarantee 3 | The last acknowledged write wins in gets, searches and exports; a retry with the same sequence is safe | History |
+| Guarantee 4 | Errors or flagged partial results; `exact_within_distance` is right; refused writes never appear | History, probes |
+| Guarantee 5 | Healthy groups serve, also without the directory; the table of restarts holds | Failed requests, `/readyz`, probes |
+| Operations | `recover` rebuilds cells and ID shards without loss; evicted nodes do no harm; drain; rolling restart; data of 0.3.0 opens | History |
+| Operations, HTTP, CLI | `purge` leaves no deleted vector in any file; import and export are bit for bit; validation; `Coppice-Cluster-Id` | 17 checks without faults |
+
+### Method
+
+Ten writers, 18 readers, an exporter and an intermittent hotspot use the Java client and HTTP against real nodes with cells of 700 to 12,000
+points. 64 points jump between the cells of a thin shell, and a third of the searches must find all of them. Other ids are contended,
+duplicated, tied on a lattice, outliers up to 1e29, or inserted and deleted in bulk. Proxies cut or delay each direction of a link. Each node has
+its own ext4 image: a snapshot is a copy of the frozen image, and a power loss is a file system shutdown without a journal flush.
+
+The checker compares every get, export and search by brute force with the states that were possible while it ran. It can fail:
+
+| Input | Rejected |
+|---|---|
+| Doctored reads of the earlier runs: omitted, duplicated, stale or lost points, false partial results | 341,781 of 341,781; none of 81,649 unchanged |
+| A build that ignores departures, under link delays | 8 of 77,685 searches |
+| A snapshot restore in a cluster with `--trust-disks`, which the guarantees exclude | 1,654 reads |
+
+### Last run, at `e2673ff`
+
+The clusters shared 14 cores of a busy machine. Writes count ids.
+
+| Scenario | Faults | Acknowledged writes | Gets | Searches | Splits, merges | Rejected reads |
+|---|---|---|---|---|---|---|
+| 5 nodes, dimension 16, 22 kinds of fault, up to 59 read replicas | 23 | 319,975 | 25,242 | 310,023 | 74, 47 | 0 |
+| 3 nodes, dimension 64: 0.3.0 killed under load and upgraded, then disk faults | 7 | 104,455 | 6,504 | 46,875 | 35, 22 | 0 |
+| 7 nodes: `recover` of cells and ID shards, with paused voters and power losses during it | 9 | 87,468 | 16,902 | 179,846 | 20, 13 | 0 |
+| 3 nodes: an old and an empty disk beside a lagging voter; requests then fail | 1 | 20,838 | 89 | 477 | | 0 |
+| Total | 40 | 532,736 | 48,737 | 537,221 | 129, 82 | 0 |
+
+With one node impaired, requests failed only over HTTP to that node. On 9 idle nodes, two voters of a cell and then three of the
+directory were killed. Of 2,000 searches and 2,000 writes, each succeeded or named a group without a majority, and every answer was exact.
+
+Nine earlier runs, from `d80c307` to `fffa321`, had 147 faults, 1,863,085 acknowledged writes and 1,839,080 searches, and no rejected read. They add
+`--no-leases` and dimension 256. At `d80c307`, fuzzers compared 459,358 routes and trimmed paths in 82 planned trees, and 12,695 scans of
+487 stores, with reference implementations, and found no difference.
+
+### Findings
+
+| Finding | State |
+|---|---|
+| **After `recover`, a rebuilt ID shard was reported as unavailable although it served**, and the planner knew no leader of it. Its terms began again at 2, below the highest that the planner had seen. | Fixed in `be5d6b6`. The recovery scenarios now check the reported health: 3 of 80 seeds failed before, and 0 of 330 after. |
+| **The hotspot test of 0.3.0 fails.** Its replacement has 32 servers instead of 128, and a quarter of the demand. At `63d1740` one of three seeds fell to 30 of 12,000 answers/s: replicas without data forwarded scans to each other, and the planner added more. | **Open.** The collapse is gone, but at `e2673ff` three seeds still fail 566 to 4,504 queries in second 15; the test allowed none from second 13. See [the balancer](balancer.md). |
+| `OverloadTest` raised its p99 bound for far queries from 150 to 200 ms after measuring 155 ms. | **Open.** It failed with 150 when last tried, before `be5d6b6`. |
+| The simulated operator and `chaos` could trust disks without a second node's restart; `chaos` did not exclude single faults. | Both now need an injected loss and a restart. It had hidden nothing: 3,300 seeds and a `chaos` run of 300 s pass. Without any operator, exactly the 70 of 300 `RESTORED_DISKS` seeds that used it fail. |
+| The guarantees said that a group waits for an emptied node, but not that only `recover` ends that wait. | Stated |
+| At dimension 256, a hotspot on a cold cluster during `purge` failed 2,444 searches as `OVERLOADED`. | Allowed by the guarantees |
+
+The audit missed the lost write that `58bb585` fixes; no earlier run combined an old and an empty disk.
+
+The other changed fault tests are as strict as the restart rule allows: `RestartRuleTest`, `DiskFaultIT`, `FaultScheduleTest`, the Raft tests and the
+simulator's scripts. `QueryExecutionTest` no longer bounds the scans of a wide query, and `QueryRoutingTest` expects waiting instead of failing;
+both follow [the new design](admission.md).
+
+### Not checked
+
+Hidden pauses and clock drift; full disks; damaged WAL files; `--accept-data-loss`; a rebuilt directory; changed addresses; TLS; the Python
+client; cells of production size; several machines; every speed figure. Two reads were not compared with each other.
+
+## Release 0.3.0
+
+### Promises
 
 | Source | Promise | Check |
 |---|---|---|
@@ -17,7 +89,7 @@ checker by people who had not written the system. They are not committed.
 | Operations | A copied directory waits for every witness, a renamed one does not, and `accept-copy` ends the wait | `/readyz` |
 | HTTP, security, Python | Validation stores nothing, limits, repeated ids, extreme values, old sequences, batches, token roles | 33 checks without faults, at `4d62069` |
 
-## Method
+### Method
 
 Eight writers, ten readers, an exporter and a Python client run against real processes with small cells, mostly with `--churn`.
 The data has contended ids, moving points, duplicates, outliers up to 1e30, and clusters that are inserted and deleted. The
@@ -35,7 +107,7 @@ The checker rejected all 24,624 doctored records of a clean history (lost, overw
 deleted points; false partial results), and none of 500 unchanged ones. At `b704e0d` it also caught three inserted bugs, two of them
 only after it had gained a directed scenario.
 
-## Last run, at `3319e29`
+### Last run, at `3319e29`
 
 Each scenario had 2 or 3 cores of a busy machine. Writes count ids. A failed request counts if at most one node was impaired.
 
@@ -68,7 +140,7 @@ Cells collected over 150 subtrees for rebuilds.
 The same scenarios ran at `c1e89b4` (without the directory probe and the read-only exchange) and at `4d62069`: 231,019 and 271,048 searches, 38 and 83
 failed requests, and no wrong answer apart from the snapshot's 2,982 and 660. Fifteen earlier runs, with 210,539 searches, gave the first findings below.
 
-## Findings
+### Findings
 
 | Finding | State |
 |---|---|
@@ -83,7 +155,7 @@ failed requests, and no wrong answer apart from the snapshot's 2,982 and 660. Fi
 | `/metrics` failed as an internal error while a node rejoined. | Fixed |
 | **Requests fail on saturated cores although at most one node is impaired.** 34 nodes on 3 cores also refuse writes to healthy cells without any fault; on 12 cores, at `4d62069`, nothing failed. Dimension 1,024 on 2 cores had 3, 0 and 3 failures in three runs. In an overload, up to 1% of the searches end as `UNAVAILABLE`. | Open, and stated in the guarantees. Every outcome was reported correctly. |
 
-## Not checked
+### Not checked
 
 Clock drift; full disks; damaged WAL files; lost directory entries and reordered sectors in a power loss; a restore at the exact end of a
 WAL file; session eviction; import; zones; TLS under faults; resource limits; several machines; every speed figure. Borrowed overlaps
