@@ -44,7 +44,7 @@ The clusters shared 14 cores of a busy machine. Writes count ids.
 | 3 nodes: an old and an empty disk beside a lagging voter; requests then fail | 1 | 20,838 | 89 | 477 | | 0 |
 | Total | 40 | 532,736 | 48,737 | 537,221 | 129, 82 | 0 |
 
-With one node impaired, requests failed only over HTTP to that node. On 9 idle nodes, two voters of a cell and then three of the
+With one node impaired, no request of the Java client failed. HTTP requests, which go to a random node, the impaired one included, did. On 9 idle nodes, two voters of a cell and then three of the
 directory were killed. Of 2,000 searches and 2,000 writes, each succeeded or named a group without a majority, and every answer was exact.
 
 Nine earlier runs, from `d80c307` to `fffa321`, had 147 faults, 1,863,085 acknowledged writes and 1,839,080 searches, and no rejected read. They add
