@@ -243,7 +243,7 @@ public final class Node {
     switch (message) {
       // A founder whose map is not yet durable has no context, and answers as one that has no
       // cluster.
-      case JoinRequest _ when isIdentityDurable ->
+      case JoinRequest join when isIdentityDurable && (context == null || join.isProbe()) ->
           request.reply(new JoinReply(self, context == null ? null : context.map().createDelta(0)));
       case Announcement announcement when announcer != null -> {
         announcer.learn(announcement);

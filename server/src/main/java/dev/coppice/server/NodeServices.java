@@ -46,6 +46,8 @@ import dev.coppice.server.message.NodeMessage.ChunkRequest;
 import dev.coppice.server.message.NodeMessage.CreateGroup;
 import dev.coppice.server.message.NodeMessage.DirectoryRequest;
 import dev.coppice.server.message.NodeMessage.HandoffReadiness;
+import dev.coppice.server.message.NodeMessage.JoinReply;
+import dev.coppice.server.message.NodeMessage.JoinRequest;
 import dev.coppice.server.message.NodeMessage.LeaderRequest;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RecoveryNotice;
@@ -85,6 +87,7 @@ final class NodeServices implements GroupFactory {
   private final StatusSurvey statusSurvey;
   private final LoadReporter reporter;
   private final NodeContext context;
+  private final NodeRecord self;
   private final PlannerOptions plannerOptions;
   private final CellWriter cellWriter;
   private final ScanService scanService;
@@ -104,6 +107,7 @@ final class NodeServices implements GroupFactory {
       ProcessHealth processHealth,
       Runnable onEvicted) {
     this.context = context;
+    this.self = self;
     plannerOptions = config.plannerOptions();
     replicas = new ReplicaSet(context, store, this);
     recoveryMonitor = new RecoveryMonitor(replicas, self);
@@ -204,6 +208,8 @@ final class NodeServices implements GroupFactory {
       case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
       case GetRequest get -> shardReader.getPoint(get, request);
       case ExportRequest export -> shardReader.exportPage(export, request);
+      // It follows the eviction check, because an evicted seed's map names groups that are gone.
+      case JoinRequest _ -> request.reply(new JoinReply(self, context.map().createDelta(0)));
       case MapPageRequest page -> request.reply(mapServer.getPage(page));
       case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));

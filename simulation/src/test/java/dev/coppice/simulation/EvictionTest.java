@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +73,21 @@ final class EvictionTest {
 
     cluster.runSeconds(PARTITION_SECONDS);
     assertThat(movedServers).allMatch(server -> server.isEvicted);
+  }
+
+  @Test
+  void newNodeGetsNoMapFromASeedDuringItsEvictionCheck() {
+    victims.forEach(Server::kill);
+    runRecovery(survivor);
+    cluster.network.addRule(
+        (source, _, _) -> source.equals(survivor.address) ? MILLISECONDS.toNanos(400) : 0,
+        SECONDS.toNanos(10));
+    Server seed = cluster.start(SEEDS.getFirst(), SEEDS, victims.getFirst().disk);
+    Server newServer = cluster.start("b0:1", List.of(seed.address), new InMemoryDisk());
+
+    cluster.runSeconds(10);
+    assertThat(seed.isEvicted).isTrue();
+    assertThat(newServer.node.getClusterId()).isZero();
   }
 
   @Test

@@ -25,7 +25,12 @@ public final class AddressProbe {
     loop.execute(
         () ->
             new Rpc(loop, transport, null)
-                .call(address, new JoinRequest(), TIMEOUT_NANOS, 2, reply::complete));
+                .call(
+                    address,
+                    new JoinRequest(/* isProbe= */ true),
+                    TIMEOUT_NANOS,
+                    2,
+                    reply::complete));
     // A name that still resolves to an earlier IP address can lead to a node with another name.
     if (reply.join() instanceof JoinReply other && other.node().address().equals(address)) {
       throw new IllegalArgumentException(

@@ -83,7 +83,8 @@ public final class ClusterJoiner {
 
   private void askSeed(String seed) {
     if (!isDone) {
-      rpc.call(seed, new JoinRequest(), TIMEOUT_NANOS, 4, reply -> handleReply(seed, reply));
+      var request = new JoinRequest(/* isProbe= */ false);
+      rpc.call(seed, request, TIMEOUT_NANOS, 4, reply -> handleReply(seed, reply));
     }
   }
 
@@ -149,7 +150,7 @@ public final class ClusterJoiner {
       isAskingMember = true;
       rpc.call(
           address,
-          new JoinRequest(),
+          new JoinRequest(/* isProbe= */ false),
           TIMEOUT_NANOS,
           reply -> {
             isAskingMember = false;

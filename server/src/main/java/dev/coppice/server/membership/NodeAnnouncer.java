@@ -97,7 +97,7 @@ public final class NodeAnnouncer {
     }
     rpc.call(
         known.address(),
-        new JoinRequest(),
+        new JoinRequest(/* isProbe= */ true),
         PROBE_TIMEOUT_NANOS,
         reply -> {
           if (reply instanceof JoinReply(NodeRecord other, _)

@@ -7,6 +7,7 @@ import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
@@ -28,8 +29,13 @@ public sealed interface NodeMessage extends Message {
   /** Asks the receiver to pass {@code request} to a node that the sender cannot reach. */
   record RelayRequest(long nodeId, LeaderRequest request) implements NodeMessage {}
 
-  /** Asks a seed for its cluster. */
-  record JoinRequest() implements NodeMessage {}
+  /**
+   * Asks a seed for its cluster.
+   *
+   * @param isProbe the sender needs only the identity, so the reply does not wait for the seed's
+   *     eviction check
+   */
+  record JoinRequest(@Added boolean isProbe) implements NodeMessage {}
 
   /** A member's current record, and the seeds with which it was started. It has no reply. */
   record Announcement(NodeRecord node, List<String> seeds) implements NodeMessage {}
