@@ -60,3 +60,17 @@ Single runs of the CPU-metered simulation (128 nodes, costs times 5 or 10), each
 A greedy set cover prices a message at 100 us of CPU and 32 us of waiting at 1 us. The scans of a request share one ball.
 On `towns` (1 million points, 4 nodes, one run each) the highest rate went from 23,000 to 37,300 queries/s with this change, credits,
 faster routing and the new planner together. They were not measured apart.
+
+## The cost at saturation
+
+Both releases ran side by side on one machine, with two nodes each, in one run per data set. At a fixed rate, the CPU time per query was
+equal within 6%. At three times that rate, 0.4.0 answered fewer queries per second than 0.3.0:
+
+| Data | 0.3.0 | 0.4.0 |
+|---|---|---|
+| `drives` | 28,159 | 23,076 |
+| `blobs` | 6,514 | 5,611 |
+| `photos` | 1,198 | 811 |
+
+Short queues on the nodes probably make smaller batches; that was not isolated. The highest rate at p99 <= 25 ms, in 3 alternating runs on four
+nodes, was 0.88 times that of 0.3.0 on `drives`, 1.08 on `blobs` and 1.78 on `towns`. Only on `towns` did the ranges not overlap.

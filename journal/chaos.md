@@ -96,3 +96,10 @@ A later review of every path that deletes a segment found two causes. The logs o
 | The scrubber can hold the last reference to a merged segment. Its thread then read the checkpoints' reference counts, a hash map of the event loop. A read during a change can miss the key and delete the file early. | From reading; the window is microseconds. | Workers only queue the file id, and the event loop decides. |
 
 The same test cuts the power before every disk operation of 300 random steps, and finds no checkpoint without its files.
+
+## Nine machines under the restart rule
+
+At 58bb585, nine machines with `--churn` and TLS took 29 faults in 9 minutes: 14 power losses of one node, 6 of all nodes, 7 partitions
+(5 of them one-way) and 2 pauses. Power loss dropped unsynced writes. Two recorders saw 159,199 acknowledged writes and 211,367 exact searches
+through 136 splits, 126 merges and 346 moves, with no violation of promises 1 to 4. The cluster ended healthy without aid. The faults were not
+given to the checker, so promise 5 was not judged.
