@@ -28,7 +28,8 @@ survivor was down. They removed it from their groups, so neither side contacted 
 | **About four nodes per second notify the evicted addresses, indefinitely** | Ends the second cluster once the two can communicate. A node with a new address announces it to nodes that are down, which answer with a notice. |
 
 A notice from a cluster that the receiver has evicted is only logged; after two opposite recoveries, both sides would otherwise set their
-data aside. `EvictionTest` covers these cases.
+data aside. A seed also gives a joining node no map until its own check has ended: in seed 4033881 at 58bb585, a node rejoined with the
+map of another evicted node, and brought back a cell that no longer existed. `EvictionTest` covers these cases.
 
 Three kinds of message can still be in flight, and the receiver's map decides about each:
 

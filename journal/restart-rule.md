@@ -89,7 +89,11 @@ duplicate order begins the split twice. A donor that retires the cell on an abor
 | `simulation/run 1000000 100000`, with 14,830 rollbacks and 8,583 empty disks | 6219308 | No wrong answer or lost write. Two seeds of `coppice recover` fail: in 1064385, evicted nodes resume while the only other node is down, and never learn of their eviction; in 1089729, the script stops every node. |
 | `coppice chaos --duration 3600` on eight cores | b05157f | 403 faults, 375,400 acknowledged writes, 521,429 exact searches and no violation. Three rounds needed `recover --trust-disks`. |
 
-Both precede the fix of `LATE_ERASURE`.
+Both precede the fix of `LATE_ERASURE`. [Later runs](../docs/simulation.md#results) fail more often, for two reasons. The simulated
+operator no longer aids a group after a lost disk alone, which exposed new cells of two voters (4 of 20,000 seeds at e23debf). And a
+group now counts as new only with an empty log. Two voters that hold only the first entry cannot tell whether it was committed and
+one of them restored, so they wait (70 of 100,000 seeds at 58bb585, both cases together). Letting one of two voters elect alone passed the
+four seeds, but was not adopted: it is not modelled, and it removes the guard against an old and an empty disk.
 
 ## Cost
 
