@@ -75,6 +75,7 @@ final class WriteSender {
       long scheduledNanos,
       Measurement measurement) {
     float[] vector = mutation.readVector();
+    int second = (int) (row / interval.writeRate());
     long sentNanos = RunClock.getNanos();
     return service
         .write(mutation.id(), vector)
@@ -83,9 +84,10 @@ final class WriteSender {
               long nowNanos = RunClock.getNanos();
               Outcome outcome = Outcome.ACKNOWLEDGED;
               if (failure == null) {
-                measurement.recordWrite(nowNanos - scheduledNanos);
+                measurement.recordWrite(second, nowNanos - scheduledNanos);
               } else {
                 measurement.recordWriteError(
+                    second,
                     Math.max(nowNanos - scheduledNanos, interval.timeout().toNanos()),
                     PointService.getErrorCode(failure));
                 boolean isRefused =

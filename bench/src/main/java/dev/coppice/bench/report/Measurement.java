@@ -18,12 +18,17 @@ import org.HdrHistogram.Histogram;
 public final class Measurement {
   private static final int SIGNIFICANT_DIGITS = 2;
 
-  /** The queries that were scheduled in one second. */
+  /** The requests that were scheduled in one second. */
   @JsonAutoDetect(fieldVisibility = Visibility.ANY)
   static final class Window {
     Histogram latencyMicros = createHistogram();
     Histogram answerLatencyMicros = createHistogram();
     long errorCount;
+    long maxWriteLatencyNanos;
+
+    void recordWrite(long latencyNanos) {
+      maxWriteLatencyNanos = Math.max(maxWriteLatencyNanos, latencyNanos);
+    }
   }
 
   List<Window> windows = new ArrayList<>();
@@ -57,12 +62,13 @@ public final class Measurement {
     errorCounts.merge("query:" + code, 1L, Long::sum);
   }
 
-  public synchronized void recordWrite(long latencyNanos) {
+  public synchronized void recordWrite(int second, long latencyNanos) {
+    getWindow(second).recordWrite(latencyNanos);
     writeLatencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(latencyNanos));
   }
 
-  public synchronized void recordWriteError(long latencyNanos, String code) {
-    recordWrite(latencyNanos);
+  public synchronized void recordWriteError(int second, long latencyNanos, String code) {
+    recordWrite(second, latencyNanos);
     writeErrorCount++;
     errorCounts.merge("write:" + code, 1L, Long::sum);
   }
@@ -75,6 +81,7 @@ public final class Measurement {
         sum.getWindow(second).latencyMicros.add(part.windows.get(second).latencyMicros);
         sum.getWindow(second).answerLatencyMicros.add(part.windows.get(second).answerLatencyMicros);
         sum.getWindow(second).errorCount += part.windows.get(second).errorCount;
+        sum.getWindow(second).recordWrite(part.windows.get(second).maxWriteLatencyNanos);
       }
       sum.writeLatencyMicros.add(part.writeLatencyMicros);
       sum.cellsVisited.add(part.cellsVisited);

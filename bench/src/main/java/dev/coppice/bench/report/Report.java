@@ -36,6 +36,8 @@ public record Report(
       List<Double> answeredP99MsBySecond,
       double maxP99MsBySecond,
       List<Double> p99MsBySecond,
+      List<Double> maxMsBySecond,
+      List<Double> writeMaxMsBySecond,
       long writeCount,
       double writeP99Ms,
       double writeMaxMs,

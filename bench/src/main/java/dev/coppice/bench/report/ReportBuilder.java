@@ -148,6 +148,10 @@ public final class ReportBuilder {
         total.getAnsweredP99MillisBySecond(),
         p99BySecond.stream().reduce(0.0, Math::max),
         p99BySecond,
+        total.windows.stream()
+            .map(window -> Measurement.getPercentileMillis(window.latencyMicros, 100))
+            .toList(),
+        total.windows.stream().map(window -> window.maxWriteLatencyNanos / 1e6).toList(),
         total.writeLatencyMicros.getTotalCount(),
         Measurement.getPercentileMillis(total.writeLatencyMicros, 99),
         Measurement.getPercentileMillis(total.writeLatencyMicros, 100),
