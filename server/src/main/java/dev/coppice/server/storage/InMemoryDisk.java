@@ -25,11 +25,19 @@ public final class InMemoryDisk implements Disk {
     int size;
     int syncedSize;
 
+    /** The space of an allocated file. It has no contents, so it takes no memory. */
+    long allocatedBytes;
+
+    long getByteCount() {
+      return size + allocatedBytes;
+    }
+
     File copy() {
       var copy = new File();
       copy.bytes = Arrays.copyOf(bytes, size);
       copy.size = size;
       copy.syncedSize = syncedSize;
+      copy.allocatedBytes = allocatedBytes;
       return copy;
     }
 
@@ -157,7 +165,7 @@ public final class InMemoryDisk implements Disk {
 
   @Override
   public synchronized long getSize(String name) {
-    return getFile(name).size;
+    return getFile(name).getByteCount();
   }
 
   @Override
@@ -198,15 +206,19 @@ public final class InMemoryDisk implements Disk {
     if (capacityBytes == Long.MAX_VALUE) {
       return capacityBytes;
     }
-    return Math.max(0, capacityBytes - files.values().stream().mapToLong(file -> file.size).sum());
+    return Math.max(0, capacityBytes - files.values().stream().mapToLong(File::getByteCount).sum());
   }
 
   @Override
-  public void allocate(String name, long byteCount) {
-    try (Writer writer = create(name)) {
-      writer.append(List.of(MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)])));
-      writer.sync();
+  public synchronized void allocate(String name, long byteCount) {
+    var file = new File();
+    changeDirectory(new DirectoryChange(null, name, file));
+    operationListener.run();
+    file.allocatedBytes = Math.min(byteCount, getFreeBytes());
+    if (file.allocatedBytes < byteCount) {
+      throw createNoSpaceFailure();
     }
+    syncFile(file);
   }
 
   @Override
@@ -251,7 +263,7 @@ public final class InMemoryDisk implements Disk {
     file.size = newSize;
     file.syncedSize = Math.min(file.syncedSize, offset);
     if (newSize < endOffset) {
-      throw createFailure("no space left on the disk with capacityBytes=" + capacityBytes);
+      throw createNoSpaceFailure();
     }
     return endOffset;
   }
@@ -262,6 +274,10 @@ public final class InMemoryDisk implements Disk {
       throw createFailure("the file %s does not exist".formatted(name));
     }
     return file;
+  }
+
+  private UncheckedIOException createNoSpaceFailure() {
+    return createFailure("no space left on the disk with capacityBytes=" + capacityBytes);
   }
 
   private static UncheckedIOException createFailure(String message) {
