@@ -15,8 +15,8 @@ import picocli.CommandLine.Option;
 final class WorkloadOptions {
   static final String NAMES =
       "blobs, drives or towns (steady skewed load), or a scenario: steady, uniform, hotspot,"
-          + " hotspot-ramp, hotspot-alternating, repeated-query, identical-vectors, moving-cell,"
-          + " stale-routers, growth, shrink, churn.";
+          + " hotspot-ramp, hotspot-moving, hotspot-alternating, repeated-query, identical-vectors,"
+          + " moving-cell, stale-routers, growth, shrink, churn.";
 
   private static final long DEFAULT_COUNT = 1_000_000;
   private static final double DEFAULT_QUERY_RATE = 2_000;

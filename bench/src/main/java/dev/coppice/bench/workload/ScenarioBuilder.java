@@ -17,6 +17,7 @@ final class ScenarioBuilder {
 
   private static final double HOT_DATA_FRACTION = 0.005;
   private static final int MAX_REGION_COUNT = 8;
+  private static final int MOVING_REGION_COUNT = 4;
   private static final double FAR_OFFSET = 1e6;
   private static final int RAMP_STEP_COUNT = 8;
   private static final double ALTERNATION_SECONDS = 10;
@@ -66,6 +67,15 @@ final class ScenarioBuilder {
       }
       case HOTSPOT_RAMP -> addRampPhases();
       case HOTSPOT_ALTERNATING -> addAlternatingPhases();
+      case HOTSPOT_MOVING -> {
+        addMixedPhase("uniform", seconds, uniformQueries);
+        for (int index = 0; index < MOVING_REGION_COUNT; index++) {
+          addHotPhase(
+              "hotspot-" + (index + 1),
+              seconds,
+              createHotspot(findRegion(index), spec.hotQueryShare()));
+        }
+      }
       case HOTSPOT_ARRIVING -> {
         addMixedPhase("uniform", seconds, uniformQueries);
         Rows region = findRegion(MAX_REGION_COUNT + 1);
