@@ -62,8 +62,8 @@ final class MaintenancePolicy {
     this.options = options;
   }
 
-  void recordScan() {
-    scanCount++;
+  void recordScans(int count) {
+    scanCount += count;
   }
 
   boolean isLarge(long rewrittenRowCount) {

@@ -348,13 +348,18 @@ public final class PointStore {
 
   /** Returns a view of the current rows. Release it once per call. */
   public Snapshot acquireSnapshot() {
-    policy.recordScan();
+    policy.recordScans(1);
     if (currentSnapshot == null) {
       RowView[] views = new RowView[members.size()];
       Arrays.setAll(views, index -> members.get(index).getView());
       currentSnapshot = new Snapshot(dimension, catalog, Arrays.asList(views));
     }
     return currentSnapshot.retain();
+  }
+
+  /** Counts scans that have shared one {@link #acquireSnapshot}, which itself counts as one. */
+  public void recordScans(int scanCount) {
+    policy.recordScans(scanCount);
   }
 
   /** Starts a selection. {@code predicate} must be pure and thread-safe, and keep no argument. */

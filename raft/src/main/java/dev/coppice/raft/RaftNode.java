@@ -256,7 +256,12 @@ public final class RaftNode {
    * holder and not yet on another.
    */
   public boolean hasReadLease() {
-    return roles.isActive() && roles.reads.hasLease(host.nanoTime());
+    return host.nanoTime() < getLeaseExpiryNanos();
+  }
+
+  /** Returns the time at which {@link #hasReadLease} becomes false, unless there is an input. */
+  public long getLeaseExpiryNanos() {
+    return roles.isActive() ? roles.reads.getLeaseExpiryNanos() : Long.MIN_VALUE;
   }
 
   /**

@@ -58,6 +58,10 @@ final class ReadTracker {
     requestedReadId = lastReadId;
   }
 
+  long getLeaseExpiryNanos() {
+    return leaseExpiryNanos;
+  }
+
   boolean hasLease(long nowNanos) {
     return nowNanos < leaseExpiryNanos;
   }

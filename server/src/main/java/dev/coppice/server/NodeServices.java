@@ -114,7 +114,7 @@ final class NodeServices implements GroupFactory {
     health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
     statusSurvey = new StatusSurvey(context);
     cellWriter = new CellWriter(context, replicas.getContacts());
-    var scanScheduler = new ScanScheduler(context, replicas);
+    var scanScheduler = new ScanScheduler(context, replicas.getScrubber()::removeUsers);
     var admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
     coordinator = new QueryCoordinator(context, scanService, admission);

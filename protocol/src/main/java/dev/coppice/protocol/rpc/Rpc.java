@@ -71,15 +71,24 @@ public final class Rpc implements Transport.Listener {
    * @param localAddress the address of this node, or null in a client
    */
   public Rpc(Scheduler scheduler, Transport transport, @Nullable String localAddress) {
+    this(scheduler, transport, localAddress, new PauseDetector(scheduler));
+    if (localAddress != null) {
+      pauseDetector.start();
+    }
+  }
+
+  /** Creates the instance of a node's further event loop, which shares {@code pauseDetector}. */
+  public Rpc(
+      Scheduler scheduler,
+      Transport transport,
+      @Nullable String localAddress,
+      PauseDetector pauseDetector) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.localAddress = localAddress;
     // A reply to an earlier run of this process must not match a new request.
     nextRequestId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE / 2);
-    pauseDetector = new PauseDetector(scheduler);
-    if (localAddress != null) {
-      pauseDetector.start();
-    }
+    this.pauseDetector = pauseDetector;
     transport.setListener(this);
   }
 

@@ -26,6 +26,7 @@ public final class InputPacer {
   private final Queue<PausedSource> pausedSources = new ArrayDeque<>();
   private final Runnable endTurnTask = this::endTurn;
   private boolean isEndOfTurnScheduled;
+  private boolean isSuspended;
   private int readCount;
 
   /** {@code nextTurn} runs a task after the next poll of the sockets, without a sleep. */
@@ -36,10 +37,16 @@ public final class InputPacer {
 
   /** Notes that {@code source}, which is not paused, has been read in this turn. */
   public void recordRead(Source source) {
-    if (++readCount > READ_COUNT_PER_TURN || !pausedSources.isEmpty()) {
+    if (++readCount > READ_COUNT_PER_TURN || isSuspended || !pausedSources.isEmpty()) {
       source.setPaused(true);
       pausedSources.add(new PausedSource(source, scheduler.nanoTime()));
     }
+    scheduleEndOfTurn();
+  }
+
+  /** While suspended, each connection is read at most once more. */
+  public void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
     scheduleEndOfTurn();
   }
 
@@ -59,6 +66,9 @@ public final class InputPacer {
   private void endTurn() {
     isEndOfTurnScheduled = false;
     readCount = 0;
+    if (isSuspended) {
+      return;
+    }
     for (int count = 0; count < READ_COUNT_PER_TURN && !pausedSources.isEmpty(); count++) {
       pausedSources.remove().source().setPaused(false);
     }

@@ -6,7 +6,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 
-/** The work that one replica of a cell has been offered. It is local and affects no answer. */
+/**
+ * The work that one replica of a cell has been offered. It is local and affects no answer.
+ * Thread-safe.
+ */
 public final class CellLoad {
   private static final int SAMPLE_CAPACITY = CellSample.MAX_QUERY_COUNT;
   private static final int SAMPLE_INTERVAL = 4;
@@ -31,11 +34,11 @@ public final class CellLoad {
   private long reportedTerm;
 
   /** Counts a scan that was asked for, whether or not it is then shed. */
-  public void recordOfferedScans(int scanCount) {
+  public synchronized void recordOfferedScans(int scanCount) {
     offeredScanCount += scanCount;
   }
 
-  public void recordCompletedScan(
+  public synchronized void recordCompletedScan(
       double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
     meanScanNanos +=
         COST_SMOOTHING * (Math.min(scanNanos, MAX_COST_RATIO * meanScanNanos) - meanScanNanos);
@@ -51,12 +54,12 @@ public final class CellLoad {
     }
   }
 
-  void recordWrites(int changeCount) {
+  synchronized void recordWrites(int changeCount) {
     writeCount += changeCount;
   }
 
   /** Forgets the sampled queries, which say nothing about a cell whose leaves have changed. */
-  void clearSample() {
+  synchronized void clearSample() {
     querySample.clear();
     unexaminedQueryCount = 0;
     reportedTerm = 0;
@@ -67,7 +70,7 @@ public final class CellLoad {
    * true once per sample and term. Callers prefer one replica of a cell, so the leader, which plans
    * fan-out repairs, may see no query itself.
    */
-  public boolean tryReportSample(long term) {
+  public synchronized boolean tryReportSample(long term) {
     if (term == reportedTerm || getEmptyScanRatio() < MIN_REPORTED_EMPTY_SCAN_RATIO) {
       return false;
     }
@@ -76,12 +79,16 @@ public final class CellLoad {
   }
 
   /** Fills the sample with the queries of another replica. */
-  public void completeSample(List<QueryBall> queries) {
+  public synchronized void completeSample(List<QueryBall> queries) {
     queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).forEach(querySample::add);
   }
 
+  public synchronized double getMeanScanNanos() {
+    return meanScanNanos;
+  }
+
   /** Returns the mean time of the scans since the previous call, or of earlier ones if none ran. */
-  public double takeIntervalMeanScanNanos() {
+  public synchronized double takeIntervalMeanScanNanos() {
     double nanos = intervalScanCount == 0 ? meanScanNanos : intervalScanNanos / intervalScanCount;
     intervalScanNanos = 0;
     intervalScanCount = 0;
@@ -89,31 +96,31 @@ public final class CellLoad {
   }
 
   /** Returns the number of queries that were sampled since {@link #takeUnexaminedQueries}. */
-  public int getUnexaminedQueryCount() {
+  public synchronized int getUnexaminedQueryCount() {
     return unexaminedQueryCount;
   }
 
   /** Returns the newest of those queries. */
-  public List<QueryBall> takeUnexaminedQueries(int maxCount) {
+  public synchronized List<QueryBall> takeUnexaminedQueries(int maxCount) {
     int count = Math.min(unexaminedQueryCount, maxCount);
     unexaminedQueryCount = 0;
     return querySample.reversed().stream().limit(count).toList();
   }
 
-  public long getOfferedScanCount() {
+  public synchronized long getOfferedScanCount() {
     return offeredScanCount;
   }
 
-  public long getWriteCount() {
+  public synchronized long getWriteCount() {
     return writeCount;
   }
 
-  public List<QueryBall> getQuerySample() {
+  public synchronized List<QueryBall> getQuerySample() {
     return List.copyOf(querySample);
   }
 
   /** Returns the share of the sampled scans that found no neighbor; 0 until the sample is full. */
-  public double getEmptyScanRatio() {
+  public synchronized double getEmptyScanRatio() {
     return querySample.size() < SAMPLE_CAPACITY
         ? 0
         : querySample.stream().filter(ball -> !ball.isUseful()).count() / (double) SAMPLE_CAPACITY;

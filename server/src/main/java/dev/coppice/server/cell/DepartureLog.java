@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * It is complete since its <em>horizon</em>; a query that started earlier starts again. A restart
  * or a snapshot just moves the horizon. A handoff carries the records along, because a query over
  * many cells would otherwise never finish during a series of handoffs.
+ *
+ * <p>The owner thread writes the log, and any thread may read it.
  */
 public final class DepartureLog {
   private static final long RETENTION_NANOS = SECONDS.toNanos(5);
@@ -36,13 +38,17 @@ public final class DepartureLog {
   private record TimedDeparture(long timeNanos, Departure departure) {}
 
   private final Deque<TimedDeparture> records = new ArrayDeque<>();
-  private long horizonNanos;
+  private volatile long horizonNanos;
+
+  /** Lets most reads skip the lock. */
+  private volatile long lastRecordNanos = Long.MIN_VALUE;
 
   DepartureLog(long nowNanos) {
     horizonNanos = nowNanos;
   }
 
-  void add(Departure departure, long nowNanos) {
+  synchronized void add(Departure departure, long nowNanos) {
+    lastRecordNanos = Math.max(lastRecordNanos, nowNanos);
     records.add(new TimedDeparture(nowNanos, departure));
     while (records.size() > MAX_RECORD_COUNT
         || nowNanos - records.element().timeNanos() > RETENTION_NANOS) {
@@ -51,7 +57,7 @@ public final class DepartureLog {
   }
 
   /** Returns the newest records, for the recipient of leaves that this cell has sealed. */
-  public DepartureHistory createHistory(long nowNanos) {
+  public synchronized DepartureHistory createHistory(long nowNanos) {
     var departures = new ArrayList<Departure>();
     var ageNanos = new LongArrayList();
     long sinceNanos = Math.max(horizonNanos, nowNanos - RETENTION_NANOS);
@@ -75,7 +81,7 @@ public final class DepartureLog {
    * @param history null in a log entry of release 0.1.0
    * @param hadLeaves whether the cell's own horizon still applies
    */
-  void acquire(@Nullable DepartureHistory history, boolean hadLeaves, long nowNanos) {
+  synchronized void acquire(@Nullable DepartureHistory history, boolean hadLeaves, long nowNanos) {
     if (history == null) {
       horizonNanos = nowNanos;
       return;
@@ -103,9 +109,13 @@ public final class DepartureLog {
 
   /** Returns the departures since {@code sinceNanos} whose two vectors lie in the closed ball. */
   public List<Departure> findInBall(long sinceNanos, float[] center, double squaredRadius) {
-    if (records.isEmpty() || records.getLast().timeNanos() < sinceNanos) {
-      return List.of();
-    }
+    return lastRecordNanos < sinceNanos
+        ? List.of()
+        : filterRecords(sinceNanos, center, squaredRadius);
+  }
+
+  private synchronized List<Departure> filterRecords(
+      long sinceNanos, float[] center, double squaredRadius) {
     var departures = new ArrayList<Departure>();
     for (TimedDeparture timed : records.reversed()) {
       if (timed.timeNanos() < sinceNanos) {

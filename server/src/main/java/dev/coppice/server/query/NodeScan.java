@@ -5,13 +5,11 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.DepartureLog;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.NodeMessage.CellOutcome;
 import dev.coppice.server.message.NodeMessage.ScanReply;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
-import dev.coppice.server.replica.Replica;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The scans of one request on this node. They share one ball, so each cell's result narrows or
- * saves the scans of the others. Workers use the synchronized methods, the owner thread all others.
+ * saves the scans of the others. Workers use the synchronized methods, the event loop all others.
  */
 final class NodeScan {
   private static final ErrorReply EXPIRED_REPLY =
@@ -61,15 +59,12 @@ final class NodeScan {
   }
 
   /** Ends {@code scan} and returns true if it is not worth starting. */
-  boolean dropIfObsolete(QueuedScan scan, Replica replica, long nowNanos) {
-    if (replica.isClosed()) {
-      failCell(scan.cellIndex(), (ClientMessage) replica.createReadFailure());
-    } else if (isCancelled || nowNanos - arrivalNanos > request.timeoutNanos()) {
+  boolean dropIfObsolete(QueuedScan scan, long nowNanos) {
+    boolean isObsolete = isCancelled || nowNanos - arrivalNanos > request.timeoutNanos();
+    if (isObsolete) {
       failCell(scan.cellIndex(), EXPIRED_REPLY);
-    } else {
-      return false;
     }
-    return true;
+    return isObsolete;
   }
 
   /** Returns a collector for the present ball, or null if the cell lies outside it. */
@@ -93,14 +88,15 @@ final class NodeScan {
     return neighbors.getSquaredRadius();
   }
 
-  void completeCell(Cell cell, long[] leafIds, long vectorCount, long elapsedNanos) {
-    DepartureLog log = cell.getDepartures();
-    long sinceNanos = Math.max(arrivalNanos - request.lookbackNanos(), log.getHorizonNanos());
-    coveredSinceNanos = Math.max(coveredSinceNanos, sinceNanos);
+  void completeCell(CellView view, long vectorCount, long elapsedNanos) {
+    DepartureLog log = view.departures();
+    long sinceNanos = arrivalNanos - request.lookbackNanos();
     departures.addAll(log.findInBall(sinceNanos, request.query(), getSquaredRadius()));
+    // The horizon is read last, because the owner thread may drop records at any time.
+    coveredSinceNanos = Math.max(coveredSinceNanos, log.getHorizonNanos());
     vectorsScanned += vectorCount;
     scanNanos += elapsedNanos;
-    outcomes.add(new CellOutcome(cell.getLabel(), leafIds, null));
+    outcomes.add(new CellOutcome(view.label(), view.leafIds(), null));
     skipCell();
   }
 

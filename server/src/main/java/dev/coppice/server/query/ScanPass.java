@@ -3,27 +3,22 @@ package dev.coppice.server.query;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.NeighborCollector;
 import dev.coppice.index.Searcher;
-import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.server.cell.Cell;
-import dev.coppice.server.replica.Replica;
-import dev.coppice.server.replica.Scrubber;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.Workers;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a cell for the queries that were queued together. Only {@link #run} leaves the
- * owner thread.
+ * event loop.
  */
 final class ScanPass {
-  private final Cell cell;
+  private final CellView view;
   private final List<QueuedScan> scans;
-  private final long[] leafIds;
-  private final Snapshot snapshot;
 
   /** Null for a scan whose ball had left the cell when the pass began. */
   private final @Nullable NeighborCollector[] collectorsByScan;
@@ -35,11 +30,9 @@ final class ScanPass {
   /** Set if the pass has read a damaged row, and therefore has no result. */
   private @Nullable CorruptSegmentException corruption;
 
-  ScanPass(Replica replica, List<QueuedScan> scans) {
-    cell = (Cell) replica.getMachine();
+  ScanPass(CellView view, List<QueuedScan> scans) {
+    this.view = view;
     this.scans = scans;
-    leafIds = cell.getRegions().leafIds();
-    snapshot = cell.getPoints().acquireSnapshot();
     collectorsByScan = new NeighborCollector[scans.size()];
   }
 
@@ -65,7 +58,7 @@ final class ScanPass {
       }
     }
     try {
-      vectorsScanned = searcher.search(snapshot, queries, collectors, searchCount);
+      vectorsScanned = searcher.search(view.snapshot(), queries, collectors, searchCount);
       for (int index = 0; index < scans.size(); index++) {
         NeighborCollector collector = collectorsByScan[index];
         if (collector != null) {
@@ -78,10 +71,10 @@ final class ScanPass {
     elapsedNanos = workers.readWorkClockNanos(vectorsScanned) - startNanos;
   }
 
-  void finish(Counters counters, Scrubber scrubber) {
-    snapshot.release();
+  void finish(Counters counters, LongConsumer onCorruptFile) {
+    view.release();
     if (corruption != null) {
-      scrubber.removeUsers(corruption.getFileId());
+      onCorruptFile.accept(corruption.getFileId());
       var error =
           new ErrorReply(ErrorCode.UNAVAILABLE, "a replica is damaged: " + corruption.getMessage());
       scans.forEach(scan -> scan.nodeScan().failCell(scan.cellIndex(), error));
@@ -100,14 +93,13 @@ final class ScanPass {
       }
       // No boundary helps the most expensive queries, so they stay out of the cell's sample.
       boolean isSampled = !CostClass.isMostExpensive(nodeScan.request.costClass());
-      cell.getLoad()
+      view.load()
           .recordCompletedScan(
               (double) elapsedNanos / searchCount,
               nodeScan.request.query(),
               isSampled ? collector.getSquaredRadius() : Double.POSITIVE_INFINITY,
               collector.size() > 0);
-      nodeScan.completeCell(
-          cell, leafIds, vectorsScanned / searchCount, elapsedNanos / searchCount);
+      nodeScan.completeCell(view, vectorsScanned / searchCount, elapsedNanos / searchCount);
     }
   }
 }

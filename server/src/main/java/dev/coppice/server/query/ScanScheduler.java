@@ -3,14 +3,13 @@ package dev.coppice.server.query;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Searcher;
-import dev.coppice.server.replica.Replica;
-import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -38,10 +37,12 @@ public final class ScanScheduler implements Admission.Delays {
           Searcher.MAX_QUERY_COUNT);
 
   private final NodeContext context;
-  private final ReplicaSet replicas;
+  private final LongConsumer onCorruptFile;
   private final int parallelism;
-  private final List<ScanQueue<Replica>> queues =
-      Stream.generate(() -> new ScanQueue<Replica>(MAX_BATCH_SIZE)).limit(CostClass.COUNT).toList();
+  private final List<ScanQueue<ScanTarget>> queues =
+      Stream.generate(() -> new ScanQueue<ScanTarget>(MAX_BATCH_SIZE))
+          .limit(CostClass.COUNT)
+          .toList();
   private final Deque<Worker> idleWorkers = new ArrayDeque<>();
   private long virtualTimeNanos;
   private boolean isDispatchScheduled;
@@ -53,9 +54,10 @@ public final class ScanScheduler implements Admission.Delays {
     long backloggedSinceNanos;
   }
 
-  public ScanScheduler(NodeContext context, ReplicaSet replicas) {
+  /** {@code onCorruptFile} receives the id of a segment file that a scan has found damaged. */
+  public ScanScheduler(NodeContext context, LongConsumer onCorruptFile) {
     this.context = context;
-    this.replicas = replicas;
+    this.onCorruptFile = onCorruptFile;
     parallelism = context.workers().getParallelism(Workers.Lane.SCAN);
     Stream.generate(Worker::new).limit(parallelism).forEach(idleWorkers::add);
   }
@@ -77,14 +79,14 @@ public final class ScanScheduler implements Admission.Delays {
 
   @Override
   public long getDelayNanos(int costClass, long nowNanos) {
-    ScanQueue<Replica> queue = queues.get(costClass);
+    ScanQueue<ScanTarget> queue = queues.get(costClass);
     long delayNanos = context.rpc().getLastTurnNanos() + queue.getDelayNanos(parallelism, nowNanos);
     return context.rpc().getInputDelayNanos() + limitToBacklog(delayNanos, queue);
   }
 
   @Override
   public long getQueueDelayNanos(int costClass, long nowNanos) {
-    ScanQueue<Replica> queue = queues.get(costClass);
+    ScanQueue<ScanTarget> queue = queues.get(costClass);
     return limitToBacklog(queue.getDelayNanos(parallelism, nowNanos), queue);
   }
 
@@ -92,15 +94,15 @@ public final class ScanScheduler implements Admission.Delays {
    * Fewer queries would not shorten a delay that compilation, writes or another process cause. The
    * limit lets a full task of queries into each turn however long the turns are.
    */
-  private static long limitToBacklog(long delayNanos, ScanQueue<Replica> queue) {
+  private static long limitToBacklog(long delayNanos, ScanQueue<ScanTarget> queue) {
     double backlogNanos = queue.getRecentBacklogNanos();
     return Math.min(delayNanos, (long) (backlogNanos * Admission.TARGET_DELAY_NANOS / TASK_NANOS));
   }
 
-  void add(Replica replica, QueuedScan scan) {
-    ScanQueue<Replica> queue = queues.get(scan.nodeScan().request.costClass());
+  void add(ScanTarget target, QueuedScan scan) {
+    ScanQueue<ScanTarget> queue = queues.get(scan.nodeScan().request.costClass());
     queue.virtualTimeNanos = Math.max(queue.virtualTimeNanos, virtualTimeNanos);
-    queue.add(replica, scan);
+    queue.add(target, scan);
     scheduleDispatch();
   }
 
@@ -108,7 +110,7 @@ public final class ScanScheduler implements Admission.Delays {
   private int findNextClass() {
     int next = -1;
     for (int costClass = 0; costClass < CostClass.COUNT; costClass++) {
-      ScanQueue<Replica> queue = queues.get(costClass);
+      ScanQueue<ScanTarget> queue = queues.get(costClass);
       if (!queue.isEmpty()
           && (next < 0 || queue.virtualTimeNanos < queues.get(next).virtualTimeNanos)) {
         next = costClass;
@@ -132,7 +134,7 @@ public final class ScanScheduler implements Admission.Delays {
   }
 
   private void startTask(int costClass) {
-    ScanQueue<Replica> queue = queues.get(costClass);
+    ScanQueue<ScanTarget> queue = queues.get(costClass);
     long nowNanos = context.nanoTime();
     var passes = new ArrayList<ScanPass>();
     double backlogNanos = queue.getBacklogNanos();
@@ -140,10 +142,14 @@ public final class ScanScheduler implements Admission.Delays {
     queue.takeBatches(
         Math.min((double) TASK_NANOS, backlogNanos / idleWorkers.size()),
         (double) TASK_NANOS,
-        (replica, scans) -> {
-          scans.removeIf(scan -> scan.nodeScan().dropIfObsolete(scan, replica, nowNanos));
-          if (!scans.isEmpty()) {
-            passes.add(new ScanPass(replica, scans));
+        (target, scans) -> {
+          scans.removeIf(scan -> scan.nodeScan().dropIfObsolete(scan, nowNanos));
+          CellView view = scans.isEmpty() ? null : target.acquireView();
+          if (view == null) {
+            scans.forEach(
+                scan -> scan.nodeScan().failCell(scan.cellIndex(), target.createReadFailure()));
+          } else {
+            passes.add(new ScanPass(view, scans));
           }
         });
     if (passes.isEmpty()) {
@@ -170,14 +176,14 @@ public final class ScanScheduler implements Admission.Delays {
       scanCount += pass.getScanCount();
       scanNanos += pass.getElapsedNanos();
     }
-    ScanQueue<Replica> queue = queues.get(costClass);
+    ScanQueue<ScanTarget> queue = queues.get(costClass);
     queue.recordTask(scanCount, scanNanos, nowNanos - startNanos);
     // The limit keeps a pause of the process from costing the class its next turns.
     queue.virtualTimeNanos +=
         Math.min(nowNanos - startNanos, 4 * TASK_NANOS) * Math.powExact(WEIGHT_RATIO, costClass);
     worker.backloggedSinceNanos = findNextClass() >= 0 ? nowNanos : 0;
     for (ScanPass pass : passes) {
-      pass.finish(context.counters(), replicas.getScrubber());
+      pass.finish(context.counters(), onCorruptFile);
     }
     scheduleDispatch();
   }

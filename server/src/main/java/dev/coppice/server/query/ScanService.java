@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes scan requests through admission and the read barriers to the {@link ScanScheduler}. */
 public final class ScanService implements LocalScanner {
@@ -35,6 +36,18 @@ public final class ScanService implements LocalScanner {
   private static final class BarrierWait {
     int scanCount;
     long progressNanos;
+  }
+
+  private record OwnedReplica(Replica replica) implements ScanTarget {
+    @Override
+    public @Nullable CellView acquireView() {
+      return replica.isClosed() ? null : CellView.acquire(getCell(replica));
+    }
+
+    @Override
+    public ClientMessage createReadFailure() {
+      return (ClientMessage) replica.createReadFailure();
+    }
   }
 
   private long nextServingCheckNanos;
@@ -65,8 +78,9 @@ public final class ScanService implements LocalScanner {
     return isStalled(replica, nowNanos) ? Readiness.NOT_READY : Readiness.NEEDS_BARRIER;
   }
 
-  /** Returns whether all local replicas were serving at most {@link #STALL_NANOS} ago. */
-  boolean areAllServing(long nowNanos) {
+  /** The result may be as old as {@link #STALL_NANOS}. */
+  @Override
+  public boolean areAllServing(long nowNanos) {
     if (nowNanos >= nextServingCheckNanos) {
       nextServingCheckNanos = nowNanos + STALL_NANOS;
       areAllServing = replicas.getAll().stream().allMatch(Replica::isServing);
@@ -74,7 +88,8 @@ public final class ScanService implements LocalScanner {
     return areAllServing;
   }
 
-  boolean isServing(long label) {
+  @Override
+  public boolean isServing(long label) {
     return replicas.getServing(label) != null;
   }
 
@@ -104,8 +119,7 @@ public final class ScanService implements LocalScanner {
       }
       getCell(replica).getLoad().recordOfferedScans(message.demandCount());
       if (isRefused) {
-        String reason = "the scan queue of a node that holds cell " + label + " is full";
-        deferFailure(scan, cellIndex, new ErrorReply(ErrorCode.OVERLOADED, reason));
+        deferFailure(scan, cellIndex, createRefusal(label));
       } else if (replica.tryReadUnderLease()) {
         enqueue(replica, scan, cellIndex);
       } else {
@@ -115,6 +129,11 @@ public final class ScanService implements LocalScanner {
     }
     watchBlockedScans(scan, blockedIndexes);
     return scan::cancel;
+  }
+
+  static ErrorReply createRefusal(long label) {
+    return new ErrorReply(
+        ErrorCode.OVERLOADED, "the scan queue of a node that holds cell " + label + " is full");
   }
 
   /** Keeps a cell without a majority from holding back the results of the request's other cells. */
@@ -174,7 +193,10 @@ public final class ScanService implements LocalScanner {
   private void enqueue(Replica replica, NodeScan scan, int cellIndex) {
     getCell(replica)
         .runWhenActivated(
-            () -> scheduler.add(replica, new QueuedScan(scan, cellIndex, context.nanoTime())));
+            () ->
+                scheduler.add(
+                    new OwnedReplica(replica),
+                    new QueuedScan(scan, cellIndex, context.nanoTime())));
   }
 
   private static Cell getCell(Replica replica) {

@@ -50,12 +50,16 @@ final class EvictionCheck {
 
   /** Returns whether {@code request} is held. It is dispatched again when the check has ended. */
   boolean tryHold(Request request) {
-    startAfterPause();
-    if (pendingCallCount == 0 || request.getMessage() instanceof SyncRequest) {
+    if (!isRunning() || request.getMessage() instanceof SyncRequest) {
       return false;
     }
     heldRequests.add(request);
     return true;
+  }
+
+  boolean isRunning() {
+    startAfterPause();
+    return pendingCallCount > 0;
   }
 
   private void startAfterPause() {

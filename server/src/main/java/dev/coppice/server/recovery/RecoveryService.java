@@ -81,6 +81,11 @@ public final class RecoveryService {
     return true;
   }
 
+  /** Returns whether the node must answer no query, because it is or may be evicted. */
+  public boolean mayBeEvicted() {
+    return isEvicted || evictionCheck.isRunning();
+  }
+
   /** Notifies {@code node} if it is evicted; its address may be unknown to the map. */
   public void notifyIfEvicted(NodeRecord node) {
     if (fence.isEvicted(node.nodeId())) {

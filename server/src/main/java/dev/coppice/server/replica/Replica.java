@@ -181,6 +181,11 @@ public final class Replica {
     return readBarrier.requestLease();
   }
 
+  /** See {@link RaftNode#getLeaseExpiryNanos}. */
+  public long getLeaseExpiryNanos() {
+    return raft.getLeaseExpiryNanos();
+  }
+
   /** As {@link #read}, but answers {@code request} itself if the read fails. */
   public void read(Request request, Runnable onReady) {
     read(
@@ -321,6 +326,7 @@ public final class Replica {
     leadership.close();
     readBarrier.failAll();
     machine.close();
+    owner.onReplicaChanged(this);
   }
 
   private void scheduleFlush() {
@@ -343,6 +349,7 @@ public final class Replica {
       dropAsCorrupt(corruption);
       return;
     }
+    owner.onReplicaChanged(this);
     reportHalt();
     leadership.update();
     if (getLeaderRole() != null) {

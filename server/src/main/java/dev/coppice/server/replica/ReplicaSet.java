@@ -62,6 +62,7 @@ public final class ReplicaSet {
   private final LongSet uncreatedGroupIds = new LongLinkedOpenHashSet();
 
   private Runnable structureListener = () -> {};
+  private Consumer<Replica> changeListener = _ -> {};
   private long nextTransferNanos;
   private boolean isStopping;
 
@@ -90,6 +91,14 @@ public final class ReplicaSet {
   /** Sets the listener for changes that the planner should hear of at once. */
   public void setStructureListener(Runnable structureListener) {
     this.structureListener = structureListener;
+  }
+
+  /**
+   * Sets the listener that receives a replica before the end of each turn in which it may have
+   * applied an entry, installed a snapshot, gained or lost a lease, or closed.
+   */
+  public void setChangeListener(Consumer<Replica> changeListener) {
+    this.changeListener = changeListener;
   }
 
   /**
@@ -373,6 +382,10 @@ public final class ReplicaSet {
 
   void onStoresChanged(Replica replica) {
     maintainer.recordWrite(replica);
+  }
+
+  void onReplicaChanged(Replica replica) {
+    changeListener.accept(replica);
   }
 
   void onStructureChanged() {

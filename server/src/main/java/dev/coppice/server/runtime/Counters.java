@@ -1,7 +1,12 @@
 package dev.coppice.server.runtime;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+
 /**
- * A node's monotonic counters, on the owner thread. Simulations read them to show their coverage.
+ * The monotonic counters of one event loop, which alone writes them. Those of the owner thread
+ * include the query loops' when read. Simulations read them to show their coverage.
  */
 public final class Counters {
   /** What is counted. */
@@ -19,6 +24,8 @@ public final class Counters {
     SCAN_PASSES,
     SCAN_NANOS,
     SCANS_SHED,
+    QUERY_LOOP_SCANS,
+    QUERY_LOOP_MESSAGE_NANOS,
     VECTORS_SCANNED,
     LEASE_READS,
     INDEX_READS,
@@ -59,9 +66,18 @@ public final class Counters {
     MAINTENANCE_FAILURES
   }
 
-  private final long[] values = new long[Counter.values().length];
+  private final AtomicLongArray values = new AtomicLongArray(Counter.values().length);
+  private final List<Counters> children = new ArrayList<>();
   private final LatencyHistogram queryLatency = new LatencyHistogram();
   private final LatencyHistogram writeLatency = new LatencyHistogram();
+
+  /** Returns counters for another thread, which count toward these. */
+  public Counters createChild() {
+    var child = new Counters();
+    children.add(child);
+    queryLatency.addChild(child.queryLatency);
+    return child;
+  }
 
   public LatencyHistogram getQueryLatency() {
     return queryLatency;
@@ -77,11 +93,15 @@ public final class Counters {
 
   @SuppressWarnings("EnumOrdinal") // The ordinal indexes an array and is never stored.
   public void add(Counter counter, long amount) {
-    values[counter.ordinal()] += amount;
+    values.setOpaque(counter.ordinal(), values.getPlain(counter.ordinal()) + amount);
   }
 
   @SuppressWarnings("EnumOrdinal") // As in add.
   public long get(Counter counter) {
-    return values[counter.ordinal()];
+    long value = values.getOpaque(counter.ordinal());
+    for (Counters child : children) {
+      value += child.get(counter);
+    }
+    return value;
   }
 }

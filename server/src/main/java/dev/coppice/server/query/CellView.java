@@ -1,0 +1,41 @@
+package dev.coppice.server.query;
+
+import dev.coppice.index.Snapshot;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellLoad;
+import dev.coppice.server.cell.DepartureLog;
+
+/**
+ * The leaves and points of a cell at one log index, and the thread-safe parts of the cell that a
+ * pass uses. Any thread may read it until it is released.
+ *
+ * @param releaser ends one acquisition, on the event loop that acquired the view
+ */
+record CellView(
+    long label,
+    long[] leafIds,
+    Snapshot snapshot,
+    CellLoad load,
+    DepartureLog departures,
+    Runnable releaser) {
+
+  /** Acquires the current state of {@code cell}, on the owner thread. */
+  static CellView acquire(Cell cell) {
+    Snapshot snapshot = cell.getPoints().acquireSnapshot();
+    return new CellView(
+        cell.getLabel(),
+        cell.getRegions().leafIds(),
+        snapshot,
+        cell.getLoad(),
+        cell.getDepartures(),
+        snapshot::release);
+  }
+
+  CellView withReleaser(Runnable newReleaser) {
+    return new CellView(label, leafIds, snapshot, load, departures, newReleaser);
+  }
+
+  void release() {
+    releaser.run();
+  }
+}

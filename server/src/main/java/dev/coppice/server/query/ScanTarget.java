@@ -1,0 +1,18 @@
+package dev.coppice.server.query;
+
+import dev.coppice.protocol.message.ClientMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A local replica of a cell, as one event loop may scan it. Scans of equal targets share passes.
+ */
+interface ScanTarget {
+  /**
+   * Returns a state that is at least as new as at any earlier read barrier, or null if the replica
+   * can no longer be read.
+   */
+  @Nullable CellView acquireView();
+
+  /** Returns the outcome of a scan for which {@link #acquireView} has returned null. */
+  ClientMessage createReadFailure();
+}
