@@ -5,7 +5,7 @@ import dev.coppice.server.message.NodeMessage.ScanRequest;
 import java.util.function.Consumer;
 
 /** The replicas on the coordinator's own node. */
-interface LocalScanner {
+public interface LocalScanner {
   /** What a scan of a local replica would wait for. */
   enum Readiness {
     /** Only for its queue, so it needs no timeout and no hedge. */

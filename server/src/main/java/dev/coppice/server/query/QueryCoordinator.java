@@ -1,7 +1,5 @@
 package dev.coppice.server.query;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
@@ -11,7 +9,6 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.HdrHistogram.Histogram;
 
 /** Admits queries and measures their latency. */
 public final class QueryCoordinator {
@@ -23,15 +20,14 @@ public final class QueryCoordinator {
   private static final int NEIGHBOR_BYTES = 64;
 
   private final NodeContext context;
-  private final ScanService scanService;
+  private final LocalScanner localScanner;
   private final Admission admission;
-  private final Histogram latencyMicros = new Histogram(2);
   private final long maxActiveBytes;
   private long activeBytes;
 
-  public QueryCoordinator(NodeContext context, ScanService scanService, Admission admission) {
+  public QueryCoordinator(NodeContext context, LocalScanner localScanner, Admission admission) {
     this.context = context;
-    this.scanService = scanService;
+    this.localScanner = localScanner;
     this.admission = admission;
     maxActiveBytes = MAX_ACTIVE_BYTES_PER_CORE * context.workers().getCoreCount();
   }
@@ -45,13 +41,13 @@ public final class QueryCoordinator {
     long scanNanos = CostClass.estimateFirstScanNanos(message.k());
     activeBytes += query.byteCount;
     if (activeBytes > maxActiveBytes
-        || (!scanService.areAllServing(nowNanos) && isAwaitingCopy(message))
+        || (!localScanner.areAllServing(nowNanos) && isAwaitingCopy(message))
         || admission.shouldRefuseQuery(CostClass.classify(scanNanos), nowNanos)) {
-      scanService.recordDemand(
+      localScanner.recordDemand(
           context.map().getTree().findLikelyLeaf(message.vector()).owner(), message.demandCount());
       query.onReply(new BusyReply(query.getPauseMicros(scanNanos, 0, true)));
     } else {
-      QueryExecution.start(context, scanService, message, query, nowNanos);
+      QueryExecution.start(context, localScanner, message, query, nowNanos);
     }
   }
 
@@ -64,7 +60,7 @@ public final class QueryCoordinator {
     Placement placement = context.map().getPlacement(label);
     return placement != null
         && LongArrayList.wrap(placement.learnerNodeIds()).contains(context.nodeId())
-        && !scanService.isServing(label);
+        && !localScanner.isServing(label);
   }
 
   private final class ActiveQuery implements QueryExecution.Listener {
@@ -97,9 +93,7 @@ public final class QueryCoordinator {
       if (reply instanceof BusyReply) {
         context.counters().increment(Counter.QUERIES_SHED);
       } else {
-        long latencyNanos = context.nanoTime() - startNanos;
-        latencyMicros.recordValue(NANOSECONDS.toMicros(latencyNanos));
-        context.counters().getQueryLatency().recordDuration(latencyNanos);
+        context.counters().getQueryLatency().recordDuration(context.nanoTime() - startNanos);
       }
       if (reply instanceof BusyReply
           || (reply instanceof SearchReply answer && answer.pauseMicros() > 0)) {
@@ -113,10 +107,6 @@ public final class QueryCoordinator {
    * Returns the 50th and 99th percentile of the latency in milliseconds since the previous call.
    */
   public double[] takeLatencyPercentiles() {
-    double[] percentiles = {
-      latencyMicros.getValueAtPercentile(50) / 1e3, latencyMicros.getValueAtPercentile(99) / 1e3
-    };
-    latencyMicros.reset();
-    return percentiles;
+    return context.counters().getQueryLatency().takePercentiles();
   }
 }
