@@ -3,7 +3,9 @@ package dev.coppice.geometry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Caches, for recently used balls of a chain, the balls of the same and earlier groups whose
@@ -22,6 +24,15 @@ final class BallNeighbors {
    * A list has at most one in this many balls of the chain; a scan evaluates more of them faster.
    */
   private static final int MIN_BALLS_PER_ENTRY = 4;
+
+  /**
+   * The lists that one scan of the chain creates. Memory bandwidth limits a scan for one list, and
+   * the leader of an ID shard needs the lists of all balls (journal/routing-index.md).
+   */
+  private static final int BATCH_SIZE = 16;
+
+  /** Among separate clusters, a list of this length serves nearly every vector in its anchor. */
+  private static final int MIN_LIST_LENGTH = 16;
 
   /**
    * The balls whose regions are nearer than {@code reach} to an anchor's center, nearest first.
@@ -81,10 +92,8 @@ final class BallNeighbors {
   private NeighborList getList(int anchor, double reach) {
     NeighborList list = listsByAnchor.getAndMoveToLast(anchor);
     if (list == null || (list.reach() <= reach && !list.isTruncated())) {
-      entryCount -= list == null ? 0 : list.entries().length;
-      list = createList(anchor, Math.nextUp(REACH_MARGIN * reach));
-      listsByAnchor.put(anchor, list);
-      entryCount += list.entries().length;
+      createLists(anchor, Math.nextUp(REACH_MARGIN * reach));
+      list = listsByAnchor.getAndMoveToLast(anchor);
       while (entryCount > MAX_ENTRY_COUNT) {
         entryCount -= listsByAnchor.removeFirst().entries().length;
       }
@@ -92,33 +101,98 @@ final class BallNeighbors {
     return list;
   }
 
-  private NeighborList createList(int anchor, double reach) {
-    float[] center = chain.copyCenter(anchor);
-    double[] estimates = new double[BallChain.BLOCK_SIZE];
-    LongArrayList entries = new LongArrayList();
-    int groupEnd = chain.getGroupEnd(anchor);
-    for (int ball = 0; ball < groupEnd; ball++) {
-      if (ball % BallChain.BLOCK_SIZE == 0) {
-        chain.estimateBlock(ball / BallChain.BLOCK_SIZE, center, estimates);
+  /** Creates the list of {@code anchor}, and the missing lists of the other balls of its batch. */
+  private void createLists(int anchor, double reach) {
+    List<ListBuilder> builders = new ArrayList<>();
+    int firstBall = anchor - anchor % BATCH_SIZE;
+    int endBall = Math.min(firstBall + BATCH_SIZE, chain.getBallCount());
+    for (int ball = firstBall; ball < endBall; ball++) {
+      if (ball == anchor
+          || (2 * entryCount < MAX_ENTRY_COUNT && !listsByAnchor.containsKey(ball))) {
+        builders.add(new ListBuilder(ball, ball == anchor ? reach : 0));
       }
-      double estimate = estimates[ball % BallChain.BLOCK_SIZE];
-      if (chain.canReach(ball, estimate, reach)) {
-        double separation = Math.sqrt(chain.computeLowerBound(estimate));
-        double gap = separation - chain.getRadius(ball);
-        // Inside the anchor, a ball of the same group ends at the bisector.
-        gap = chain.getGroupEnd(ball) == groupEnd ? Math.max(gap, separation / 2) : gap;
-        if (gap <= reach) {
-          int gapBits = Float.floatToRawIntBits(Math.max(0, Math.nextDown((float) gap)));
-          entries.add((long) gapBits << Integer.SIZE | ball);
+    }
+    double[] estimates = new double[BallChain.BLOCK_SIZE];
+    for (int start = 0; start < builders.getLast().groupEnd; start += BallChain.BLOCK_SIZE) {
+      for (ListBuilder builder : builders) {
+        builder.scanBlock(start, estimates);
+      }
+    }
+    for (ListBuilder builder : builders) {
+      NeighborList list = builder.build();
+      NeighborList previous = listsByAnchor.put(builder.anchor, list);
+      entryCount += list.entries().length - (previous == null ? 0 : previous.entries().length);
+    }
+  }
+
+  /** Collects the balls within a given reach, and at least the {@link #MIN_LIST_LENGTH} nearest. */
+  private final class ListBuilder {
+    final int anchor;
+    final int groupEnd;
+    private final double minReach;
+    private final float[] center;
+    private final LongArrayList entries = new LongArrayList();
+
+    /** Every scanned ball that is not in {@link #entries} is farther than this. */
+    private double reach = Double.POSITIVE_INFINITY;
+
+    private int trimLength = 2 * MIN_LIST_LENGTH;
+
+    ListBuilder(int anchor, double minReach) {
+      this.anchor = anchor;
+      this.minReach = minReach;
+      groupEnd = chain.getGroupEnd(anchor);
+      center = chain.copyCenter(anchor);
+    }
+
+    void scanBlock(int start, double[] estimates) {
+      chain.estimateBlock(start / BallChain.BLOCK_SIZE, center, estimates);
+      double maxEstimate =
+          chain.getGroupEnd(start) == groupEnd
+              ? chain.computeUpperBound(chain.computeUpperBound(4 * reach * reach))
+              : Double.POSITIVE_INFINITY;
+      int count = Math.min(BallChain.BLOCK_SIZE, groupEnd - start);
+      for (int index = 0; index < count; index++) {
+        if (estimates[index] <= maxEstimate
+            && chain.canReach(start + index, estimates[index], reach)) {
+          offer(start + index, estimates[index]);
         }
       }
     }
-    long[] sorted = entries.toLongArray();
-    Arrays.sort(sorted);
-    int maxLength = chain.getBallCount() / MIN_BALLS_PER_ENTRY;
-    return sorted.length <= maxLength
-        ? new NeighborList(reach, false, sorted)
-        : new NeighborList(getGap(sorted[maxLength]), true, Arrays.copyOf(sorted, maxLength));
+
+    private void offer(int ball, double estimate) {
+      double separation = Math.sqrt(chain.computeLowerBound(estimate));
+      double gap = separation - chain.getRadius(ball);
+      // Inside the anchor, a ball of the same group ends at the bisector.
+      gap = chain.getGroupEnd(ball) == groupEnd ? Math.max(gap, separation / 2) : gap;
+      if (gap <= reach) {
+        int gapBits = Float.floatToRawIntBits(Math.max(0, Math.nextDown((float) gap)));
+        entries.add((long) gapBits << Integer.SIZE | ball);
+        if (entries.size() >= trimLength && reach > minReach) {
+          trimEntries();
+          trimLength = 2 * entries.size();
+        }
+      }
+    }
+
+    private void trimEntries() {
+      Arrays.sort(entries.elements(), 0, entries.size());
+      if (entries.size() > MIN_LIST_LENGTH) {
+        reach = Math.max(minReach, getGap(entries.getLong(MIN_LIST_LENGTH - 1)));
+        while (getGap(entries.topLong()) > reach) {
+          entries.popLong();
+        }
+      }
+    }
+
+    NeighborList build() {
+      trimEntries();
+      long[] sorted = entries.toLongArray();
+      int maxLength = chain.getBallCount() / MIN_BALLS_PER_ENTRY;
+      return sorted.length <= maxLength
+          ? new NeighborList(reach, false, sorted)
+          : new NeighborList(getGap(sorted[maxLength]), true, Arrays.copyOf(sorted, maxLength));
+    }
   }
 
   private static float getGap(long entry) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * thread-safe.
  */
 public final class DistanceEstimator {
-  /** Whether estimates by row use {@link VectorRowKernel}. */
+  /** Whether estimates use {@link VectorRowKernel} and {@link VectorColumnKernel}. */
   static final boolean IS_VECTORIZED =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
           && VectorRowKernel.isSupported();
@@ -84,13 +84,16 @@ public final class DistanceEstimator {
       table.computeSquaredDistances(vector, result);
       return;
     }
-    Arrays.fill(sums, 0);
-    int axis = 0;
-    for (; axis + 1 < columns.length; axis += 2) {
-      addTwoAxes(vector[axis], columns[axis], vector[axis + 1], columns[axis + 1], sums);
+    if (IS_VECTORIZED && sums.length >= VectorColumnKernel.GROUP_SIZE) {
+      VectorColumnKernel.sumAxisPairs(vector, columns, sums);
+    } else {
+      Arrays.fill(sums, 0);
+      for (int axis = 0; axis + 1 < columns.length; axis += 2) {
+        addTwoAxes(vector[axis], columns[axis], vector[axis + 1], columns[axis + 1], sums);
+      }
     }
-    if (axis < columns.length) {
-      addAxis(vector[axis], columns[axis]);
+    if (columns.length % 2 == 1) {
+      addAxis(vector[columns.length - 1], columns[columns.length - 1]);
     }
     int untrustedCount = 0;
     for (int center = 0; center < sums.length; center++) {

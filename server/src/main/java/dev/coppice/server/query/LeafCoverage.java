@@ -13,8 +13,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,15 @@ import org.jspecify.annotations.Nullable;
  * routing tree only suggests whom to ask.
  */
 final class LeafCoverage {
-  private record Candidate(TreeNode leaf, double lowerBound) {}
+  /** Ordered by the bound, and then by the position at which the tree listed the leaf. */
+  private record Candidate(TreeNode leaf, double lowerBound, int position)
+      implements Comparable<Candidate> {
+    @Override
+    public int compareTo(Candidate other) {
+      int order = Double.compare(lowerBound, other.lowerBound);
+      return order != 0 ? order : Integer.compare(position, other.position);
+    }
+  }
 
   /** A departure, and the number of scans that had been sent when it became known. */
   private record SeenDeparture(Departure departure, int scanCount) {}
@@ -34,8 +43,11 @@ final class LeafCoverage {
   private final Long2ObjectMap<CellRead> reads = new Long2ObjectLinkedOpenHashMap<>(4);
   private final List<SeenDeparture> departures = new ArrayList<>(0);
 
-  /** The leaves that the ball met and that were not yet covered, by increasing lower bound. */
+  /** The nearest leaves that the ball met and that were not yet covered, by increasing bound. */
   private final List<Candidate> candidates = new ArrayList<>();
+
+  /** The farther leaves, some of which may be covered. They are examined only once. */
+  private final Queue<Candidate> laterCandidates = new PriorityQueue<>();
 
   private long candidatesTreeChangeCount = -1;
   private double candidatesSquaredRadius;
@@ -90,37 +102,35 @@ final class LeafCoverage {
 
   /**
    * Returns the owners of the leaves that still need a read, with their lower bounds, nearest
-   * first.
+   * first. It may omit those after the first {@code maxCount}, which bounds the time of a call
+   * unless the tree has changed.
    */
-  Long2DoubleMap findNeededCells(NeighborMerger neighbors) {
+  Long2DoubleMap findNeededCells(NeighborMerger neighbors, int maxCount) {
     double squaredRadius = neighbors.getSquaredRadius();
+    double radius = Math.nextUp(Math.sqrt(squaredRadius));
     RoutingTree tree = map.getTree();
     // A stored bound is looser than the tree's own test, which must decide whether a query fails.
     if (candidatesTreeChangeCount != map.getTreeChangeCount()
         || (squaredRadius < candidatesSquaredRadius && hasFailedRead())) {
-      candidatesSquaredRadius = squaredRadius;
-      candidatesTreeChangeCount = map.getTreeChangeCount();
-      candidates.clear();
-      tree.findLeaves(
-          query,
-          squaredRadius,
-          (leaf, lowerBound) -> {
-            if (!isCovered(leaf, 0)) {
-              candidates.add(new Candidate(leaf, lowerBound));
-            }
-          });
-      candidates.sort(Comparator.comparingDouble(Candidate::lowerBound));
-    } else {
-      double radius = Math.nextUp(Math.sqrt(squaredRadius));
-      candidates.removeIf(
-          candidate -> candidate.lowerBound() > radius || isCovered(candidate.leaf(), 0));
+      findCandidates(squaredRadius);
     }
-    if (candidates.isEmpty() && departures.isEmpty()) {
+    candidates.removeIf(
+        candidate -> candidate.lowerBound() > radius || isCovered(candidate.leaf(), 0));
+    if (candidates.isEmpty() && laterCandidates.isEmpty() && departures.isEmpty()) {
       return Long2DoubleMaps.EMPTY_MAP;
     }
     var neededCells = new Long2DoubleLinkedOpenHashMap();
     candidates.forEach(
         candidate -> neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound()));
+    while (neededCells.size() < maxCount && !laterCandidates.isEmpty()) {
+      Candidate candidate = laterCandidates.remove();
+      if (candidate.lowerBound() > radius) {
+        laterCandidates.clear();
+      } else if (!isCovered(candidate.leaf(), 0)) {
+        candidates.add(candidate);
+        neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound());
+      }
+    }
     for (SeenDeparture seen : departures) {
       Departure departure = seen.departure();
       if (!neighbors.contains(departure.id()) && departure.isInBall(query, squaredRadius)) {
@@ -132,11 +142,27 @@ final class LeafCoverage {
         }
         if (!isCovered(leaf, 0)
             && candidates.stream().noneMatch(other -> other.leaf().id() == leaf.id())) {
-          candidates.addFirst(new Candidate(leaf, 0));
+          candidates.addFirst(new Candidate(leaf, 0, 0));
         }
       }
     }
     return neededCells;
+  }
+
+  private void findCandidates(double squaredRadius) {
+    candidatesSquaredRadius = squaredRadius;
+    candidatesTreeChangeCount = map.getTreeChangeCount();
+    candidates.clear();
+    laterCandidates.clear();
+    map.getTree()
+        .findLeaves(
+            query,
+            squaredRadius,
+            (leaf, lowerBound) -> {
+              if (!isCovered(leaf, 0)) {
+                laterCandidates.add(new Candidate(leaf, lowerBound, laterCandidates.size()));
+              }
+            });
   }
 
   boolean hasFailedRead() {

@@ -19,7 +19,7 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.objects.ObjectArraySet;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 
 /**
@@ -212,7 +212,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (isDone || isWaiting || dispatcher.hasMorePendingRequestsThan(2)) {
       return;
     }
-    Long2DoubleMap neededCells = coverage.findNeededCells(neighbors);
+    Long2DoubleMap neededCells = coverage.findNeededCells(neighbors, MAX_ROUND_CELL_COUNT);
     if (neededCells.isEmpty()) {
       finish(neededCells);
       return;
@@ -236,7 +236,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
     long nowNanos = context.nanoTime();
     if (labelsToScan.isEmpty() || nowNanos >= deadlineNanos) {
-      finish(neededCells);
+      finish(coverage.findNeededCells(neighbors, Integer.MAX_VALUE));
     } else if (!repairRoutes(labelsToScan)) {
       startRound(labelsToScan, neededCells, nowNanos);
     }
@@ -271,7 +271,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   /** Reads the nearest of {@code labels}, which are sorted by their lower bounds. */
   private void startRound(LongList labels, Long2DoubleMap lowerBounds, long nowNanos) {
-    int count = Math.min(labels.size(), MAX_ROUND_CELL_COUNT);
+    int count = labels.size();
     // Each round may wait for another unavailable cell, so a failure ends the probing.
     boolean isProbe = neighbors.isUnbounded() || (!hasProbed && count > MAX_UNPROBED_CELL_COUNT);
     if (isProbe && (count > MAX_UNPROBED_CELL_COUNT || !coverage.hasFailedRead())) {
@@ -396,7 +396,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   private void replyWithNeighbors(Long2DoubleMap missingCells) {
-    var addresses = new ObjectArraySet<String>(4);
+    var addresses = new ObjectOpenHashSet<String>(4);
     int cellCount = 0;
     for (CellRead read : coverage.getReads()) {
       if (read.scanNumber > 0 && read.address != null) {

@@ -35,8 +35,8 @@ class QueryExecutionTest {
 
   private static final BusyReply BUSY_REPLY = new BusyReply(1);
 
-  private final ScriptedCluster cluster = new ScriptedCluster(CELL_COUNT);
-  private final NodeContext context = createContext();
+  private ScriptedCluster cluster = new ScriptedCluster(CELL_COUNT);
+  private NodeContext context = createContext();
   private double maxDistance = Double.POSITIVE_INFINITY;
   private int timeoutMillis = 10_000;
 
@@ -129,6 +129,25 @@ class QueryExecutionTest {
   }
 
   @Test
+  void scansEachCellOnceInSeveralRounds() {
+    replaceCluster(5000);
+
+    var reply = (SearchReply) runQuery(false, true);
+
+    assertThat(reply.cellsVisited()).isEqualTo(5000);
+    assertThat(cluster.nodes.stream().mapToInt(node -> node.scannedLabels.size()).sum())
+        .isEqualTo(5000);
+  }
+
+  @Test
+  void listsTheUnreadCellsOfAllRoundsInAPartialResult() {
+    replaceCluster(5000);
+    failCell(0, ErrorCode.UNAVAILABLE);
+
+    assertThat(((SearchReply) runQuery(true, true)).missingCells()).hasSize(5000 - 31);
+  }
+
+  @Test
   void failsAWideQueryWithAnOverloadedCell() {
     failCell(50, ErrorCode.OVERLOADED);
     assertThat(runQuery(false, true)).isEqualTo(BUSY_REPLY);
@@ -164,6 +183,11 @@ class QueryExecutionTest {
               assertThat(Math.sqrt(squaredRadius)).isLessThanOrEqualTo(distance);
               assertThat(Math.sqrt(Math.nextUp(squaredRadius))).isGreaterThan(distance);
             });
+  }
+
+  private void replaceCluster(int cellCount) {
+    cluster = new ScriptedCluster(cellCount);
+    context = createContext();
   }
 
   private void failCell(int cell, ErrorCode code) {
