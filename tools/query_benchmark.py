@@ -22,7 +22,6 @@ from local_cluster import LAUNCHER, LocalCluster
 
 PEAK_LOAD = 0.7
 INTERFERENCE_LOAD = 0.3
-OVERLOAD_FACTORS = (2, 5, 10)
 HOT_WRITE_RATE = 5000
 FLOOD_WRITE_RATE = 40_000
 PAUSE_SECONDS = 4
@@ -35,7 +34,7 @@ REPORTED_FIELDS = (
     *("offered_qps", "achieved_qps", "p50_ms", "p99_ms", "write_p99_ms", "write_max_ms"),
     *("error_count", "write_error_count", "wrong_count", "cell_count", "cells_visited_mean", "nodes_visited_p99"),
     *("vectors_scanned_mean", "node_cpu_mean_cores", "node_cpu_max_cores", "split_count", "max_rate_qps"),
-    "read_replica_change_count",
+    *("read_replica_change_count", "answered_p99_ms"),
 )
 
 
@@ -66,16 +65,17 @@ class QueryBenchmark:
         command = [self.arguments.launcher, "cluster", *options, f"--data-dir={self.cluster.data_directory}"]
         subprocess.run(command, stdout=sys.stderr, check=True)
 
-    def start_bench(self, scenario: str, *options: object) -> BenchRun:
+    def start_bench(self, scenario: str, *options: object, phase_count: int = 1) -> BenchRun:
         """Starts a generator. A workload directory stands for every scenario."""
         self.run_count += 1
         report_file = self.directory / f"report-{self.run_count}.json"
         client_cores = f"{self.first_client_core}-{self.first_client_core + self.arguments.client_cores - 1}"
         data = shlex.split(self.arguments.data)
         has_directory = any(option.startswith("--workload") for option in data)
+        duration = f"--duration={phase_count * self.arguments.duration}"
         command = [
             *("taskset", "-c", client_cores, self.arguments.launcher, "bench", "--undo-writes", "--settle=10"),
-            *(data if has_directory else [f"--generate={scenario}", f"--duration={self.arguments.duration}", *data]),
+            *(data if has_directory else [f"--generate={scenario}", duration, *data]),
             *(f"--seeds=127.0.0.1:{self.arguments.base_port}", f"--report={report_file}"),
             *(f"--threads={max(1, self.arguments.client_cores // 2)}", f"--clients={self.arguments.clients}"),
             *map(str, options),
@@ -112,10 +112,10 @@ class QueryBenchmark:
             if sum(map(read_cpu_seconds, pids)) - earlier_cpu_seconds < IDLE_UTILIZATION * IDLE_SECONDS * len(pids):
                 break
 
-    def find_max_rate(self) -> None:
-        options = ("--skip-load", "--find-max-rate", "--warm-up=30", "--check-count=500")
-        run = self.start_bench("uniform", *options, f"--query-rate={self.arguments.first_rate}")
-        self.max_rate = self.report_run("max-rate", run)[0]["max_rate_qps"]
+    def find_max_rate(self, scenario: str, first_rate: float, warm_up_seconds: int) -> float:
+        options = ("--skip-load", "--find-max-rate", f"--warm-up={warm_up_seconds}", "--check-count=500")
+        run = self.start_bench(scenario, *options, f"--query-rate={round(first_rate)}")
+        return float(self.report_run("max-rate", run)[0]["max_rate_qps"])
 
     def run_steady(self) -> None:
         self.report_run("steady", self.start_load("uniform", PEAK_LOAD))
@@ -123,12 +123,15 @@ class QueryBenchmark:
     def run_hotspots(self, scenario: str) -> None:
         self.report_run(scenario, self.start_load(scenario, PEAK_LOAD, f"--hot-write-rate={HOT_WRITE_RATE}"))
 
-    def run_overloads(self) -> None:
-        """Each overload is followed by a step that shows the recovery."""
-        options = ("--skip-load", "--warm-up=0", "--check-count=300", "--timeout=2")
-        for factor in OVERLOAD_FACTORS:
-            rates = f"--rate-steps={round(factor * self.max_rate)},{round(PEAK_LOAD * self.max_rate)}"
-            self.report_run(f"overload-{factor}", self.start_bench("uniform", *options, rates))
+    def run_overloads(self, scenario: str, max_rate: float) -> None:
+        """One warm generator runs all overloads, each between two steps of a load that the cluster can take."""
+        loads = [PEAK_LOAD, *(load for factor in self.arguments.overload_factors for load in (factor, PEAK_LOAD))]
+        rates = ",".join(str(round(load * max_rate)) for load in loads)
+        options = ("--skip-load", "--warm-up=8", "--check-count=300", "--timeout=2", f"--rate-steps={rates}")
+        self.report_run("overload", self.start_bench(scenario, *options, phase_count=len(loads)))
+
+    def run_far_overloads(self) -> None:
+        self.run_overloads("far-queries", self.find_max_rate("far-queries", self.max_rate / 8, warm_up_seconds=8))
 
     def run_interference(self) -> None:
         """Runs cheap queries beside more far queries, large results or writes than the cluster can take."""
@@ -159,7 +162,8 @@ STEPS: dict[str, Callable[[QueryBenchmark], None]] = {
     "hotspot": lambda benchmark: benchmark.run_hotspots("hotspot"),
     "alternating": lambda benchmark: benchmark.run_hotspots("hotspot-alternating"),
     "arriving": lambda benchmark: benchmark.run_hotspots("hotspot-arriving"),
-    "overload": QueryBenchmark.run_overloads,
+    "overload": lambda benchmark: benchmark.run_overloads("uniform", benchmark.max_rate),
+    "far-overload": QueryBenchmark.run_far_overloads,
     "interference": QueryBenchmark.run_interference,
     "faults": QueryBenchmark.run_faults,
 }
@@ -192,6 +196,7 @@ def main() -> None:
     parser.add_argument("--duration", type=int, default=20, help="the seconds of a phase")
     parser.add_argument("--first-rate", type=int, default=2000, help="where the search for the highest rate starts")
     parser.add_argument("--max-rate", type=int, default=0, help="a known highest rate, which replaces the search")
+    parser.add_argument("--overload-factors", type=float, nargs="+", default=[2, 5, 10])
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--cluster-options", default="", help="further options of `coppice cluster start`")
     parser.add_argument("--launcher", default=str(LAUNCHER), help="the build to measure")
@@ -205,7 +210,7 @@ def main() -> None:
         benchmark.start_nodes()
         benchmark.load_base()
         if not benchmark.max_rate:
-            benchmark.find_max_rate()
+            benchmark.max_rate = benchmark.find_max_rate("uniform", arguments.first_rate, warm_up_seconds=30)
         for step in arguments.steps:
             STEPS[step](benchmark)
     finally:

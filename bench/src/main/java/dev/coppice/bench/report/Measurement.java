@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -101,9 +102,17 @@ public final class Measurement {
 
   /** Returns a percentile (0 to 100) of the latency of all queries. */
   public double getLatencyMillis(double percentile) {
+    return getPercentileMillis(sumWindows(window -> window.latencyMicros), percentile);
+  }
+
+  double getAnsweredP99Millis() {
+    return getPercentileMillis(sumWindows(window -> window.answerLatencyMicros), 99);
+  }
+
+  private Histogram sumWindows(Function<Window, Histogram> getHistogram) {
     Histogram sum = createHistogram();
-    windows.forEach(window -> sum.add(window.latencyMicros));
-    return getPercentileMillis(sum, percentile);
+    windows.stream().map(getHistogram).forEach(sum::add);
+    return sum;
   }
 
   /** Returns the p99 of the answered queries alone, for each second. */

@@ -33,6 +33,7 @@ public record Report(
       double p99Ms,
       double p999Ms,
       double maxMs,
+      double answeredP99Ms,
       List<Double> answeredP99MsBySecond,
       double maxP99MsBySecond,
       List<Double> p99MsBySecond,

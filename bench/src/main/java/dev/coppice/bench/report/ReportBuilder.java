@@ -145,6 +145,7 @@ public final class ReportBuilder {
         total.getLatencyMillis(99),
         total.getLatencyMillis(99.9),
         total.getLatencyMillis(100),
+        total.getAnsweredP99Millis(),
         total.getAnsweredP99MillisBySecond(),
         p99BySecond.stream().reduce(0.0, Math::max),
         p99BySecond,
