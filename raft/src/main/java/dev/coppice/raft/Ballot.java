@@ -65,20 +65,6 @@ final class Ballot {
             .toArray();
   }
 
-  /**
-   * Returns the state in which an erased voter counts. An empty one is kept out of an election by
-   * all voters only because a second disk might be old. In a new group that needs no guard: the
-   * first commit needed every voter to hold an entry, and one that does votes for no empty log. Its
-   * commit index would prove nothing, because it may have stopped before it learned of that commit.
-   */
-  RecoveryState getErasedState() {
-    long[] voters = replica.getConfiguration().voters();
-    return replica.log.getLastIndex() == PersistentState.BOOTSTRAP_INDEX
-            && 2 * Arrays.stream(voters).filter(this::isErased).count() < voters.length
-        ? RecoveryState.RECOVERING
-        : RecoveryState.EMPTY;
-  }
-
   /** See {@link RaftNode#getAwaitedVoters}. */
   long[] getAwaitedVoters(long nowNanos) {
     if (Quorum.isReached(replica, id -> withErasedVoter(id, findPresentState(id, nowNanos)))
@@ -112,7 +98,7 @@ final class Ballot {
   }
 
   private @Nullable RecoveryState withErasedVoter(long voterId, @Nullable RecoveryState state) {
-    return state == null && isErased(voterId) ? getErasedState() : state;
+    return state == null && isErased(voterId) ? RecoveryState.EMPTY : state;
   }
 
   private boolean isErased(long voterId) {

@@ -21,10 +21,17 @@ public record PersistentState(HardState hardState, SnapshotMetadata snapshot, Li
   }
 
   /**
+   * Returns the state of an initial voter that has received nothing, and is known to lack nothing.
+   */
+  public static PersistentState createUnused() {
+    return new PersistentState(new HardState(0, 0, 0, false, false), EMPTY_SNAPSHOT, List.of());
+  }
+
+  /**
    * Returns the state of an initial voter of a new group: one committed configuration entry. Every
-   * voter starts from it, with the same {@code configuration}, and the first election needs them
-   * all; the other members start from {@link #createEmpty}. The host must store this state as a
-   * checkpoint before the first record of {@link RaftHost#persist}.
+   * voter starts from it, with the same {@code configuration}; the other members start from {@link
+   * #createEmpty}. The host must store this state as a checkpoint before the first record of {@link
+   * RaftHost#persist}, and calls {@link RaftNode#trustDisk} if the voter has never run before.
    */
   public static PersistentState createBootstrap(Configuration configuration) {
     if (configuration.voters().length == 0 || configuration.version() < 1) {

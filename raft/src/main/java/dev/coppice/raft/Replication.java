@@ -30,12 +30,9 @@ final class Replication {
   /** See {@link RaftHost#isErased}. Empty once the other voters hold an entry of this term. */
   private long[] erasedVoters;
 
-  private final RecoveryState erasedState;
-
   Replication(Replica replica, Ballot ballot) {
     this.replica = replica;
     erasedVoters = ballot.getRequiredErasedVoters();
-    erasedState = ballot.getErasedState();
   }
 
   /**
@@ -144,7 +141,7 @@ final class Replication {
             return replica.getStatus().state();
           }
           if (isErased(memberId)) {
-            return erasedState;
+            return RecoveryState.EMPTY;
           }
           return progress.isResponsive(nowNanos) ? progress.getState() : null;
         });
@@ -211,7 +208,7 @@ final class Replication {
                 if (getValue.applyAsLong(progress) >= value && isCounted.holds(progress, value)) {
                   return progress.getState();
                 }
-                return countsErased && isErased(memberId) ? erasedState : null;
+                return countsErased && isErased(memberId) ? RecoveryState.EMPTY : null;
               })) {
         result = value;
       }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.List;
-import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -13,17 +13,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RecoveryTest {
   @ParameterizedTest
   @CsvSource({"3, 1, true", "5, 2, true", "3, 2, false", "2, 1, false"})
-  void newGroupStartsOnlyIfAMinorityIsErased(int voterCount, int erasedCount, boolean isExpected) {
+  void newGroupOfIntactVotersNeedsOnlyAMajority(int voterCount, int lostCount, boolean isExpected) {
     var group = new SimulatedGroup(1, RaftOptions.createDefault(), voterCount, 0);
-    List<SimulatedMember> absent = group.getMembers().subList(0, erasedCount);
-    absent.forEach(SimulatedMember::crash);
+    group.getMembers().forEach(member -> member.submit(RaftNode::trustDisk));
+    List<SimulatedMember> lost = group.getMembers().subList(0, lostCount);
+    lost.forEach(SimulatedMember::crash);
+    lost.forEach(member -> member.isErased = true);
+    group.getMembers().getLast().submit(RaftNode::probeLeader);
     group.scheduler.runFor(3 * Scheduler.SECOND);
-    assertThat(group.findLeader()).isEmpty();
+    assertThat(group.findLeader().filter(leader -> leader.node.isReadyLeader()).isPresent())
+        .isEqualTo(isExpected);
+  }
 
-    absent.forEach(member -> member.isErased = true);
-    group.scheduler.runFor(3 * Scheduler.SECOND);
-    assertThat(group.findLeader().map(leader -> leader.node.isReadyLeader()))
-        .isEqualTo(isExpected ? Optional.of(true) : Optional.empty());
+  /** Their disks may be from before the group, and the erased voter may have had a commit. */
+  @Test
+  void recoveringVotersWithEmptyLogsWaitForAnErasedOne() {
+    var group = new SimulatedGroup(1, RaftOptions.createDefault(), 3, 0);
+    group.getMember(1).crash();
+    group.getMember(1).isErased = true;
+    group.scheduler.runFor(6 * Scheduler.SECOND);
+    assertThat(group.findLeader()).isEmpty();
   }
 
   @ParameterizedTest

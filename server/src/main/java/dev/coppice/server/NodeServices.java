@@ -45,10 +45,12 @@ import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
 import dev.coppice.server.message.NodeMessage.CreateGroup;
 import dev.coppice.server.message.NodeMessage.DirectoryRequest;
+import dev.coppice.server.message.NodeMessage.GroupInquiry;
 import dev.coppice.server.message.NodeMessage.HandoffReadiness;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
 import dev.coppice.server.message.NodeMessage.LeaderRequest;
+import dev.coppice.server.message.NodeMessage.PrepareGroup;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RecoveryNotice;
 import dev.coppice.server.message.NodeMessage.RelayRequest;
@@ -219,6 +221,8 @@ final class NodeServices implements GroupFactory {
       case HandoffReadiness readiness ->
           request.reply(
               HandoffWarmUp.answerProbe(readiness, replicas.getServing(readiness.label())));
+      case PrepareGroup prepare -> replicas.getFounder().prepareGroup(prepare, request);
+      case GroupInquiry inquiry -> replicas.getFounder().answerInquiry(inquiry, request);
       case CreateGroup create -> replicas.bootstrap(create.placement());
       case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
  */
 final class DiskHistory {
   private static final int SAMPLE_SIZE = 3;
+  private static final int MAX_EARLY_OPERATION_COUNT = 24;
   private static final int MEAN_OPERATIONS_PER_RECENT_SNAPSHOT = 100;
 
   private final RandomGenerator random;
@@ -18,14 +19,20 @@ final class DiskHistory {
   /** The first element is the recent snapshot. */
   private final List<InMemoryDisk> snapshots = new ArrayList<>();
 
+  private final long earlyOperationCount;
+  private InMemoryDisk earlySnapshot = new InMemoryDisk();
   private long operationCount;
 
   DiskHistory(RandomGenerator random) {
     this.random = random;
+    earlyOperationCount = random.nextLong(1, MAX_EARLY_OPERATION_COUNT);
   }
 
   void recordOperation(InMemoryDisk disk) {
     long index = random.nextLong(++operationCount);
+    if (operationCount == earlyOperationCount) {
+      earlySnapshot = disk.copy();
+    }
     if (snapshots.size() <= SAMPLE_SIZE) {
       snapshots.add(disk.copy());
     } else if (index < SAMPLE_SIZE) {
@@ -33,6 +40,11 @@ final class DiskHistory {
     } else if (random.nextInt(MEAN_OPERATIONS_PER_RECENT_SNAPSHOT) == 0) {
       snapshots.set(0, disk.copy());
     }
+  }
+
+  /** Returns a state from about the time at which the node first joined. */
+  InMemoryDisk getEarlySnapshot() {
+    return earlySnapshot.copy();
   }
 
   InMemoryDisk chooseSnapshot() {

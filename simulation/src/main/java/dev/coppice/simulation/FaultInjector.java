@@ -56,7 +56,11 @@ final class FaultInjector {
 
   /** Takes the snapshot that the next {@link Fault#OLD_DISK} restores, instead of a random one. */
   void saveDisk(SimulatedMachine machine) {
-    oldDisksByAddress.put(machine.getAddress(), machine.getDisk().copy());
+    saveDisk(machine, machine.getDisk().copy());
+  }
+
+  void saveDisk(SimulatedMachine machine, InMemoryDisk snapshot) {
+    oldDisksByAddress.put(machine.getAddress(), snapshot);
   }
 
   void addRule(Rule rule, long durationNanos) {

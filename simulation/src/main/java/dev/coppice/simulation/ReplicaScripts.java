@@ -97,19 +97,22 @@ final class ReplicaScripts {
    */
   static void loseDiskWhileReplicaLags(Simulation simulation) {
     Voters voters = writeWhileVoterLags(simulation);
-    String currentAddress = voters.current().getAddress();
     simulation.faults.inject(
         simulation.events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK)),
         voters.target(),
         DOWNTIME_NANOS);
+    dropRaftMessages(simulation, voters.current());
+    readUntilFaultsEnd(simulation, voters.lagging());
+  }
+
+  static void dropRaftMessages(Simulation simulation, SimulatedMachine machine) {
+    String address = machine.getAddress();
     simulation.faults.addRule(
         (source, destination, type) ->
-            type.equals("RaftBatch")
-                    && (source.equals(currentAddress) || destination.equals(currentAddress))
+            type.equals("RaftBatch") && (source.equals(address) || destination.equals(address))
                 ? Rule.DROP
                 : 0,
         SECONDS.toNanos(3));
-    readUntilFaultsEnd(simulation, voters.lagging());
   }
 
   /**
@@ -168,10 +171,14 @@ final class ReplicaScripts {
 
   /** Saves the target's disk, and then writes all points while the lagging voter is cut off. */
   static Voters writeWhileVoterLags(Simulation simulation) {
+    simulation.convergence.waitUntilConverged();
+    return writeWhileVoterLags(
+        simulation, simulation.events.choose(simulation.cluster.getCellPlacements()));
+  }
+
+  static Voters writeWhileVoterLags(Simulation simulation, Placement cell) {
     EventQueue events = simulation.events;
     long lagNanos = events.choose(LAG_DURATIONS).toNanos();
-    simulation.convergence.waitUntilConverged();
-    Placement cell = events.choose(simulation.cluster.getCellPlacements());
     var machines = new ArrayList<>(simulation.cluster.getVoters(cell));
     Collections.shuffle(machines, events.getRandom());
     var voters = new Voters(machines.get(0), machines.get(1), machines.get(2));
@@ -184,7 +191,7 @@ final class ReplicaScripts {
     return voters;
   }
 
-  private static void readUntilFaultsEnd(Simulation simulation, SimulatedMachine machine) {
+  static void readUntilFaultsEnd(Simulation simulation, SimulatedMachine machine) {
     EventQueue events = simulation.events;
     while (events.getNowNanos() < simulation.faults.getEndNanos()) {
       simulation.workload.readAllFrom(machine);

@@ -79,7 +79,7 @@ final class GroupModel {
   final ConditionTimer unsplittableTimer = new ConditionTimer();
   final ConditionTimer writeLoadTimer = new ConditionTimer();
   final ConditionTimer mergeTimer = new ConditionTimer();
-  final ConditionTimer leaflessTimer = new ConditionTimer();
+
   final TreePolicy.History treeHistory = new TreePolicy.History();
   @Nullable PlanPosition planPosition;
 

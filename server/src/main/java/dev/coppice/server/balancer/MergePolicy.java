@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 
-/** Merges small cells with little load into a neighbor, and retires cells that own no leaf. */
+/** Merges small cells with little load into a neighbor. */
 final class MergePolicy {
   /** The largest relative size that a merge may produce. */
   private static final double MAX_MERGED_SIZE = 0.7;
@@ -22,22 +22,14 @@ final class MergePolicy {
   private final ClusterModel model;
   private final OperationTracker tracker;
   private final CopyBudget budget;
-  private final LeafOwners leafOwners;
-  private long lastLeaflessCheckNanos;
 
-  MergePolicy(
-      ClusterModel model, OperationTracker tracker, CopyBudget budget, LeafOwners leafOwners) {
+  MergePolicy(ClusterModel model, OperationTracker tracker, CopyBudget budget) {
     this.model = model;
     this.tracker = tracker;
     this.budget = budget;
-    this.leafOwners = leafOwners;
   }
 
   void plan(RoutingTree tree) {
-    if (model.nowNanos - lastLeaflessCheckNanos >= model.options.retryIntervalNanos()) {
-      lastLeaflessCheckNanos = model.nowNanos;
-      retireLeaflessCells(tree);
-    }
     List<GroupModel> donors = new ArrayList<>();
     for (GroupModel cell : model.cells) {
       boolean isSmallAndCold =
@@ -139,25 +131,5 @@ final class MergePolicy {
     return recipient.isReadyAndHealthy()
         && recipient.members.voters().stream()
             .allMatch(voter -> budget.canReceive(Priority.OPTIONAL, voter.node));
-  }
-
-  /**
-   * An aborted split leaves its new cell without leaves. An empty merge retires it. Only an
-   * incoming handoff restarts the timer: other operations could postpone the retirement forever.
-   */
-  private void retireLeaflessCells(RoutingTree tree) {
-    for (GroupModel cell : model.cells) {
-      boolean isLeafless =
-          !cell.isReceiving() && cell.leafCount == 0 && !leafOwners.ownsLeaf(cell, tree);
-      if (cell.leaflessTimer.update(isLeafless, model.nowNanos, model.options.settleTimeNanos())
-          && cell.isReady()
-          && tracker.ensureLeader(cell)) {
-        cell.leaflessTimer.reset();
-        model.cells.stream()
-            .filter(recipient -> recipient.isReady() && leafOwners.ownsLeaf(recipient, tree))
-            .min(Comparator.comparingDouble(recipient -> recipient.scanCores))
-            .ifPresent(recipient -> startMerge(cell, recipient, "The cell owns no leaf."));
-      }
-    }
   }
 }

@@ -50,7 +50,7 @@ public final class Planner {
     membershipPolicy = new MembershipPolicy(model, tracker, budget, allocator);
     readReplicaPolicy = new ReadReplicaPolicy(model, tracker, budget, allocator);
     splitPolicy = new SplitPolicy(model, tracker, budget, allocator);
-    mergePolicy = new MergePolicy(model, tracker, budget, leafOwners);
+    mergePolicy = new MergePolicy(model, tracker, budget);
     movePolicy = new MovePolicy(model, tracker, budget, allocator);
     treePolicy = new TreePolicy(model, tracker, budget);
     churnPolicy = new ChurnPolicy(model, tracker, splitPolicy, mergePolicy, treePolicy);

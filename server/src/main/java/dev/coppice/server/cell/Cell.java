@@ -38,6 +38,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,11 @@ public final class Cell implements StateMachine {
   /** A recipient is ready while fewer than this many flushes' worth of staged rows lack codes. */
   private static final int MAX_UNINDEXED_FLUSH_COUNT = 2;
 
+  /** Exceeds the time for which a donor tries to reach its new cell. */
+  private static final long MAX_UNUSED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final NodeContext context;
+  private final long startNanos;
   private final LongConsumer onCorruptFile;
   private final ReplicaStagger stagger;
   private final long label;
@@ -101,6 +106,7 @@ public final class Cell implements StateMachine {
     this.context = context;
     this.onCorruptFile = onCorruptFile;
     this.label = label;
+    startNanos = context.nanoTime();
     regionPublisher = new RegionPublisher(context);
     stagger = new ReplicaStagger(context, label);
     departures = new DepartureLog(context.nanoTime());
@@ -166,6 +172,14 @@ public final class Cell implements StateMachine {
 
   public CellLoad getLoad() {
     return load;
+  }
+
+  /** Returns whether this is the new cell of a split that was aborted, and should retire. */
+  public boolean isAbandoned() {
+    return regions.leafIds().length == 0
+        && !isRetired
+        && !hasUnfinishedWork()
+        && context.nanoTime() - startNanos > MAX_UNUSED_NANOS;
   }
 
   /** Sets the listener that receives each batch of changes that takes effect. */

@@ -133,6 +133,9 @@ public final class CellLeader implements LeaderRole {
         && context.nanoTime() - lastStagingNanos > INQUIRY_DELAY_NANOS) {
       inquire(incoming.attempt());
     }
+    if (cell.isAbandoned() && !isBusy()) {
+      starter.startRetirement();
+    }
   }
 
   @Override

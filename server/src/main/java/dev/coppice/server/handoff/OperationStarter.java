@@ -20,6 +20,7 @@ import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.message.Operation.RepairFanOut;
 import dev.coppice.server.message.Operation.Split;
 import dev.coppice.server.message.Operation.SplitCause;
+import dev.coppice.server.replica.GroupFounder;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
@@ -81,11 +82,7 @@ final class OperationStarter {
     isBusy = true;
     CellRegions regions = cell.getRegions();
     if (regions.leafIds().length == 0) {
-      if (operation instanceof Merge) {
-        propose(new Retire());
-      } else {
-        end();
-      }
+      end();
       return;
     }
     switch (operation) {
@@ -107,6 +104,12 @@ final class OperationStarter {
               .start();
       case Reconfigure _ -> end();
     }
+  }
+
+  /** Retires a cell that has no leaves, unless a handoff reaches it first. */
+  void startRetirement() {
+    isBusy = true;
+    propose(new Retire());
   }
 
   /** Starts the next handoff of the last order, and returns whether there was one. */
@@ -205,14 +208,14 @@ final class OperationStarter {
 
   private void beginToNewCell(CellRegions regions, SplitPlan plan, Split split) {
     var recipient = new Placement(split.newLabel(), 1, split.voterNodeIds(), new long[0]);
-    VoterCheck.start(
+    GroupFounder.prepareVoters(
         context,
-        split.voterNodeIds(),
-        areRunning -> {
+        recipient,
+        isPrepared -> {
           if (isClosed.getAsBoolean()) {
             return;
           }
-          if (areRunning) {
+          if (isPrepared) {
             propose(new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
           } else {
             end();

@@ -59,6 +59,18 @@ public sealed interface NodeMessage extends Message {
   /** The Raft messages of one turn, for all groups. */
   record RaftBatch(List<RaftPacket> packets) implements NodeMessage {}
 
+  /** Asks a voter of a group that does not exist yet to send each voter a {@link GroupInquiry}. */
+  @Added
+  record PrepareGroup(Placement placement) implements NodeMessage {}
+
+  /** Succeeds if the node knows no placement of the group with at least {@code version}. */
+  @Added
+  record GroupInquiry(long groupId, long version) implements NodeMessage {}
+
+  /** The reply to a {@link PrepareGroup} or {@link GroupInquiry} that succeeds. */
+  @Added
+  record FounderReply(long nodeId) implements NodeMessage {}
+
   /** Creates the first replica of a new cell. */
   record CreateGroup(Placement placement) implements NodeMessage {}
 

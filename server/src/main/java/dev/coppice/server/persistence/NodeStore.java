@@ -48,6 +48,7 @@ public final class NodeStore {
   private final CheckpointTracker checkpoints;
   private final SpaceReserve reserve;
   private final RecoveredState state = new RecoveredState();
+  private final boolean isFirstRun;
 
   private List<ReplicaCheckpoint> recoveredReplicas;
   private @Nullable Iterator<MapDelta> unwrittenPages;
@@ -88,10 +89,16 @@ public final class NodeStore {
     }
     checkpoints.deleteOrphanFiles();
     recoveredReplicas = replicas.stream().map(RecoveredState.RecoveredReplica::checkpoint).toList();
-    if (state.nodeId == 0) {
+    isFirstRun = state.nodeId == 0;
+    if (isFirstRun) {
       state.nodeId = Ids.generateNodeId(scheduler.getRandom());
     }
     checkpointNode();
+  }
+
+  /** Returns whether the node id was generated at this start, so that no earlier run had it. */
+  public boolean isFirstRun() {
+    return isFirstRun;
   }
 
   public long getNodeId() {

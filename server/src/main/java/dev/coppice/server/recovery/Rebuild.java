@@ -16,6 +16,7 @@ import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.server.directory.Directory;
 import dev.coppice.server.message.RecoveryCall.ReplaceGroup;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
+import dev.coppice.server.replica.GroupFounder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -174,8 +175,12 @@ final class Rebuild {
             Math.max(RecoveryFence.DONOR_LABEL, findMaxLabel(Long.MAX_VALUE)) + 1);
     Set<Long> newLabels = assignment.leafIdsByLabel().keySet();
     labels.addAll(newLabels);
-    newLabels.forEach(label -> facts.add(voterSelector.createPlacement(label, 1)));
-    return updateNodes(new long[0], facts)
+    List<Placement> placements =
+        newLabels.stream().map(label -> voterSelector.createPlacement(label, 1)).toList();
+    facts.addAll(placements);
+    return caller
+        .forEach(placements, this::prepareVoters)
+        .thenCompose(_ -> updateNodes(new long[0], facts))
         .thenCompose(_ -> newLabels.isEmpty() ? Futures.createCompleted() : fillCells(assignment));
   }
 
@@ -227,14 +232,24 @@ final class Rebuild {
     Placement placement = voterSelector.createPlacement(groupId, version);
     Map<Boolean, List<NodeRecord>> nodesByIsVoter =
         nodes.stream().collect(Collectors.partitioningBy(node -> placement.hasNode(node.nodeId())));
-    return caller
-        .applyOnNodes(
-            requireNonNull(nodesByIsVoter.get(false)), new ReplaceGroup(placement, new byte[0]))
+    return prepareVoters(placement)
+        .thenCompose(
+            _ ->
+                caller.applyOnNodes(
+                    requireNonNull(nodesByIsVoter.get(false)),
+                    new ReplaceGroup(placement, new byte[0])))
         .thenCompose(
             _ ->
                 caller.applyOnNodes(
                     requireNonNull(nodesByIsVoter.get(true)),
                     new ReplaceGroup(placement, firstCommand)));
+  }
+
+  /** A voter that this misses starts as recovering, like one that restarts a moment later. */
+  private CompletableFuture<?> prepareVoters(Placement placement) {
+    var future = new CompletableFuture<Boolean>();
+    GroupFounder.prepareVoters(caller.context, placement, future::complete);
+    return future;
   }
 
   /** Returns the highest known label below {@code limit}, those of retired cells included. */

@@ -3,7 +3,6 @@ package dev.coppice.server.recovery;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
@@ -96,12 +95,11 @@ final class RecoveryParticipant {
 
   /**
    * Removes the halted replicas of groups that have been replaced: those of lost cells, which were
-   * kept for their rows, and those that a node got while it was joining.
+   * kept for their rows, those of merged cells, and those that a node got while it was joining.
    */
   void tick() {
     rowServer.expireCursors();
-    Recovery recovery = context.map().getRecovery();
-    if (recovery.version() == 0 || recovery.isRunning()) {
+    if (context.map().getRecovery().isRunning()) {
       return;
     }
     for (Replica replica : replicas.getAll()) {

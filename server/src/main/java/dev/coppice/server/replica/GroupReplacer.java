@@ -2,7 +2,6 @@ package dev.coppice.server.replica;
 
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;
@@ -68,7 +67,7 @@ public final class GroupReplacer {
    */
   public void replaceReplica(Placement placement, byte[] firstCommand) {
     long groupId = placement.groupId();
-    long memberId = Ids.createMemberId(replicas.context.nodeId(), placement.version());
+    long memberId = GroupFounder.createMemberId(replicas.context.nodeId(), placement);
     Replica existing = replicas.find(groupId);
     if (existing != null && existing.getRaft().getMemberId() < memberId) {
       replicas.remove(existing);
@@ -80,9 +79,13 @@ public final class GroupReplacer {
       return;
     }
     PersistentState state = createFirstState(placement, firstCommand);
+    boolean isIntact =
+        existing == null
+            ? replicas.getFounder().takeProof(groupId, memberId)
+            : !existing.isRecovering();
     if (existing != null) {
-      // Another voter's first message has created an empty replica. The first election needs
-      // every voter to have the first state, so it is replaced unless an election has begun.
+      // Another voter's first message has created an empty replica. Only one with the first state
+      // can campaign, so it is replaced unless an election has begun.
       RaftNode raft = existing.getRaft();
       if (raft.getMemberId() != memberId
           || raft.getConfiguration().version() > 0
@@ -93,13 +96,16 @@ public final class GroupReplacer {
     }
     Replica replica = replicas.startReplica(groupId, memberId, state, new byte[0], List.of());
     replica.checkpoint();
+    if (isIntact) {
+      replica.trustDisk();
+    }
     replica.probeLeader();
   }
 
   private static PersistentState createFirstState(Placement placement, byte[] firstCommand) {
     long[] voters =
         Arrays.stream(placement.voterNodeIds())
-            .map(nodeId -> Ids.createMemberId(nodeId, placement.version()))
+            .map(nodeId -> GroupFounder.createMemberId(nodeId, placement))
             .toArray();
     PersistentState state =
         PersistentState.createBootstrap(

@@ -133,13 +133,10 @@ public final class RecoveryMonitor {
     }
   }
 
-  /**
-   * A replica from the disk matters even if it is no voter now, because it may have been one. The
-   * group of a new cell is left out, because it holds nothing yet.
-   */
+  /** A replica from the disk matters even if it is no voter now, because it may have been one. */
   private boolean isImpaired(Replica replica) {
     if (replica.isRecovering() && !replica.isEmpty()) {
-      return !(isRecovered && replica.isNew());
+      return true;
     }
     RaftNode raft = replica.getRaft();
     Placement placement = context.map().getPlacement(replica.getGroupId());

@@ -131,7 +131,7 @@ public final class Replica {
     return Ids.getNodeIds(raft.getAwaitedVoters());
   }
 
-  /** See {@link RaftNode#trustDisk}. Only an operator can know that the disk was not restored. */
+  /** See {@link RaftNode#trustDisk}. Only an operator or a {@link GroupFounder} can know that. */
   public void trustDisk() {
     updateRaft(RaftNode::trustDisk);
   }
@@ -208,11 +208,6 @@ public final class Replica {
     return awaitedNodeIds.length == 0
         ? GroupCaller.createUnavailableError(groupId)
         : Outages.createWaitingError(context.map(), groupId, awaitedNodeIds);
-  }
-
-  /** Returns whether the replica has applied nothing but the group's first configuration. */
-  boolean isNew() {
-    return raft.getAppliedIndex() <= 1 && !isEmpty();
   }
 
   /**

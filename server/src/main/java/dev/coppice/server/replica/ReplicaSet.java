@@ -56,6 +56,7 @@ public final class ReplicaSet {
   private final MemoryUsage memory;
   private final LogBackpressure backpressure;
   private final PeerContacts contacts;
+  private final GroupFounder founder;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
 
   /** New groups of this node. The donor's leader may crash before it sends CreateGroup. */
@@ -77,6 +78,7 @@ public final class ReplicaSet {
             (nodeId, packets) -> context.sendToNode(nodeId, new RaftBatch(packets)));
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
+    founder = new GroupFounder(context, store.isFirstRun());
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
     maintainer = new StoreMaintainer(context, scrubber, memory);
@@ -167,6 +169,10 @@ public final class ReplicaSet {
     return contacts;
   }
 
+  public GroupFounder getFounder() {
+    return founder;
+  }
+
   public void handleLeaderRequest(long groupId, Request request) {
     if (request.getMessage() instanceof WriteRequest write) {
       writeAdmission.addClientWrite(write, request);
@@ -239,11 +245,9 @@ public final class ReplicaSet {
     }
     var configuration = new Configuration(1, voters, new long[0]);
     if (configuration.isVoter(memberId)) {
-      Replica replica =
-          createReplica(
-              placement.groupId(), memberId, PersistentState.createBootstrap(configuration));
-      if (replica != null && voters[0] == memberId) {
-        replica.updateRaft(RaftNode::campaign);
+      Replica replica = createReplica(placement.groupId(), memberId, configuration);
+      if (replica != null) {
+        replica.updateRaft(voters[0] == memberId ? RaftNode::campaign : RaftNode::probeLeader);
       }
     }
   }
@@ -444,11 +448,11 @@ public final class ReplicaSet {
             });
   }
 
-  /** A founding member must know its first configuration, because the first election needs it. */
+  /** A founding member must know its first configuration, because it may have to campaign. */
   private @Nullable Replica createAddressedReplica(long groupId, long memberId) {
     Placement placement = context.map().getPlacement(groupId);
     if (Ids.getIncarnation(memberId) > 0 || (placement != null && placement.version() > 1)) {
-      return createReplica(groupId, memberId, PersistentState.createEmpty());
+      return createReplica(groupId, memberId, null);
     }
     if (placement == null) {
       context.synchronizer().refresh(null);
@@ -458,13 +462,27 @@ public final class ReplicaSet {
     return replicas.get(groupId);
   }
 
-  private @Nullable Replica createReplica(long groupId, long memberId, PersistentState state) {
+  private @Nullable Replica createReplica(
+      long groupId, long memberId, @Nullable Configuration firstConfiguration) {
     Placement placement = context.map().getPlacement(groupId);
     if (store.isRemoved(groupId, memberId)
         || (placement != null && isExcluded(placement, memberId))) {
       return null;
     }
-    return startWithoutData(groupId, memberId, state);
+    boolean isIntact = founder.takeProof(groupId, memberId);
+    PersistentState emptyState =
+        isIntact ? PersistentState.createUnused() : PersistentState.createEmpty();
+    Replica replica =
+        startWithoutData(
+            groupId,
+            memberId,
+            firstConfiguration == null
+                ? emptyState
+                : PersistentState.createBootstrap(firstConfiguration));
+    if (isIntact) {
+      replica.trustDisk();
+    }
+    return replica;
   }
 
   /** Replaces the group's stored state. The caller closes the previous replica, if there is one. */

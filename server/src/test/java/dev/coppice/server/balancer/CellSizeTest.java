@@ -121,20 +121,6 @@ final class CellSizeTest {
   }
 
   @Test
-  void retiresLeaflessCellThatOtherOperationsKeepBusy() {
-    SimulatedCluster cluster = SimulatedCluster.createLoaded(5, 8, 2);
-    SimulatedGroup leaflessCell =
-        cluster.addGroup(cluster.allocateLabel(), cluster.getCells().getFirst().getNodes(true));
-    cluster.replacePlanner(
-        true, PlannerOptions.createDefault().withChurnInterval(SimulatedCluster.SECOND / 5));
-    cluster.runFor(40);
-    assertThat(cluster.events)
-        .filteredOn(event -> event.decision().operation().groupId() == leaflessCell.id)
-        .anyMatch(event -> event.decision().kind() != EventKind.MERGE);
-    assertThat(cluster.getCells()).doesNotContain(leaflessCell);
-  }
-
-  @Test
   void splitsForWriteLoadWithoutMergingBack() {
     SimulatedCluster cluster = SimulatedCluster.createLoaded(6, 8, 16);
     cluster.getCells().get(3).writeRate = 15_000;
