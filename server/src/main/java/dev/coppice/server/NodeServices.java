@@ -131,7 +131,6 @@ final class NodeServices implements GroupFactory {
     context.rpc().setLoadSupplier(admission::getLoad);
     replicas.getWriteAdmission().setQueryDelaySupplier(admission::getLoad);
     context.caller().setRelayWrapper(LeaderRequest.class, RelayRequest::new);
-    context.rpc().setDisconnectListener(replicas::onPeerDisconnected);
     context
         .map()
         .setChangeListener(

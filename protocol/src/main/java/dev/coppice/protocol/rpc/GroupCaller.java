@@ -1,13 +1,11 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -27,7 +25,6 @@ public final class GroupCaller {
   /** A read fails after this many replicas have answered that they cannot serve it. */
   public static final int MAX_UNAVAILABLE_COUNT = 3;
 
-  private static final long RELAY_PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
   private static final long CLEANUP_INTERVAL_NANOS = SECONDS.toNanos(20);
 
   /**
@@ -50,7 +47,7 @@ public final class GroupCaller {
   final ClusterMap map;
   final MapSynchronizer synchronizer;
   final Long2LongMap leaderHints = new Long2LongOpenHashMap();
-  final HedgePolicy hedgePolicy = new HedgePolicy();
+  final HedgePolicy hedgePolicy;
   final DemandTrend demandTrend = new DemandTrend();
   final ReplicaSelector selector;
   private BiFunction<Long, Message, @Nullable Message> relayWrapper = (_, _) -> null;
@@ -62,6 +59,7 @@ public final class GroupCaller {
     this.scheduler = rpc.getScheduler();
     this.map = map;
     this.synchronizer = synchronizer;
+    hedgePolicy = new HedgePolicy(rpc);
     selector = new ReplicaSelector(rpc, map, synchronizer);
   }
 
@@ -106,19 +104,17 @@ public final class GroupCaller {
    */
   public void relayRequest(long nodeId, Message message, Request request) {
     String address = map.getAddress(nodeId);
-    if (address == null || !isReady(nodeId)) {
+    if (address == null) {
       request.reply(new RedirectReply(0, null));
       return;
     }
-    rpc.call(
+    rpc.checkPeer(
         address,
-        new PingRequest(),
-        RELAY_PING_TIMEOUT_NANOS,
-        reply -> {
-          if (reply instanceof NoReply) {
-            request.reply(new RedirectReply(0, null));
-          } else {
+        isResponsive -> {
+          if (isResponsive) {
             forwardMessage(address, message, request);
+          } else {
+            request.reply(new RedirectReply(0, null));
           }
         });
   }

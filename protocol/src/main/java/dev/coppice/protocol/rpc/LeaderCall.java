@@ -9,6 +9,7 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Backoff;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,6 @@ final class LeaderCall {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(1);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
 
-  /** A refused batch can have megabytes, which the overloaded leader must receive each time. */
-  private static final long MAX_OVERLOAD_BACKOFF_NANOS = MILLISECONDS.toNanos(800);
-
   private final GroupCaller caller;
   private final long groupId;
   private final Supplier<Message> createRequest;
@@ -43,8 +41,11 @@ final class LeaderCall {
   private final long minOverloadRetryNanos;
 
   private final Consumer<GroupCaller.Outcome> onDone;
-  private long backoffNanos = MIN_BACKOFF_NANOS;
-  private long overloadBackoffNanos;
+  private final Backoff backoff = new Backoff(MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+
+  /** Longer, because the overloaded leader must receive a batch of megabytes each time. */
+  private final Backoff overloadBackoff = new Backoff(MAX_BACKOFF_NANOS / 4, 8 * MAX_BACKOFF_NANOS);
+
   private int nextVoterIndex;
   private int noReplyCount;
   private boolean hasUnansweredAttempt;
@@ -181,13 +182,10 @@ final class LeaderCall {
       }
       case ErrorReply error when error.code() == ErrorCode.OVERLOADED -> {
         lastOverload = error;
-        overloadBackoffNanos =
-            Math.clamp(2 * overloadBackoffNanos, MAX_BACKOFF_NANOS / 4, MAX_OVERLOAD_BACKOFF_NANOS);
-        backoffNanos =
-            Math.max(
-                backoffNanos,
-                Math.min(overloadBackoffNanos, deadlineNanos - caller.scheduler.nanoTime()));
-        retryAfterBackoff();
+        retryAfter(
+            Math.min(
+                overloadBackoff.recordFailure(caller.scheduler.getRandom()),
+                Math.max(0, deadlineNanos - caller.scheduler.nanoTime())));
       }
       default -> {
         caller.leaderHints.put(groupId, nodeId);
@@ -201,12 +199,14 @@ final class LeaderCall {
   }
 
   private void retryAfterBackoff() {
-    if (backoffNanos > MAX_BACKOFF_NANOS / 4) {
+    retryAfter(backoff.recordFailure(caller.scheduler.getRandom()));
+  }
+
+  private void retryAfter(long delayNanos) {
+    if (delayNanos > MAX_BACKOFF_NANOS / 4) {
       caller.synchronizer.refresh(null);
     }
-    caller.scheduler.schedule(
-        caller.scheduler.getRandom().nextLong(backoffNanos / 2, backoffNanos), this::attempt);
-    backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+    caller.scheduler.schedule(delayNanos, this::attempt);
   }
 
   private void finish(Message reply, @Nullable String address) {

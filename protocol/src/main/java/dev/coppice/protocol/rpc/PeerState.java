@@ -16,8 +16,8 @@ import java.util.SequencedSet;
 public final class PeerState {
   static final long NOT_WAITING = Long.MAX_VALUE;
 
-  /** A peer that has not answered for this long, pings included, is avoided. */
-  private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(400);
+  /** A peer that has not answered for this long, pings included, is avoided and its calls fail. */
+  static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(400);
 
   /** Below this wait, a node is far from congestion and further replicas would not help. */
   private static final double LIGHT_LOAD_MICROS = 2500;
@@ -72,6 +72,10 @@ public final class PeerState {
 
   public String getAddress() {
     return address;
+  }
+
+  public boolean isDisconnected() {
+    return isDisconnected;
   }
 
   /** Returns whether a request would be sent without first opening a connection. */

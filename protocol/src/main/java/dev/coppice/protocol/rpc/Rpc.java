@@ -38,10 +38,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Rpc implements Transport.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
-  private static final long WATCH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long WATCH_INTERVAL_NANOS = PeerState.UNRESPONSIVE_NANOS / 4;
+  private static final long PING_INTERVAL_NANOS = PeerState.UNRESPONSIVE_NANOS / 2;
   private static final long MAX_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
-  private static final long MIN_RESPONSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The timeout of {@link #checkPeer}, which only confirms what another timeout has indicated. */
+  private static final long CHECK_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
   /** The request id of pings, whose replies only refresh the peer's state. */
   private static final long PING_REQUEST_ID = -1;
@@ -58,7 +60,7 @@ public final class Rpc implements Transport.Listener {
   private final Set<String> foreignAddresses = new HashSet<>();
   private final PauseDetector pauseDetector;
   private Consumer<Request> requestHandler = _ -> {};
-  private Consumer<String> disconnectListener = _ -> {};
+  private Consumer<String> peerLossListener = _ -> {};
   private IntSupplier loadSupplier = () -> 0;
   private @Nullable ErrorReply lastRejection;
   private long nextRequestId;
@@ -101,9 +103,9 @@ public final class Rpc implements Transport.Listener {
     this.requestHandler = requestHandler;
   }
 
-  /** Sets the listener that receives the address of a connected peer whose connection closed. */
-  public void setDisconnectListener(Consumer<String> disconnectListener) {
-    this.disconnectListener = disconnectListener;
+  /** Sets the listener that receives the address of a peer that has disconnected or timed out. */
+  public void setPeerLossListener(Consumer<String> peerLossListener) {
+    this.peerLossListener = peerLossListener;
   }
 
   public void setLoadSupplier(IntSupplier loadSupplier) {
@@ -199,7 +201,7 @@ public final class Rpc implements Transport.Listener {
     PeerState peer = getPeer(address);
     long nowNanos = scheduler.nanoTime();
     long requestId = nextRequestId++;
-    long responseTimeoutNanos = MIN_RESPONSE_TIMEOUT_NANOS << Math.min(failureCount / 2, 4);
+    long responseTimeoutNanos = PeerState.UNRESPONSIVE_NANOS << Math.min(failureCount / 2, 4);
     peer.calls.put(
         requestId, new Call(nowNanos, nowNanos + timeoutNanos, responseTimeoutNanos, onReply));
     watch(peer);
@@ -230,10 +232,49 @@ public final class Rpc implements Transport.Listener {
                     PING_INTERVAL_NANOS,
                     MAX_PING_INTERVAL_NANOS);
     if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos) {
-      peer.lastPingNanos = nowNanos;
-      peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
-      transmit(peer, PING_REQUEST_ID, new PingRequest());
+      sendPing(peer, nowNanos);
     }
+  }
+
+  /**
+   * Tests a peer that another process, or a Raft group, has found unresponsive. {@code onDone}
+   * receives whether it has answered, never from within this method.
+   */
+  public void checkPeer(String address, Consumer<Boolean> onDone) {
+    Consumer<Message> onReply =
+        reply -> {
+          if (reply instanceof NoReply) {
+            peerLossListener.accept(address);
+          }
+          onDone.accept(!(reply instanceof NoReply));
+        };
+    PeerState peer = getPeer(address);
+    if (peer.isUnresponsive(scheduler.nanoTime())) {
+      ping(peer);
+      scheduler.defer(() -> onReply.accept(new NoReply()));
+    } else {
+      call(address, new PingRequest(), CHECK_TIMEOUT_NANOS, onReply);
+    }
+  }
+
+  /**
+   * Returns whether a peer has stopped, as opposed to being slow: it has not answered for {@code
+   * delayNanos}, and then ignored a ping for as long. The first part sends that ping.
+   */
+  boolean testStopped(PeerState peer, long delayNanos, long nowNanos) {
+    if (peer.getUnansweredNanos(nowNanos) < delayNanos + peer.getExpectedDelayNanos()) {
+      return false;
+    }
+    if (peer.lastPingNanos < peer.unansweredSinceNanos) {
+      sendPing(peer, nowNanos);
+    }
+    return nowNanos - peer.lastPingNanos >= delayNanos;
+  }
+
+  private void sendPing(PeerState peer, long nowNanos) {
+    peer.lastPingNanos = nowNanos;
+    peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
+    transmit(peer, PING_REQUEST_ID, new PingRequest());
   }
 
   @Override
@@ -312,7 +353,7 @@ public final class Rpc implements Transport.Listener {
     }
     failCalls(peer, _ -> true);
     if (isFirstFailure) {
-      disconnectListener.accept(peer.address);
+      peerLossListener.accept(peer.address);
     }
   }
 
@@ -359,6 +400,9 @@ public final class Rpc implements Transport.Listener {
       ping(peer);
     }
     watch(peer);
+    if (peer.isUnresponsive(nowNanos)) {
+      peerLossListener.accept(peer.address);
+    }
     failCalls(
         peer,
         call ->

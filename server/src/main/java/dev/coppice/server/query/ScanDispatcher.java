@@ -278,13 +278,16 @@ final class ScanDispatcher {
                   && !read.triedPeers.getLast().equals(peer));
       // A handshake would add load to a node that is only slow.
       HedgePolicy policy = caller.getHedgePolicy();
-      boolean mayConnect = attempt.assignment.isLocal || peer.isUnresponsive(nowNanos);
+      boolean isStopped = attempt.assignment.isLocal || policy.isStopped(peer, nowNanos);
       var cover =
-          new NodeCover(context, localScanner, reads, owner.getScanNanos(), mayConnect, nowNanos);
-      if (!cover.assignments.isEmpty()
-          && (attempt.assignment.isLocal
-              || policy.isStopped(peer, nowNanos)
-              || policy.tryAcquireToken())) {
+          new NodeCover(
+              context,
+              localScanner,
+              reads,
+              owner.getScanNanos(),
+              /* mayConnect= */ isStopped,
+              nowNanos);
+      if (!cover.assignments.isEmpty() && (isStopped || policy.tryAcquireToken())) {
         cover.assignments.forEach(assignment -> send(assignment, nowNanos));
       }
       if (nowNanos - attempt.sentNanos > CELL_TIMEOUT_NANOS / 8) {

@@ -106,7 +106,7 @@ final class Leadership {
     cancelReconfiguration();
     reconfigurer =
         new Reconfigurer(
-            owner.context,
+            owner,
             replica,
             target,
             () -> {

@@ -36,6 +36,7 @@ final class Reconfigurer {
 
   private final Scheduler scheduler;
   private final ClusterMap map;
+  private final PeerContacts contacts;
   private final Replica replica;
   private final Reconfigure target;
   private final Runnable onDone;
@@ -50,7 +51,9 @@ final class Reconfigurer {
   private long transferDeadlineNanos;
   private boolean isCancelled;
 
-  Reconfigurer(NodeContext context, Replica replica, Reconfigure target, Runnable onDone) {
+  Reconfigurer(ReplicaSet owner, Replica replica, Reconfigure target, Runnable onDone) {
+    NodeContext context = owner.context;
+    contacts = owner.getContacts();
     scheduler = context.scheduler();
     map = context.map();
     this.replica = replica;
@@ -135,11 +138,38 @@ final class Reconfigurer {
     if (scheduler.nanoTime() < transferDeadlineNanos) {
       return false;
     }
+    if (surplusVoter.isEmpty()) {
+      if (!Arrays.stream(current.getMembers()).allMatch(raft::isResponsive)) {
+        return true;
+      }
+      if (!probeMembers(current)) {
+        return false;
+      }
+    }
     boolean isTransferring =
         offerLeadership(voter -> Ids.getNodeId(voter) == preferredLeader)
             || (surplusVoter.isPresent() && offerLeadership(this::isTargetVoter));
     // A voter whose disk is full, or that is stopping, responds but never takes over.
     return !isTransferring && !offeredVoters.isEmpty();
+  }
+
+  /**
+   * Probes the members that have sent nothing since the order, and returns whether there is none.
+   *
+   * <p>A failure unbalances the leaders, so the planner orders transfers before it knows of it. A
+   * new leader would wait for the failed member's lease once more, and a transfer to that member
+   * would take place at its return, when it is slowest.
+   */
+  private boolean probeMembers(Configuration current) {
+    long elapsedNanos = scheduler.nanoTime() - startNanos;
+    boolean areAllActive = true;
+    for (long member : current.getMembers()) {
+      if (!contacts.isActive(Ids.getNodeId(member), elapsedNanos)) {
+        areAllActive = false;
+        replica.updateRaft(raft -> raft.probeMember(member));
+      }
+    }
+    return areAllActive;
   }
 
   private boolean offerLeadership(LongPredicate isEligible) {

@@ -444,7 +444,7 @@ public final class Replica {
     public void onLeaderChange(long term, long leaderId) {
       leadership.closeIfOutdated();
       if (leaderId == 0 && leaderNodeId != 0) {
-        owner.onLeaderLost(leaderNodeId);
+        owner.leaderMonitor.onLeaderLost(leaderNodeId);
       }
       leaderNodeId = Ids.getNodeId(leaderId);
     }

@@ -48,6 +48,7 @@ public final class ReplicaSet {
   final NodeStore store;
   final GroupFactory factory;
   final RaftOutbox outbox;
+  final LeaderMonitor leaderMonitor;
   private final StoreMaintainer maintainer;
   private final Scrubber scrubber;
   private final LogTruncator truncator;
@@ -79,6 +80,7 @@ public final class ReplicaSet {
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
     founder = new GroupFounder(context, store.isFirstRun());
+    leaderMonitor = new LeaderMonitor(this);
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
     maintainer = new StoreMaintainer(context, scrubber, memory);
@@ -304,15 +306,6 @@ public final class ReplicaSet {
     }
   }
 
-  /** Hastens an election in each group that the node at {@code address} led. */
-  public void onPeerDisconnected(String address) {
-    for (Replica replica : replicas.values()) {
-      if (address.equals(context.map().getAddress(replica.getLeaderNodeId()))) {
-        replica.updateRaft(RaftNode::suspectLeader);
-      }
-    }
-  }
-
   /** Runs the periodic work of all replicas, and keeps the WAL short. */
   public void tick() {
     long[] groupIds = uncreatedGroupIds.toLongArray();
@@ -363,20 +356,6 @@ public final class ReplicaSet {
       }
     }
     return isDone;
-  }
-
-  /**
-   * Makes the other groups of an unresponsive leader test it now. Idle groups would otherwise start
-   * their timeouts only when a write needs them, one after the other.
-   */
-  void onLeaderLost(long nodeId) {
-    if (!contacts.isActive(nodeId, context.tuning().raft().minElectionTimeoutNanos())) {
-      for (Replica replica : replicas.values()) {
-        if (replica.getLeaderNodeId() == nodeId) {
-          replica.probeLeader();
-        }
-      }
-    }
   }
 
   boolean isNodeDown(long nodeId) {
