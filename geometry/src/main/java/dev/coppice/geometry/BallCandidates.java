@@ -12,9 +12,13 @@ final class BallCandidates {
   /** A ball is bounded by its bisectors with this many of the nearer centers of its group. */
   private static final int BISECTOR_COUNT = 4;
 
+  /** One estimate by row costs about as much as this many in a block. */
+  private static final int ROW_COST = 3;
+
   private int[] balls = new int[16];
   private double[] estimates = new double[16];
   private double[] lowerBounds = new double[16];
+  private double[][] separationsByBlock = {};
   private final float[] pivotCenter;
   private int count;
   private int endBall;
@@ -170,6 +174,7 @@ final class BallCandidates {
     double exteriorDistance = chain.computeDistanceToExterior(balls[pivot], estimates[pivot]);
     double limit = Bounds.roundUp(Math.sqrt(pivotDistance) + 2 * radius);
     chain.copyCenter(balls[pivot], pivotCenter);
+    boolean usesBlocks = estimateSeparationBlocks(chain, balls[pivot], end - pivot);
     int keptEnd = pivot + 1;
     for (int index = pivot + 1; index < end; index++) {
       int ball = balls[index];
@@ -181,8 +186,11 @@ final class BallCandidates {
         continue;
       }
       if (maxBound > bound) {
-        double separation =
-            Math.sqrt(chain.computeUpperBound(chain.estimateSquaredDistance(ball, pivotCenter)));
+        double estimate =
+            usesBlocks
+                ? separationsByBlock[ball / BallChain.BLOCK_SIZE][ball % BallChain.BLOCK_SIZE]
+                : chain.estimateSquaredDistance(ball, pivotCenter);
+        double separation = Math.sqrt(chain.computeUpperBound(estimate));
         double halfSpaceBound =
             Bounds.computeDistanceToHalfSpace(distance, pivotDistance, separation);
         bound = Math.max(bound, Math.min(maxBound, halfSpaceBound));
@@ -194,6 +202,25 @@ final class BallCandidates {
       }
     }
     return keptEnd;
+  }
+
+  /**
+   * Estimates the squared distances from {@link #pivotCenter} to all balls up to the end of its
+   * group, or returns false if those to {@code candidateCount} rows are cheaper.
+   */
+  private boolean estimateSeparationBlocks(BallChain chain, int pivotBall, int candidateCount) {
+    int ballCount = chain.getGroupEnd(pivotBall);
+    if (ballCount < BallChain.MIN_TABLE_SIZE || ROW_COST * candidateCount < ballCount) {
+      return false;
+    }
+    int blockCount = Math.ceilDiv(ballCount, BallChain.BLOCK_SIZE);
+    if (separationsByBlock.length < blockCount) {
+      separationsByBlock = new double[blockCount][BallChain.BLOCK_SIZE];
+    }
+    for (int block = 0; block < blockCount; block++) {
+      chain.estimateBlock(block, pivotCenter, separationsByBlock[block]);
+    }
+    return true;
   }
 
   private void moveNearestToFront(int start, int end) {

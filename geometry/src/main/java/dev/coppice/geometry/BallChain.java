@@ -18,7 +18,7 @@ final class BallChain {
   static final int BLOCK_SIZE = 512;
 
   /** A shorter block is scanned by row, which saves the entry and exit of a loop per column. */
-  private static final int MIN_TABLE_SIZE = DistanceEstimator.IS_VECTORIZED ? 256 : 24;
+  static final int MIN_TABLE_SIZE = DistanceEstimator.IS_VECTORIZED ? 64 : 24;
 
   private final int dimension;
   private final double relativeError;
@@ -111,10 +111,25 @@ final class BallChain {
       }
       return;
     }
+    getTable(block).estimateSquaredDistances(vector, result);
+  }
+
+  /** Returns the estimator for the centers from {@code block * BLOCK_SIZE} on. */
+  DistanceEstimator getTable(int block) {
     while (tables.size() <= block) {
       tables.add(createTable(tables.size() * BLOCK_SIZE));
     }
-    tables.get(block).estimateSquaredDistances(vector, result);
+    return tables.get(block);
+  }
+
+  double findMaxRadius(int startBall, int endBall) {
+    double maxRadius = 0;
+    for (int ball = startBall; ball < endBall; ball++) {
+      if (radii[ball] > maxRadius) {
+        maxRadius = radii[ball];
+      }
+    }
+    return maxRadius;
   }
 
   /** Returns false only if the ball is farther than {@code distance} from the estimate's vector. */

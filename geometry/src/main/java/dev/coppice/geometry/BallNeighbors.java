@@ -112,11 +112,9 @@ final class BallNeighbors {
         builders.add(new ListBuilder(ball, ball == anchor ? reach : 0));
       }
     }
-    double[] estimates = new double[BallChain.BLOCK_SIZE];
+    float[][] centers = builders.stream().map(builder -> builder.center).toArray(float[][]::new);
     for (int start = 0; start < builders.getLast().groupEnd; start += BallChain.BLOCK_SIZE) {
-      for (ListBuilder builder : builders) {
-        builder.scanBlock(start, estimates);
-      }
+      scanBlock(builders, centers, start);
     }
     for (ListBuilder builder : builders) {
       NeighborList list = builder.build();
@@ -125,12 +123,22 @@ final class BallNeighbors {
     }
   }
 
+  private void scanBlock(List<ListBuilder> builders, float[][] centers, int start) {
+    double maxRadius =
+        chain.findMaxRadius(start, Math.min(start + BallChain.BLOCK_SIZE, chain.getBallCount()));
+    double[] limits = new double[builders.size()];
+    Arrays.setAll(limits, index -> builders.get(index).computeMaxSquaredDistance(start, maxRadius));
+    chain
+        .getTable(start / BallChain.BLOCK_SIZE)
+        .filterCenters(centers, limits, (index, ball) -> builders.get(index).offer(start + ball));
+  }
+
   /** Collects the balls within a given reach, and at least the {@link #MIN_LIST_LENGTH} nearest. */
   private final class ListBuilder {
     final int anchor;
     final int groupEnd;
     private final double minReach;
-    private final float[] center;
+    final float[] center;
     private final LongArrayList entries = new LongArrayList();
 
     /** Every scanned ball that is not in {@link #entries} is farther than this. */
@@ -145,22 +153,18 @@ final class BallNeighbors {
       center = chain.copyCenter(anchor);
     }
 
-    void scanBlock(int start, double[] estimates) {
-      chain.estimateBlock(start / BallChain.BLOCK_SIZE, center, estimates);
-      double maxEstimate =
-          chain.getGroupEnd(start) == groupEnd
-              ? chain.computeUpperBound(chain.computeUpperBound(4 * reach * reach))
-              : Double.POSITIVE_INFINITY;
-      int count = Math.min(BallChain.BLOCK_SIZE, groupEnd - start);
-      for (int index = 0; index < count; index++) {
-        if (estimates[index] <= maxEstimate
-            && chain.canReach(start + index, estimates[index], reach)) {
-          offer(start + index, estimates[index]);
-        }
-      }
+    /** Bounds the centers within reach among balls from {@code start} on, of limited radius. */
+    double computeMaxSquaredDistance(int start, double maxRadius) {
+      double limit =
+          reach + (chain.getGroupEnd(start) == groupEnd ? Math.min(reach, maxRadius) : maxRadius);
+      return chain.computeUpperBound(limit * limit);
     }
 
-    private void offer(int ball, double estimate) {
+    void offer(int ball) {
+      if (ball >= groupEnd) {
+        return;
+      }
+      double estimate = chain.estimateSquaredDistance(ball, center);
       double separation = Math.sqrt(chain.computeLowerBound(estimate));
       double gap = separation - chain.getRadius(ball);
       // Inside the anchor, a ball of the same group ends at the bisector.

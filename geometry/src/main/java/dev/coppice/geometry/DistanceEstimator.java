@@ -108,6 +108,56 @@ public final class DistanceEstimator {
     }
   }
 
+  /** Receives the indexes of a vector and of a center. */
+  interface PairVisitor {
+    void visit(int vectorIndex, int center);
+  }
+
+  /**
+   * Visits at least the pairs whose squared distance is at most {@code maxSquaredDistances} of the
+   * vector. Several vectors share each load of a center.
+   */
+  void filterCenters(float[][] vectors, double[] maxSquaredDistances, PairVisitor visitor) {
+    int tiledCount = 0;
+    if (IS_VECTORIZED
+        && columns.length > 0
+        && sums.length % VectorColumnKernel.TILE_CENTER_COUNT == 0) {
+      tiledCount = vectors.length - vectors.length % VectorColumnKernel.TILE_VECTOR_COUNT;
+      filterTiles(vectors, tiledCount, maxSquaredDistances, visitor);
+    }
+    double[] estimates = new double[tiledCount < vectors.length ? getCenterCount() : 0];
+    for (int index = tiledCount; index < vectors.length; index++) {
+      estimateSquaredDistances(vectors[index], estimates);
+      double cutoff = maxSquaredDistances[index] * (1 + getRelativeError());
+      for (int center = 0; center < estimates.length; center++) {
+        if (estimates[center] <= cutoff) {
+          visitor.visit(index, center);
+        }
+      }
+    }
+  }
+
+  private void filterTiles(
+      float[][] vectors, int vectorCount, double[] maxSquaredDistances, PairVisitor visitor) {
+    float[] cutoffs = new float[vectorCount];
+    for (int index = 0; index < vectorCount; index++) {
+      // A sum overflows only if it exceeds every finite cutoff.
+      double cutoff = maxSquaredDistances[index] * (1 + getRelativeError()) + MIN_TRUSTED_SUM;
+      cutoffs[index] = Math.nextUp((float) cutoff);
+    }
+    long[] masks = new long[vectorCount];
+    for (int start = 0; start < sums.length; start += VectorColumnKernel.TILE_CENTER_COUNT) {
+      for (int first = 0; first < vectorCount; first += VectorColumnKernel.TILE_VECTOR_COUNT) {
+        VectorColumnKernel.filterTile(vectors, first, cutoffs, columns, start, masks);
+      }
+      for (int index = 0; index < vectorCount; index++) {
+        for (long mask = masks[index]; mask != 0; mask &= mask - 1) {
+          visitor.visit(index, start + Long.numberOfTrailingZeros(mask));
+        }
+      }
+    }
+  }
+
   /** A larger loop body is unrolled less, and then fills fewer vector lanes. */
   private static void addTwoAxes(
       float first, float[] firstColumn, float second, float[] secondColumn, float[] sums) {

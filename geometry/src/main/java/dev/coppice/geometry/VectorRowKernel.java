@@ -6,15 +6,14 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The float32 squared distance of two rows with the Vector API. A client may lack that module, so
- * only {@link DistanceEstimator} refers to this class. The order of the additions is fixed, unlike
- * that of {@code reduceLanes}, so interpreted and compiled code agree, and a simulation is
- * reproducible.
+ * only {@link DistanceEstimator} calls this class. The order of the additions is fixed, unlike that
+ * of {@code reduceLanes}, so interpreted and compiled code agree, and a simulation is reproducible.
  */
 final class VectorRowKernel {
   /** A constant length lets the compiler unroll the loop, whose entry costs more than its body. */
   static final int BLOCK_LENGTH = 64;
 
-  private static final VectorSpecies<Float> SPECIES =
+  static final VectorSpecies<Float> SPECIES =
       FloatVector.SPECIES_PREFERRED.length() >= 16
           ? FloatVector.SPECIES_512
           : FloatVector.SPECIES_256;

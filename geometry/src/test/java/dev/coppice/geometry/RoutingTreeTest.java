@@ -131,6 +131,77 @@ class RoutingTreeTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void filterVisitsEveryCenterWithinTheLimitOnce(int seed) {
+    RandomTree source = new RandomTree(seed);
+    int centerCount = seed % 3 == 0 ? 1 + seed : 96;
+    float[] rows = new float[centerCount * source.dimension];
+    for (int offset = 0; offset < rows.length; offset += source.dimension) {
+      System.arraycopy(source.createVector(), 0, rows, offset, source.dimension);
+    }
+    float[][] vectors = Stream.generate(source::createVector).limit(9).toArray(float[][]::new);
+    double[] limits = new double[vectors.length];
+    Arrays.setAll(limits, index -> Distance.computeSquaredDistance(vectors[index], rows, 0));
+    int[][] visitCounts = new int[vectors.length][centerCount];
+
+    new CenterTable(source.dimension, rows)
+        .createEstimator()
+        .filterCenters(vectors, limits, (index, center) -> visitCounts[index][center]++);
+
+    for (int index = 0; index < vectors.length; index++) {
+      for (int center = 0; center < centerCount; center++) {
+        double distance =
+            Distance.computeSquaredDistance(vectors[index], rows, center * source.dimension);
+        assertThat(visitCounts[index][center]).isBetween(distance <= limits[index] ? 1 : 0, 1);
+      }
+    }
+  }
+
+  /** Most lists are created for another anchor, and some are too short for a later vector. */
+  @ParameterizedTest
+  @CsvSource({"3, 0.02", "8, 0.2", "64, 0.4"})
+  void wideCoverNodeMatchesReference(int dimension, double deviation) {
+    SplittableRandom random = new SplittableRandom(dimension);
+    int ballCount = 1700;
+    float[] centers = new float[ballCount * dimension];
+    for (int index = 0; index < centers.length; index++) {
+      centers[index] = (float) random.nextGaussian();
+    }
+    double spread = deviation * Math.sqrt(dimension);
+    double[] radii = random.doubles(ballCount, spread, 4 * spread).toArray();
+    RoutingTree tree =
+        RoutingTree.create(
+            dimension, List.of(createRoot(new Division.Balls(centers, radii, true))));
+    for (int trial = 0; trial < 4000; trial++) {
+      int offset = random.nextInt(ballCount) * dimension;
+      int otherOffset = random.nextInt(ballCount) * dimension;
+      double share = random.nextDouble(0.6);
+      float[] query = new float[dimension];
+      float[] point = new float[dimension];
+      for (int axis = 0; axis < dimension; axis++) {
+        query[axis] = (float) random.nextGaussian(centers[offset + axis], deviation);
+        point[axis] = (float) (query[axis] + share * (centers[otherOffset + axis] - query[axis]));
+      }
+      assertThat(tree.findLeaf(query).id()).isEqualTo(findCoverLeafId(centers, radii, query));
+      assertThat(findLeaves(tree, query, Distance.computeSquaredDistance(query, point)))
+          .containsKey(findCoverLeafId(centers, radii, point));
+    }
+  }
+
+  private static long findCoverLeafId(float[] centers, double[] radii, float[] vector) {
+    int nearest = radii.length;
+    double minimum = Double.POSITIVE_INFINITY;
+    for (int ball = 0; ball < radii.length; ball++) {
+      double distance = Distance.computeSquaredDistance(vector, centers, ball * vector.length);
+      if (distance <= radii[ball] * radii[ball] && distance < minimum) {
+        nearest = ball;
+        minimum = distance;
+      }
+    }
+    return nearest + 1L;
+  }
+
   /** Queries lie near the centers, so most have an anchor, and the balls overlap. */
   @ParameterizedTest
   @MethodSource("streamSeeds")

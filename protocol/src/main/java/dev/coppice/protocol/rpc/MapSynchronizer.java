@@ -40,6 +40,7 @@ public final class MapSynchronizer {
   /** The node that is sending pages now. */
   private @Nullable String pageSourceAddress;
 
+  private boolean isFetchingLargeDelta;
   private long nextRefreshNanos;
   private long syncCount;
   private long syncedFactCount;
@@ -95,6 +96,27 @@ public final class MapSynchronizer {
     }
     pageSourceAddress = null;
     requireNonNull(waitersByAddress.remove(address)).forEach(Runnable::run);
+  }
+
+  /**
+   * Fetches facts that are too many for the reply to a report. Asks a random node first, so that
+   * they spread through all nodes that have them, and {@code directoryAddress} only if that fails.
+   */
+  public void fetchLargeDelta(String directoryAddress) {
+    if (isFetchingLargeDelta) {
+      return;
+    }
+    isFetchingLargeDelta = true;
+    long version = map.getVersion();
+    sync(
+        chooseAnyAddress(),
+        () -> {
+          if (map.getVersion() > version) {
+            isFetchingLargeDelta = false;
+          } else {
+            sync(directoryAddress, () -> isFetchingLargeDelta = false);
+          }
+        });
   }
 
   /** Syncs in the background with {@code address}, or with any node if null, at a bounded rate. */

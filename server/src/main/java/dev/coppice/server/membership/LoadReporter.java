@@ -9,7 +9,6 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.MapServer;
-import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.message.NodeMessage.NodeReport;
@@ -51,7 +50,6 @@ public final class LoadReporter {
   /** Whether the last report got its delta. If not, unpublished facts may be published by now. */
   private boolean isMapCurrent;
 
-  private boolean isFetchingMap;
   private boolean isCheckingSurges;
 
   public LoadReporter(
@@ -119,25 +117,6 @@ public final class LoadReporter {
     sendReport();
   }
 
-  /** Asks a random node first, so that a large change spreads through all nodes that have it. */
-  private void fetchMap(String directoryAddress) {
-    if (isFetchingMap) {
-      return;
-    }
-    isFetchingMap = true;
-    long version = context.map().getVersion();
-    MapSynchronizer synchronizer = context.synchronizer();
-    synchronizer.sync(
-        synchronizer.chooseAnyAddress(),
-        () -> {
-          if (context.map().getVersion() > version) {
-            isFetchingMap = false;
-          } else {
-            synchronizer.sync(directoryAddress, () -> isFetchingMap = false);
-          }
-        });
-  }
-
   private void sendReport() {
     isReportWaiting = isInFlight;
     if (isInFlight) {
@@ -175,7 +154,7 @@ public final class LoadReporter {
               isMapCurrent = false;
               if (outcome.reply() instanceof ReportReply reply) {
                 if (reply.delta() == null) {
-                  fetchMap(requireNonNull(outcome.address()));
+                  context.synchronizer().fetchLargeDelta(requireNonNull(outcome.address()));
                 } else {
                   map.merge(reply.delta());
                   isMapCurrent = true;
