@@ -20,9 +20,7 @@ public record PersistentState(HardState hardState, SnapshotMetadata snapshot, Li
     return new PersistentState(new HardState(0, 0, 0, false, true), EMPTY_SNAPSHOT, List.of());
   }
 
-  /**
-   * Returns the state of an initial voter that has received nothing, and is known to lack nothing.
-   */
+  /** Returns the state of an initial voter that has received nothing. It counts as an old disk. */
   public static PersistentState createUnused() {
     return new PersistentState(new HardState(0, 0, 0, false, false), EMPTY_SNAPSHOT, List.of());
   }

@@ -62,6 +62,22 @@ final class NewGroupScripts {
     }
   }
 
+  /** A new cell starts, and gains a member, without one voter. Then all nodes restart. */
+  static void restartAfterVoterMissedCreation(Simulation simulation) {
+    EventQueue events = simulation.events;
+    simulation.convergence.waitUntilConverged();
+    Placement cell = splitCell(simulation);
+    SimulatedMachine absent = events.choose(simulation.cluster.getVoters(cell));
+    simulation.faults.inject(Fault.POWER_LOSS, absent, SECONDS.toNanos(3));
+    events.runFor(SECONDS.toNanos(1));
+    simulation.operator.sendOrder(Order.ADD_READ_REPLICA, cell);
+    events.runFor(SECONDS.toNanos(1));
+    simulation.faults.inject(
+        Fault.CLUSTER_POWER_LOSS,
+        simulation.cluster.getReadyMachines().getFirst(),
+        SECONDS.toNanos(2));
+  }
+
   /**
    * As {@link ReplicaScripts#loseDiskWhileReplicaLags}, but the old disk precedes the cell, and
    * receives the order that prepared its creation once more.

@@ -44,6 +44,7 @@ enum Scenario {
   LOST_DISK(40, 3, ReplicaScripts::loseDiskWhileReplicaLags, NO_PLANNER_CHURN),
   HIDDEN_ROLLBACK(20, 3, ReplicaScripts::restoreDiskWhileVoterIsAbsent, NO_PLANNER_CHURN),
   NEW_CELL(30, 2, NewGroupScripts::failVoterOfNewCell, NO_PLANNER_CHURN),
+  MISSED_CELL(10, 4, NewGroupScripts::restartAfterVoterMissedCreation, NO_PLANNER_CHURN),
   FORGOTTEN_CELL(20, 3, NewGroupScripts::restoreDiskFromBeforeCell, NO_PLANNER_CHURN),
   RESTORED_DISKS(60, 2, RandomFaultScripts::restoreDisks),
   TRUSTED_DISKS(

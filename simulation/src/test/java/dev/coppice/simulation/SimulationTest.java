@@ -36,6 +36,7 @@ final class SimulationTest {
     "LOST_DISK, 8, fault_empty_disk fault_old_disk voters_demoted voters_promoted",
     "HIDDEN_ROLLBACK, 8, fault_old_disk client_requests_failed",
     "NEW_CELL, 16, new_cells_disturbed fault_empty_disk fault_old_disk cells_retired",
+    "MISSED_CELL, 6, new_cells_disturbed",
     "FORGOTTEN_CELL, 6, new_cells_disturbed fault_old_disk",
     "RESTORED_DISKS, 24, repeated_disk_losses disks_trusted",
     "TRUSTED_DISKS, 4, client_acknowledged_writes",

@@ -63,7 +63,7 @@ public sealed interface NodeMessage extends Message {
   @Added
   record PrepareGroup(Placement placement) implements NodeMessage {}
 
-  /** Succeeds if the node knows no placement of the group with at least {@code version}. */
+  /** Succeeds if the node has no trace of the group whose first placement has {@code version}. */
   @Added
   record GroupInquiry(long groupId, long version) implements NodeMessage {}
 

@@ -34,13 +34,12 @@ public final class GroupFounder {
   private static final int MAX_PREPARED_COUNT = 4096;
 
   private final NodeContext context;
-  private final boolean isFirstRun;
+  private final ReplicaSet replicas;
   private final Long2LongLinkedOpenHashMap memberIdsByGroupId = new Long2LongLinkedOpenHashMap();
 
-  /** {@code isFirstRun} tells whether this process has generated the node's id. */
-  GroupFounder(NodeContext context, boolean isFirstRun) {
-    this.context = context;
-    this.isFirstRun = isFirstRun;
+  GroupFounder(ReplicaSet replicas) {
+    this.replicas = replicas;
+    context = replicas.context;
   }
 
   /**
@@ -57,8 +56,8 @@ public final class GroupFounder {
   }
 
   /** Returns the member id of a voter in the first placement of a Raft group. */
-  static long createMemberId(long nodeId, Placement placement) {
-    return Ids.createMemberId(nodeId, placement.version() == 1 ? 0 : placement.version());
+  static long createMemberId(long nodeId, long placementVersion) {
+    return Ids.createMemberId(nodeId, placementVersion == 1 ? 0 : placementVersion);
   }
 
   public void prepareGroup(PrepareGroup message, Request request) {
@@ -70,7 +69,7 @@ public final class GroupFounder {
         isUnknown -> {
           if (isUnknown) {
             memberIdsByGroupId.putAndMoveToLast(
-                placement.groupId(), createMemberId(context.nodeId(), placement));
+                placement.groupId(), createMemberId(context.nodeId(), placement.version()));
             if (memberIdsByGroupId.size() > MAX_PREPARED_COUNT) {
               memberIdsByGroupId.removeFirstLong();
             }
@@ -79,10 +78,17 @@ public final class GroupFounder {
         });
   }
 
-  /** A replica publishes its placement before it sends a message, and the map never drops one. */
+  /** An empty replica can vote before the map has its placement. */
   public void answerInquiry(GroupInquiry inquiry, Request request) {
-    Placement known = context.map().getPlacement(inquiry.groupId());
-    reply(request, inquiry.groupId(), known == null || known.version() < inquiry.version());
+    long groupId = inquiry.groupId();
+    long memberId = createMemberId(context.nodeId(), inquiry.version());
+    Placement placement = context.map().getPlacement(groupId);
+    Replica replica = replicas.find(groupId);
+    boolean isKnown =
+        (placement != null && placement.version() >= inquiry.version())
+            || (replica != null && replica.getRaft().getMemberId() >= memberId)
+            || replicas.store.isRemoved(groupId, memberId);
+    reply(request, groupId, !isKnown);
   }
 
   /**
@@ -92,7 +98,9 @@ public final class GroupFounder {
    */
   boolean takeProof(long groupId, long memberId) {
     return memberIdsByGroupId.remove(groupId, memberId)
-        || (isFirstRun && groupId <= Ids.FIRST_LABEL && Ids.getIncarnation(memberId) == 0);
+        || (replicas.store.isFirstRun()
+            && groupId <= Ids.FIRST_LABEL
+            && Ids.getIncarnation(memberId) == 0);
   }
 
   private void reply(Request request, long groupId, boolean isUnknown) {

@@ -67,7 +67,7 @@ public final class GroupReplacer {
    */
   public void replaceReplica(Placement placement, byte[] firstCommand) {
     long groupId = placement.groupId();
-    long memberId = GroupFounder.createMemberId(replicas.context.nodeId(), placement);
+    long memberId = GroupFounder.createMemberId(replicas.context.nodeId(), placement.version());
     Replica existing = replicas.find(groupId);
     if (existing != null && existing.getRaft().getMemberId() < memberId) {
       replicas.remove(existing);
@@ -105,7 +105,7 @@ public final class GroupReplacer {
   private static PersistentState createFirstState(Placement placement, byte[] firstCommand) {
     long[] voters =
         Arrays.stream(placement.voterNodeIds())
-            .map(nodeId -> GroupFounder.createMemberId(nodeId, placement))
+            .map(nodeId -> GroupFounder.createMemberId(nodeId, placement.version()))
             .toArray();
     PersistentState state =
         PersistentState.createBootstrap(

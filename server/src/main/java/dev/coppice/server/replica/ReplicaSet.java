@@ -79,7 +79,7 @@ public final class ReplicaSet {
             (nodeId, packets) -> context.sendToNode(nodeId, new RaftBatch(packets)));
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
-    founder = new GroupFounder(context, store.isFirstRun());
+    founder = new GroupFounder(this);
     leaderMonitor = new LeaderMonitor(this);
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
@@ -449,8 +449,11 @@ public final class ReplicaSet {
       return null;
     }
     boolean isIntact = founder.takeProof(groupId, memberId);
+    // The group may have started without this voter, which a restart then leaves without a proof.
     PersistentState emptyState =
-        isIntact ? PersistentState.createUnused() : PersistentState.createEmpty();
+        isIntact || Ids.getIncarnation(memberId) == 0
+            ? PersistentState.createUnused()
+            : PersistentState.createEmpty();
     Replica replica =
         startWithoutData(
             groupId,

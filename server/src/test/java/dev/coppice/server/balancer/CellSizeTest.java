@@ -110,12 +110,12 @@ final class CellSizeTest {
   }
 
   @Test
-  void retiresCellsOfAbortedSplits() {
+  void repeatsAbortedSplits() {
     SimulatedCluster cluster = new SimulatedCluster(5, 8);
     cluster.leaders.splitAbortShare = 0.4;
     cluster.groups.get(Ids.FIRST_LABEL).pointCount = 10 * MAX_CELL_SIZE;
     cluster.runFor(150);
-    assertThat(cluster.countEvents(EventKind.MERGE)).isPositive();
+    assertThat(cluster.countEvents(EventKind.SPLIT)).isGreaterThan(cluster.getCells().size());
     assertThat(cluster.getCells())
         .allMatch(cell -> !cell.leafIds.isEmpty() && cell.pointCount <= MAX_CELL_SIZE + 1);
   }

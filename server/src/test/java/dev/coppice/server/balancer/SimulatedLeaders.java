@@ -177,6 +177,8 @@ final class SimulatedLeaders {
           donor,
           recipient,
           split.cause() == SplitCause.PLANNED ? 0.5 : cluster.random.nextDouble(0.35, 0.5));
+    } else if (donor.handoff instanceof Split split) {
+      cluster.retire(cluster.groups.get(split.newLabel()));
     } else if (donor.handoff instanceof Merge merge
         && cluster.groups.containsKey(merge.recipientLabel())) {
       SimulatedGroup recipient = cluster.groups.get(merge.recipientLabel());
