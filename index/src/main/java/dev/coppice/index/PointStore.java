@@ -349,6 +349,11 @@ public final class PointStore {
   /** Returns a view of the current rows. Release it once per call. */
   public Snapshot acquireSnapshot() {
     policy.recordScans(1);
+    return acquireSharedSnapshot();
+  }
+
+  /** As {@link #acquireSnapshot}, for scans that are reported to {@link #recordScans}. */
+  public Snapshot acquireSharedSnapshot() {
     if (currentSnapshot == null) {
       RowView[] views = new RowView[members.size()];
       Arrays.setAll(views, index -> members.get(index).getView());
@@ -357,7 +362,7 @@ public final class PointStore {
     return currentSnapshot.retain();
   }
 
-  /** Counts scans that have shared one {@link #acquireSnapshot}, which itself counts as one. */
+  /** Counts scans that {@link #acquireSnapshot} has not counted. */
   public void recordScans(int scanCount) {
     policy.recordScans(scanCount);
   }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /**
  * Runs tasks together at the multiples of a period on the wall clock. All nodes share these
@@ -14,19 +13,17 @@ import java.util.function.LongSupplier;
  */
 final class ClockTick {
   private final Scheduler scheduler;
-  private final LongSupplier periodSupplier;
+  private final long periodMillis;
   private List<Runnable> tasks = new ArrayList<>();
 
-  /** Creates a tick. {@code periodSupplier} returns the current period in milliseconds. */
-  ClockTick(Scheduler scheduler, LongSupplier periodSupplier) {
+  ClockTick(Scheduler scheduler, long periodMillis) {
     this.scheduler = scheduler;
-    this.periodSupplier = periodSupplier;
+    this.periodMillis = periodMillis;
   }
 
   /** Runs {@code task} at the next tick, after the tasks that were added before it. */
   void add(Runnable task) {
     if (tasks.isEmpty()) {
-      long periodMillis = periodSupplier.getAsLong();
       long delayMillis = periodMillis - Math.floorMod(scheduler.currentTimeMillis(), periodMillis);
       scheduler.schedule(MILLISECONDS.toNanos(delayMillis), this::runTasks);
     }

@@ -40,7 +40,7 @@ final class RaftOutbox {
 
   RaftOutbox(Scheduler scheduler, Sender sender) {
     this.scheduler = scheduler;
-    tick = new ClockTick(scheduler, () -> TICK_PERIOD_MILLIS);
+    tick = new ClockTick(scheduler, TICK_PERIOD_MILLIS);
     this.sender = sender;
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.server.replica;
 
+import static dev.coppice.server.replica.WritePacer.SAMPLING_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Ids;
@@ -31,7 +32,6 @@ public final class WriteAdmission {
   private static final int MAX_QUERY_DELAY_MICROS = 5000;
 
   private static final int MAX_UNINDEXED_FLUSH_COUNT = 4;
-  private static final long SAMPLING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** Outlasts the pause of clients that have lost their credits. */
   private static final long QUERY_MEMORY_NANOS = MILLISECONDS.toNanos(2000);
@@ -60,11 +60,7 @@ public final class WriteAdmission {
   WriteAdmission(NodeContext context, MemoryUsage memory, Consumer<Request> handler) {
     this.context = context;
     this.memory = memory;
-    pacer =
-        new WritePacer(
-            context.scheduler(),
-            context.getSettings().shardCount(),
-            () -> context.counters().get(Counter.SCAN_NANOS));
+    pacer = new WritePacer(context.scheduler(), () -> context.counters().get(Counter.SCAN_NANOS));
     rowCost = (1 + context.getSettings().dimension() / REFERENCE_DIMENSION) / 2;
     smallWrites = createQueue(handler);
     largeWrites = createQueue(handler);
@@ -85,7 +81,7 @@ public final class WriteAdmission {
         context.scheduler(),
         Math.max(
             MIN_CLIENT_WINDOW_BYTES, context.tuning().writeMemoryBytes() / CLIENT_WINDOW_DIVISOR),
-        pacer::getPeriodMillis,
+        WritePacer.WRITE_PERIOD_MILLIS,
         rowCount -> !memory.isFull() && tryAcquire(throttle, rowCount),
         handler);
   }
@@ -97,9 +93,11 @@ public final class WriteAdmission {
 
   /** Passes {@code request} to the handler when it may start, or refuses it. */
   void addClientWrite(WriteRequest message, Request request) {
-    WriteQueue queue = message.ids().length <= MAX_SMALL_ROW_COUNT ? smallWrites : largeWrites;
+    boolean isSmall = message.ids().length <= MAX_SMALL_ROW_COUNT;
+    WriteQueue queue = isSmall ? smallWrites : largeWrites;
     queue.add(message, request);
-    if (!pacer.shouldWaitForTick(message)) {
+    // A large request amortizes its own messages.
+    if (!isSmall || !pacer.shouldWaitForTick(message.timeoutMillis())) {
       queue.startWrites();
     }
   }

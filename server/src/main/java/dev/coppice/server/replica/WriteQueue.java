@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 
 /**
  * The client writes of a node, from their arrival until their reply. Clients take turns, and each
@@ -35,8 +34,6 @@ final class WriteQueue {
 
   /** Half of the time after which a client repeats an attempt. */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
-
-  private static final long MIN_POLL_PERIOD_MILLIS = 5;
 
   private static final class Client {
     final Deque<QueuedWrite> waitingWrites = new ArrayDeque<>();
@@ -58,20 +55,18 @@ final class WriteQueue {
   private boolean isPollScheduled;
 
   /**
-   * @param tickPeriodMillis the period of the tick at which waiting writes start, or 0 if any
+   * @param tickPeriodMillis the period of the tick at which waiting writes start
    * @param tryAdmitRows decides whether a write with that many rows may start now
    * @param handler starts a write, and must answer it
    */
   WriteQueue(
       Scheduler scheduler,
       long clientWindowBytes,
-      LongSupplier tickPeriodMillis,
+      long tickPeriodMillis,
       IntPredicate tryAdmitRows,
       Consumer<Request> handler) {
     this.scheduler = scheduler;
-    pollTick =
-        new ClockTick(
-            scheduler, () -> Math.max(MIN_POLL_PERIOD_MILLIS, tickPeriodMillis.getAsLong()));
+    pollTick = new ClockTick(scheduler, tickPeriodMillis);
     this.clientWindowBytes = clientWindowBytes;
     this.tryAdmitRows = tryAdmitRows;
     this.handler = handler;

@@ -1,5 +1,6 @@
 package dev.coppice.server.replica;
 
+import static dev.coppice.server.replica.WritePacer.SAMPLING_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.runtime.Scheduler;
@@ -11,11 +12,8 @@ import java.util.function.BooleanSupplier;
  * journal/write-backpressure.md.
  */
 final class WriteThrottle {
-  /** Long enough for a change of the rate to show in the signal. */
-  private static final long ADJUSTMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
-  /** Covers the writes of one tick, and bounds the work of one turn. */
-  private static final long BURST_NANOS = MILLISECONDS.toNanos(25);
+  /** Covers the writes of a tick, and bounds the work of one turn. */
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(WritePacer.WRITE_PERIOD_MILLIS + 1);
 
   /** Slow, because most of a write's cost arises later and on other nodes. */
   private static final double INCREASE_FACTOR = 1.06;
@@ -44,7 +42,7 @@ final class WriteThrottle {
   /** Returns whether {@code rowCount} rows may start now. A large count delays the later ones. */
   boolean tryAcquire(double rowCount) {
     long nowNanos = scheduler.nanoTime();
-    if (nowNanos - lastAdjustmentNanos >= ADJUSTMENT_INTERVAL_NANOS) {
+    if (nowNanos - lastAdjustmentNanos >= SAMPLING_INTERVAL_NANOS) {
       adjustRate(nowNanos);
     }
     if (refillEndNanos > nowNanos + BURST_NANOS) {
@@ -57,7 +55,7 @@ final class WriteThrottle {
 
   /** An unused rate falls too, so that the next flood starts slowly. */
   private void adjustRate(long nowNanos) {
-    long intervalCount = (nowNanos - lastAdjustmentNanos) / ADJUSTMENT_INTERVAL_NANOS;
+    long intervalCount = (nowNanos - lastAdjustmentNanos) / SAMPLING_INTERVAL_NANOS;
     boolean isRateUsed =
         refillEndNanos > nowNanos + BURST_NANOS
             || 2 * acquiredRowCount > rowsPerNano * (nowNanos - lastAdjustmentNanos);

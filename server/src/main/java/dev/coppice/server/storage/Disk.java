@@ -20,6 +20,12 @@ public interface Disk {
      */
     void append(List<MemorySegment> parts);
 
+    /**
+     * Announces small appends with a sync after each. The file may get a tail of zeros, which they
+     * overwrite, and which remains when it is closed.
+     */
+    default void prepareSmallAppends() {}
+
     /** Makes the appended data durable. A failure must not be retried: the data may be gone. */
     void sync();
 

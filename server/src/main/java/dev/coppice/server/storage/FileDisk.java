@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Disk} in a data directory, which it locks until it is closed.
@@ -31,6 +33,10 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private static final ThreadLocal<ByteBuffer> WRITE_BUFFER =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(WRITE_BYTES));
+
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(512 << 10);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
   private interface IoFunction<T> {
     T call() throws IOException;
@@ -265,6 +271,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final Path path;
     private final FileChannel channel;
     private long size;
+    private long paddedSize;
 
     FileWriter(Path path, FileChannel channel) {
       this.path = path;
@@ -303,6 +310,19 @@ public final class FileDisk implements Disk, AutoCloseable {
       }
       buffer.clear();
       return endOffset;
+    }
+
+    /** A sync that changes neither the size nor the extents skips the file system's journal. */
+    @Override
+    public void prepareSmallAppends() {
+      if (paddedSize <= size) {
+        paddedSize = size + ZEROS.capacity();
+        try {
+          channel.write(ZEROS.duplicate(), size);
+        } catch (IOException failure) {
+          LOGGER.debug("Cannot pad {}; the next append reports a lasting failure", path, failure);
+        }
+      }
     }
 
     @Override

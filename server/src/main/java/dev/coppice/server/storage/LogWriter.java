@@ -16,6 +16,9 @@ final class LogWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
   private static final String TEMPORARY_NAME = "wal.tmp";
 
+  /** A larger batch would not gain from padding, which doubles the bytes written. */
+  private static final int MAX_SMALL_BATCH_BYTES = 64 << 10;
+
   private record OpenFile(LogFormat format, Disk.Writer writer) {}
 
   private final Disk disk;
@@ -60,6 +63,9 @@ final class LogWriter {
       writer.append(parts);
     } catch (UncheckedIOException failure) {
       return Optional.of(failure);
+    }
+    if (endOffset - offset <= MAX_SMALL_BATCH_BYTES) {
+      writer.prepareSmallAppends();
     }
     offset = endOffset;
     writer.sync();

@@ -22,7 +22,7 @@ final class WriteQueueTest {
   private final List<String> refusedClientIds = new ArrayList<>();
   private boolean isOpen = true;
   private final WriteQueue queue =
-      new WriteQueue(scheduler, CLIENT_WINDOW_BYTES, () -> 10, _ -> isOpen, started::add);
+      new WriteQueue(scheduler, CLIENT_WINDOW_BYTES, 10, _ -> isOpen, started::add);
 
   @Test
   void floodIsLimitedToItsWindowAndDoesNotDelayAnotherClient() {

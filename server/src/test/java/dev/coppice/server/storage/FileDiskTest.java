@@ -8,7 +8,9 @@ import dev.coppice.server.runtime.ThreadWorkers;
 import dev.coppice.server.runtime.Workers;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -43,6 +45,28 @@ class FileDiskTest {
       assertThat(events.poll(30, TimeUnit.SECONDS)).isEqualTo("durable");
       assertThat(WriteAheadLog.open(disk, loop, workers, 1 << 20, events::add).getLastSequence())
           .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void replaysLogFilesThatEndInPadding() {
+    List<Integer> expectedLengths = new ArrayList<>();
+    try (var disk = new FileDisk(directory)) {
+      // Each run starts a file, and its batches end inside and beyond the padding.
+      for (int run = 0; run < 3; run++) {
+        List<Integer> lengths = new ArrayList<>();
+        var recovered = LogRecovery.recover(disk, record -> lengths.add(record.payload().length));
+        assertThat(lengths).isEqualTo(expectedLengths);
+        var writer = new LogWriter(disk, recovered.range());
+        var format = new LogFormat(recovered.lastSequence() + 1, run);
+        for (int length : new int[] {10, 60_000, 500_000, 20, 30}) {
+          expectedLengths.add(length);
+          assertThat(writer.writeBatch(format, expectedLengths.size(), List.of(new byte[length])))
+              .isEmpty();
+        }
+        assertThat(disk.getSize(LogFormat.getFileName(format.firstSequence())))
+            .isGreaterThan(1_000_000);
+      }
     }
   }
 
