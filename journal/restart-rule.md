@@ -56,7 +56,7 @@ smaller bounds with membership changes and four or five voters. The model has no
 Erased voters and `CommitNotice` were then added to the model, which found two faults that no seed had. A paused candidate
 combined a forgotten vote with a voter that was erased later; the set of erased voters is now fixed at the start of each round
 (`LATE_ERASURE`). And two of four voters that keep running, while each takes the other for erased, both win a term; the guarantees
-exclude that. The searches below then completed without a violation. The start of a new group without an erased voter is not modelled.
+exclude that. The searches below then completed without a violation. 
 
 | Nodes, initial voters | Terms, entries | Restarts | Other | Million states |
 |---|---|---|---|---|
@@ -79,9 +79,6 @@ The Raft simulator with rollbacks found no safety violation in 100,000 seeds, bu
 | Idle groups took 12 s to demote the node that had led the directory | The directory's timeout counts as absence |
 | A replica with an old configuration did not know that its group waited, and was not released | Disks are trusted per group |
 
-Two ways to start new groups with a mere majority were rejected by reasoning. Boot ids in the first placement are stale if a
-duplicate order begins the split twice. A donor that retires the cell on an abort could retire one that another donor has filled.
-
 ## Long runs
 
 | Run | Commit | Result |
@@ -89,7 +86,7 @@ duplicate order begins the split twice. A donor that retires the cell on an abor
 | `simulation/run 1000000 100000`, with 14,830 rollbacks and 8,583 empty disks | 6219308 | No wrong answer or lost write. Two seeds of `coppice recover` fail: in 1064385, evicted nodes resume while the only other node is down, and never learn of their eviction; in 1089729, the script stops every node. |
 | `coppice chaos --duration 3600` on eight cores | b05157f | 403 faults, 375,400 acknowledged writes, 521,429 exact searches and no violation. Three rounds needed `recover --trust-disks`. |
 
-Both precede the fix of `LATE_ERASURE`. [Later runs](../docs/simulation.md#results) fail more often, for two reasons. The simulated
+Both precede the fix of `LATE_ERASURE`. Later runs failed more often, for two reasons. The simulated
 operator no longer aids a group after a lost disk alone, which exposed new cells of two voters (4 of 20,000 seeds at e23debf). And a
 group now counts as new only with an empty log. Two voters that hold only the first entry cannot tell whether it was committed and
 one of them restored, so they wait (70 of 100,000 seeds at 58bb585, both cases together). Letting one of two voters elect alone passed the
@@ -121,3 +118,40 @@ unsafe, because a leader would stop waiting for lease holders early. Nodes read 
 The exception for a new group first tested the commit index. With 256 ID shards, an idle shard's follower could stop before it had
 stored the first commit index. With an old copy of a second voter and the third erased, the two then started the group afresh and
 lost acknowledged writes, in 4 of 4 runs on real processes. The exception now needs an empty log, which `RecoveryTest` checks.
+
+## New groups
+
+**Problem.** The first voters of a group started as recovering, so the group needed all of them until each had seen the first commit. One
+disk lost in that window made it wait for good: 70 of 100,000 seeds at 58bb585, and 6 of 6,000 at 5782fed. A voter that stayed down
+left a cell without a leader. The first cell, the ID shards, the directory and the groups of `recover` had the same window.
+
+A node that creates its first replica of a group has lost nothing, unless it was restored to a time before the group. It only has to rule that out.
+
+| Option | Assessment |
+|---|---|
+| An erased minority counts in a new group (0.4.0) | Covers only empty logs, and not two voters. It was not modelled, and its first form lost a write. |
+| A group takes no data until all voters hold an "established" entry | Three more rounds with a sync. A voter that stays down still blocks it. |
+| The donor retires a cell that does not start | It could retire one that another donor has filled. It does nothing for the other groups. |
+| The donor puts the voters' boot ids into the first placement | Stale if a duplicate order begins the split twice, and a reply to a report does repeat orders. It changes a stored record. |
+| **Each voter asks all others, before the group is created, whether they know it** (chosen) | One more round trip before `Begin`, without a sync. The first election and commit need only a majority. The quorum rule loses its exception. |
+
+Whatever an earlier run has promised, it has promised to another voter, which then knows the group. The proof lives in memory
+(`GroupFounder`). The groups of a new cluster need no inquiry: a node id that this process has generated had no earlier run.
+
+The Spin model got replicas that do not exist yet, inquiries and creations in any order, and disks from before the group. Its first
+search found two leaders of one term in the code as it was first written: an empty replica had voted before its node's map had the
+placement, and the inquiry read only the map. No seed had found that. With the fix, and two terms with a leader and two entries:
+
+| Voters | Restarts | Million states | Result |
+|---|---|---|---|
+| 2 | Any | 0.2 | No violation |
+| 3 | 1 | 7.2 | No violation |
+| 3, without the inquiry, or with a proof that survives a restart | 1 | | Two leaders of one term |
+
+The simulator found a new wait, in 4 of 30,000 seeds. A group can now start, and change its configuration, while one voter is down. That
+voter then began as *empty*, so a restart of another waited for it although no disk was lost. It now counts as an old disk.
+`NEW_CELL`, `MISSED_CELL` and `FORGOTTEN_CELL` are the scenarios of the three kinds.
+
+**Cells without leaves.** An aborted split leaves one. The planner retired it after a timer that restarted with each leader of the
+directory; in seeds 4065247 and 4041888 at 58bb585, that leader changed 33 and 44 times in two minutes. The cell's own leader now
+retires it after 10 s. That is safe at any time, because a donor whose `Stage` is refused aborts.
