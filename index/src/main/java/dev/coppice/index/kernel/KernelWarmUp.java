@@ -109,15 +109,23 @@ public final class KernelWarmUp {
             () ->
                 FloatKernels.combineRows(
                     matrix, drawCount(), drawColumnCount(), matrix, 0, results, 0));
-    long startNanos = System.nanoTime();
-    for (Runnable call : calls) {
-      long remainingNanos = TIMEOUT_NANOS - (System.nanoTime() - startNanos);
-      callUntilCompiled(call, Math.min(KERNEL_TIMEOUT_NANOS, remainingNanos));
+    // Loading a class for one kernel can discard the compiled code of an earlier one.
+    calls.forEach(Runnable::run);
+    long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+    for (boolean hasAllocated = true; hasAllocated && deadlineNanos - System.nanoTime() > 0; ) {
+      hasAllocated = false;
+      for (Runnable call : calls) {
+        hasAllocated |=
+            callUntilCompiled(
+                call, Math.min(KERNEL_TIMEOUT_NANOS, deadlineNanos - System.nanoTime()));
+      }
     }
   }
 
-  private void callUntilCompiled(Runnable call, long timeoutNanos) {
+  /** Returns whether the kernel was not compiled at first, but is now. */
+  private boolean callUntilCompiled(Runnable call, long timeoutNanos) {
     long startNanos = System.nanoTime();
+    boolean hasAllocated = false;
     int cleanRoundCount = 0;
     while (cleanRoundCount < CLEAN_ROUND_COUNT && System.nanoTime() - startNanos < timeoutNanos) {
       long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
@@ -127,10 +135,12 @@ public final class KernelWarmUp {
       if (threads.getCurrentThreadAllocatedBytes() == allocatedBytes) {
         cleanRoundCount++;
       } else {
+        hasAllocated = true;
         cleanRoundCount = 0;
         LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       }
     }
+    return hasAllocated && cleanRoundCount == CLEAN_ROUND_COUNT;
   }
 
   private void scoreShortCodes() {
