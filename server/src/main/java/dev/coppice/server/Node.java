@@ -31,6 +31,7 @@ import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.health.ProcessHealth;
+import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.NodeMessage.Announcement;
@@ -64,6 +65,7 @@ public final class Node {
   private final NodeStore store;
   private final NodeRecord self;
   private final Runnable onEvicted;
+  private final @Nullable QueryLoops queryLoops;
   private final ProcessHealth processHealth = new ProcessHealth();
   private @Nullable NodeContext context;
   private volatile @Nullable NodeServices services;
@@ -86,6 +88,19 @@ public final class Node {
       Workers workers,
       Disk disk,
       Runnable onEvicted) {
+    this(config, scheduler, transport, workers, disk, onEvicted, null);
+  }
+
+  /** Starts a node with {@code queryLoops}, whose owner transport must be {@code transport}. */
+  public Node(
+      NodeConfig config,
+      Scheduler scheduler,
+      Transport transport,
+      Workers workers,
+      Disk disk,
+      Runnable onEvicted,
+      @Nullable QueryLoops queryLoops) {
+    this.queryLoops = queryLoops;
     this.config = config;
     this.workers = workers;
     this.disk = disk;
@@ -224,6 +239,9 @@ public final class Node {
         () -> {
           services = newServices;
           newServices.start();
+          if (queryLoops != null) {
+            newServices.startQueryLoops(queryLoops, config.seeds());
+          }
         };
     announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
     announcer.start(() -> newServices.replicas.recover(checkpoints, serve));

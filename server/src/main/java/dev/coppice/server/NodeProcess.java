@@ -19,6 +19,8 @@ import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.http.HttpServer;
 import dev.coppice.server.http.NodeAccess;
+import dev.coppice.server.loop.QueryLoops;
+import dev.coppice.server.loop.QueryThreads;
 import dev.coppice.server.membership.AddressProbe;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeConflictException;
@@ -54,7 +56,12 @@ public final class NodeProcess implements AutoCloseable {
   private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** One run of the node. A node whose disk is reset gets another. */
-  private record Run(EventLoop loop, ThreadWorkers workers, NettyTransport transport, Node node) {}
+  private record Run(
+      EventLoop loop,
+      ThreadWorkers workers,
+      NettyTransport transport,
+      QueryThreads queryThreads,
+      Node node) {}
 
   private final NodeOptions options;
   private final TransportSecurity security;
@@ -110,6 +117,7 @@ public final class NodeProcess implements AutoCloseable {
     }
     current.transport().close();
     current.loop().close();
+    current.queryThreads().close();
     termination.complete(true);
   }
 
@@ -129,21 +137,30 @@ public final class NodeProcess implements AutoCloseable {
     var transport =
         new NettyTransport(
             loop, MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class)), security);
+    var queryThreads =
+        new QueryThreads(loop, transport, Math.min(options.cpuCapacity(), workers.getCoreCount()));
     try {
       if (!options.advertiseAddress().equals(options.listenAddress())) {
         AddressProbe.checkAddressIsFree(loop, transport, options.advertiseAddress());
       }
       transport.listen(options.listenAddress());
-      Node node = loop.call(() -> createNode(loop, transport, workers));
+      Node node = loop.call(() -> createNode(loop, transport, workers, queryThreads));
       node.getProcessHealth().setCertificateExpiry(security.getCertificateExpiryMillis());
-      return new Run(loop, workers, transport, node);
+      return new Run(loop, workers, transport, queryThreads, node);
     } catch (RuntimeException e) {
       loop.close();
+      queryThreads.close();
       throw e;
     }
   }
 
-  private Node createNode(EventLoop loop, Transport transport, Workers workers) {
+  private Node createNode(
+      EventLoop loop, Transport sockets, Workers workers, QueryThreads queryThreads) {
+    QueryLoops queryLoops =
+        queryThreads.getThreads().isEmpty()
+            ? null
+            : new QueryLoops(loop, sockets, queryThreads.getThreads());
+    Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();
     var httpAddress =
         new HostAndPort(
             HostAndPort.parse(options.advertiseAddress()).host(),
@@ -172,11 +189,11 @@ public final class NodeProcess implements AutoCloseable {
           Thread.ofPlatform().start(() -> restartWithEmptyDisk(loop));
         };
     try {
-      return new Node(config, loop, transport, workers, disk, onEvicted);
+      return new Node(config, loop, transport, workers, disk, onEvicted, queryLoops);
     } catch (CorruptLogException e) {
       LOGGER.error("The log is damaged, so the node rejoins as a new node: {}", e.getMessage());
       Node.resetDisk(disk);
-      return new Node(config, loop, transport, workers, disk, onEvicted);
+      return new Node(config, loop, transport, workers, disk, onEvicted, queryLoops);
     }
   }
 
@@ -184,6 +201,7 @@ public final class NodeProcess implements AutoCloseable {
     if (run.loop().equals(failedLoop) && !termination.isDone()) {
       try {
         failedLoop.close();
+        run.queryThreads().close();
         run.workers().close();
         Node.resetDisk(disk);
         run = startRun();
@@ -196,6 +214,7 @@ public final class NodeProcess implements AutoCloseable {
   private static void stopRun(Run stopped) {
     stopped.transport().close();
     stopped.loop().close();
+    stopped.queryThreads().close();
     stopped.workers().close();
   }
 

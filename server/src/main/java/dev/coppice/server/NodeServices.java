@@ -3,6 +3,7 @@ package dev.coppice.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.PointStore;
+import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -41,6 +42,8 @@ import dev.coppice.server.idshard.CellWriter;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.ShardLeader;
 import dev.coppice.server.idshard.ShardReader;
+import dev.coppice.server.loop.OwnerServices;
+import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
 import dev.coppice.server.message.NodeMessage.CreateGroup;
@@ -61,6 +64,7 @@ import dev.coppice.server.message.NodeMessage.SnapshotRequest;
 import dev.coppice.server.message.NodeMessage.SnapshotSourceRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.query.Admission;
+import dev.coppice.server.query.CellPublisher;
 import dev.coppice.server.query.QueryCoordinator;
 import dev.coppice.server.query.ScanScheduler;
 import dev.coppice.server.query.ScanService;
@@ -77,6 +81,7 @@ import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.Disk;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a node that has joined a cluster, and the dispatch of requests to them. */
 final class NodeServices implements GroupFactory {
@@ -92,6 +97,7 @@ final class NodeServices implements GroupFactory {
   private final NodeRecord self;
   private final PlannerOptions plannerOptions;
   private final CellWriter cellWriter;
+  private final Admission admission;
   private final ScanService scanService;
   private final QueryCoordinator coordinator;
   private final ShardReader shardReader;
@@ -99,6 +105,7 @@ final class NodeServices implements GroupFactory {
   private final MapServer mapServer;
   private final Purger purger;
   final RecoveryService recovery;
+  private @Nullable QueryLoops queryLoops;
 
   NodeServices(
       NodeContext context,
@@ -117,7 +124,7 @@ final class NodeServices implements GroupFactory {
     statusSurvey = new StatusSurvey(context);
     cellWriter = new CellWriter(context, replicas.getContacts());
     var scanScheduler = new ScanScheduler(context, replicas.getScrubber()::removeUsers);
-    var admission = new Admission(context.scheduler(), scanScheduler);
+    admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
     coordinator = new QueryCoordinator(context, scanService, admission);
     shardReader = new ShardReader(context, replicas);
@@ -128,8 +135,8 @@ final class NodeServices implements GroupFactory {
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
     recovery = new RecoveryService(context, store, self, replicas, this::dispatch, onEvicted);
     replicas.setStructureListener(reporter::scheduleReport);
-    context.rpc().setLoadSupplier(admission::getLoad);
-    replicas.getWriteAdmission().setQueryDelaySupplier(admission::getLoad);
+    context.rpc().setLoadSupplier(this::getLoad);
+    replicas.getWriteAdmission().setQueryDelaySupplier(this::getLoad);
     context.caller().setRelayWrapper(LeaderRequest.class, RelayRequest::new);
     context
         .map()
@@ -156,6 +163,25 @@ final class NodeServices implements GroupFactory {
     }
     reporter.scheduleReport();
     context.scheduler().scheduleRepeating(TICK_INTERVAL_NANOS, this::tick);
+  }
+
+  void startQueryLoops(QueryLoops loops, List<String> seeds) {
+    queryLoops = loops;
+    ClusterSettings settings = context.getSettings();
+    loops.start(
+        new OwnerServices(
+            context,
+            seeds,
+            new CellPublisher(
+                context.scheduler(), replicas, recovery::mayBeEvicted, loops.getLoopCount()),
+            replicas.getScrubber()::removeUsers,
+            (message, role) -> RequestValidator.isValid(message, role, settings)),
+        self);
+  }
+
+  /** Returns the load of the owner thread or that of the query loops, whichever is higher. */
+  private int getLoad() {
+    return Math.max(admission.getLoad(), queryLoops == null ? 0 : queryLoops.getLoad());
   }
 
   @Override

@@ -43,6 +43,17 @@ final class RequestValidator {
     }
   }
 
+  /** Returns whether a message passes both checks. Thread-safe. */
+  static boolean isValid(Message message, Role role, ClusterSettings settings) {
+    try {
+      checkPermission(message, role);
+      checkArguments(message, settings);
+      return true;
+    } catch (CoppiceException _) {
+      return false;
+    }
+  }
+
   /** Throws a {@link CoppiceException} if a client's arguments are invalid. */
   static void checkArguments(Message message, ClusterSettings settings) {
     switch (message) {

@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
  *
  * @param maxClockDrift the largest relative error of the rate of a monotonic clock
  * @param nanosPerVector the CPU time that a node is charged per scanned vector
+ * @param queryLoopCount the query loops of each node; 0 for nodes with one core
  */
 record RunParameters(
     int nodeCount,
@@ -29,7 +30,8 @@ record RunParameters(
     long nanosPerVector,
     ClusterSettings settings,
     NodeTuning tuning,
-    PlannerOptions planner) {
+    PlannerOptions planner,
+    int queryLoopCount) {
   private static final List<Integer> NODE_COUNTS =
       List.of(1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7);
   private static final int LARGE_SHARD_COUNT = 64;
@@ -38,7 +40,12 @@ record RunParameters(
   /** Two clocks then differ by at most 4%, within the 5% that the guarantees allow. */
   private static final double MAX_CLOCK_DRIFT = 0.02;
 
-  static RunParameters draw(Scenario scenario, RandomGenerator random) {
+  /** In one of this many seeds the nodes have several cores. */
+  private static final int MULTI_CORE_SEED_PERIOD = 3;
+
+  private static final int QUERY_LOOP_COUNT = 3;
+
+  static RunParameters draw(Scenario scenario, long seed, RandomGenerator random) {
     int nodeCount;
     do {
       nodeCount = NODE_COUNTS.get(random.nextInt(NODE_COUNTS.size()));
@@ -69,7 +76,8 @@ record RunParameters(
         settings,
         drawTuning(scenario, random),
         PlannerOptions.createAccelerated()
-            .withChurnInterval(hasChurn ? CHURN_INTERVAL.drawNanos(random) : 0));
+            .withChurnInterval(hasChurn ? CHURN_INTERVAL.drawNanos(random) : 0),
+        seed % MULTI_CORE_SEED_PERIOD == 1 ? QUERY_LOOP_COUNT : 0);
   }
 
   /** Keeps the production timeouts, and shrinks the sizes so that a short run exceeds them. */

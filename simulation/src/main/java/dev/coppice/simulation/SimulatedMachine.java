@@ -3,12 +3,16 @@ package dev.coppice.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.Node;
 import dev.coppice.server.NodeConfig;
+import dev.coppice.server.loop.QueryLoops;
+import dev.coppice.server.loop.QueryThread;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -169,14 +173,22 @@ final class SimulatedMachine {
     InMemoryDisk usedDisk = disk;
     usedDisk.setOperationListener(() -> handleDiskOperation(usedDisk));
     workers = new SimulatedWorkers(environment, newProcess);
-    var transport = environment.network().createTransport(getAddress(), newProcess, Role.NODE);
+    var sockets = environment.network().createTransport(getAddress(), newProcess, Role.NODE);
+    QueryLoops queryLoops = startQueryLoops(sockets);
+    Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();
     newProcess.setTurnListener(this::reportSteps);
     newProcess.execute(
         () -> {
           try {
             var newNode =
                 new Node(
-                    config, newProcess, transport, workers, disk, () -> resetDisk("evictions"));
+                    config,
+                    newProcess,
+                    transport,
+                    workers,
+                    disk,
+                    () -> resetDisk("evictions"),
+                    queryLoops);
             node = newProcess.isAlive() ? newNode : null;
           } catch (CorruptLogException e) {
             if (!isResetAllowed) {
@@ -185,6 +197,19 @@ final class SimulatedMachine {
             resetDisk("corrupt_logs_detected");
           }
         });
+  }
+
+  private @Nullable QueryLoops startQueryLoops(Transport ownerSockets) {
+    var threads = new ArrayList<QueryThread>();
+    while (threads.size() < environment.parameters().queryLoopCount()) {
+      SimulatedProcess loop = process.startSibling();
+      threads.add(
+          new QueryThread(
+              loop,
+              environment.network().createSibling(getAddress(), loop),
+              new SimulatedWorkers(environment, loop)));
+    }
+    return threads.isEmpty() ? null : new QueryLoops(process, ownerSockets, threads);
   }
 
   private void reportSteps() {

@@ -74,14 +74,17 @@ final class SimulatedNetwork {
     return endpoint;
   }
 
+  /** Returns the transport of a further event loop of the node at {@code address}. */
+  Transport createSibling(String address, SimulatedProcess loop) {
+    Endpoint owner = requireNonNull(endpoints.get(address));
+    owner.siblings.add(new Endpoint(address, loop, owner.role, owner.resolver));
+    return owner.siblings.getLast();
+  }
+
   /** Reports a disconnect to each process that has a connection to {@code address}. */
   void closeConnections(String address) {
     for (Endpoint endpoint : endpoints.values()) {
-      for (OutboundConnection connection : endpoint.connections.values()) {
-        if (connection.peerAddress.equals(address)) {
-          connection.reportDisconnect();
-        }
-      }
+      endpoint.closeConnections(address);
     }
   }
 
@@ -113,6 +116,7 @@ final class SimulatedNetwork {
     final Role role;
     final UnaryOperator<String> resolver;
     final Map<String, OutboundConnection> connections = new LinkedHashMap<>();
+    final List<Endpoint> siblings = new ArrayList<>();
     @Nullable Listener listener;
 
     Endpoint(String address, SimulatedProcess process, Role role, UnaryOperator<String> resolver) {
@@ -131,6 +135,22 @@ final class SimulatedNetwork {
     public Connection getConnection(String peerAddress) {
       return connections.computeIfAbsent(
           peerAddress, _ -> new OutboundConnection(this, resolver.apply(peerAddress)));
+    }
+
+    void closeConnections(String peerAddress) {
+      for (OutboundConnection connection : connections.values()) {
+        if (connection.peerAddress.equals(peerAddress)) {
+          connection.reportDisconnect();
+        }
+      }
+      siblings.forEach(sibling -> sibling.closeConnections(peerAddress));
+    }
+
+    /** Returns the endpoint that reads the connections from {@code source}. */
+    Endpoint findReader(Endpoint source) {
+      return siblings.isEmpty()
+          ? this
+          : siblings.get(Math.floorMod(source.address.hashCode(), siblings.size()));
     }
 
     void receive(Connection connection, byte[] frame) {
@@ -156,7 +176,8 @@ final class SimulatedNetwork {
           frame -> {
             Endpoint peer = endpoints.get(peerAddress);
             if (peer != null && peer.process.isAlive()) {
-              peer.receive(new InboundConnection(peer, this), frame);
+              Endpoint reader = peer.findReader(owner);
+              reader.receive(new InboundConnection(reader, this), frame);
             } else {
               reportDisconnect();
             }

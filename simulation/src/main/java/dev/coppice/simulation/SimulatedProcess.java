@@ -3,13 +3,18 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 
-/** The owner thread of one run of a node or client. Its clock has its own origin and drift. */
-final class SimulatedProcess implements Scheduler {
+/**
+ * The owner thread of one run of a node or client, or a further event loop of it. A process's clock
+ * has its own origin and drift.
+ */
+final class SimulatedProcess implements Loop {
   private static final int MAX_TASKS_PER_TURN = 1_000_000;
   private static final DurationRange TURN_DURATION = new DurationRange(0.002, 0.6);
 
@@ -18,6 +23,9 @@ final class SimulatedProcess implements Scheduler {
   private final double clockRate;
   private final Queue<Runnable> inputTasks = new ArrayDeque<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private final List<SimulatedProcess> siblings = new ArrayList<>();
+  private final SimulatedProcess owner;
   private Runnable turnListener = () -> {};
   private long clockOffsetNanos;
   private long wallClockOffsetNanos;
@@ -27,11 +35,25 @@ final class SimulatedProcess implements Scheduler {
 
   SimulatedProcess(Environment environment) {
     events = environment.events();
+    owner = this;
     random = events.getRandom().split();
     clockOffsetNanos = random.nextLong(DAYS.toNanos(1));
     wallClockOffsetNanos = DAYS.toNanos(1000);
     double maxDrift = environment.parameters().maxClockDrift();
     clockRate = 1 + random.nextDouble(-maxDrift, maxDrift);
+  }
+
+  private SimulatedProcess(SimulatedProcess owner) {
+    this.owner = owner;
+    events = owner.events;
+    random = events.getRandom().split();
+    clockRate = owner.clockRate;
+  }
+
+  /** Returns another event loop of this process, whose turns are independent. */
+  SimulatedProcess startSibling() {
+    siblings.add(new SimulatedProcess(this));
+    return siblings.getLast();
   }
 
   boolean isAlive() {
@@ -40,9 +62,18 @@ final class SimulatedProcess implements Scheduler {
 
   void kill() {
     isAlive = false;
+    siblings.forEach(SimulatedProcess::kill);
   }
 
+  /** Pauses all event loops, or at times only the owner thread, as a page fault does. */
   void pause(long durationNanos) {
+    if (!siblings.isEmpty() && random.nextInt(3) > 0) {
+      siblings.forEach(sibling -> sibling.pauseThread(durationNanos));
+    }
+    pauseThread(durationNanos);
+  }
+
+  void pauseThread(long durationNanos) {
     busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos() + durationNanos);
   }
 
@@ -66,7 +97,8 @@ final class SimulatedProcess implements Scheduler {
   }
 
   /** Runs {@code task} in a later turn. Any code may call it. */
-  void execute(Runnable task) {
+  @Override
+  public void execute(Runnable task) {
     if (isAlive) {
       inputTasks.add(task);
       scheduleTurn();
@@ -109,6 +141,9 @@ final class SimulatedProcess implements Scheduler {
       }
       runTask(deferredTasks.remove());
     }
+    while (isAlive && !flushTasks.isEmpty()) {
+      runTask(flushTasks.remove());
+    }
     if (isAlive) {
       turnListener.run();
     }
@@ -116,12 +151,12 @@ final class SimulatedProcess implements Scheduler {
 
   @Override
   public long nanoTime() {
-    return clockOffsetNanos + (long) (events.getNowNanos() * clockRate);
+    return owner.clockOffsetNanos + (long) (events.getNowNanos() * clockRate);
   }
 
   @Override
   public long currentTimeMillis() {
-    return NANOSECONDS.toMillis(wallClockOffsetNanos + events.getNowNanos());
+    return NANOSECONDS.toMillis(owner.wallClockOffsetNanos + events.getNowNanos());
   }
 
   @Override
@@ -140,6 +175,11 @@ final class SimulatedProcess implements Scheduler {
   @Override
   public void defer(Runnable task) {
     deferredTasks.add(task);
+  }
+
+  @Override
+  public void flushLater(Runnable flush) {
+    flushTasks.add(flush);
   }
 
   private final class CancellableTask implements Timer, Runnable {

@@ -34,7 +34,7 @@ final class Simulation {
   /** Forms the cluster and connects the clients. */
   Simulation(Scenario scenario, long seed, Consumer<String> traceOutput) {
     events = new EventQueue(seed);
-    RunParameters parameters = RunParameters.draw(scenario, events.getRandom());
+    RunParameters parameters = RunParameters.draw(scenario, seed, events.getRandom());
     environment =
         new Environment(
             parameters, events, new SimulatedNetwork(events), new Coverage(), traceOutput);

@@ -64,7 +64,7 @@ final class ManualCluster {
   ManualCluster(long seed) {
     events = new EventQueue(seed);
     network = new SimulatedNetwork(events);
-    RunParameters parameters = RunParameters.draw(Scenario.STEADY_STATE, events.getRandom());
+    RunParameters parameters = RunParameters.draw(Scenario.STEADY_STATE, 0, events.getRandom());
     environment = new Environment(parameters, events, network, new Coverage(), _ -> {});
     clientProcess = new SimulatedProcess(environment);
   }

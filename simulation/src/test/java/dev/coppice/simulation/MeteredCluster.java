@@ -10,9 +10,12 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.Node;
 import dev.coppice.server.NodeConfig;
 import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.loop.QueryLoops;
+import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.time.Duration;
@@ -55,11 +58,21 @@ final class MeteredCluster {
 
   MeteredCluster(
       int serverCount, int clientCount, int clusterCount, boolean isBalancerEnabled, long seed) {
+    this(serverCount, 1, clientCount, clusterCount, isBalancerEnabled, seed);
+  }
+
+  MeteredCluster(
+      int serverCount,
+      int coreCount,
+      int clientCount,
+      int clusterCount,
+      boolean isBalancerEnabled,
+      long seed) {
     centers = new float[clusterCount][];
     events = new EventQueue(seed);
     var environment =
         new Environment(
-            createParameters(serverCount, isBalancerEnabled),
+            createParameters(serverCount, coreCount, isBalancerEnabled),
             events,
             new SimulatedNetwork(events),
             new Coverage(),
@@ -89,6 +102,11 @@ final class MeteredCluster {
     network.costFactor = costFactor;
   }
 
+  /** Returns the sum of a counter over all nodes. */
+  long getCount(Counter counter) {
+    return nodes.stream().mapToLong(node -> node.getContext().counters().get(counter)).sum();
+  }
+
   int chooseCluster() {
     return events.getRandom().nextInt(centers.length);
   }
@@ -110,7 +128,8 @@ final class MeteredCluster {
   }
 
   /** A cell of this size is copied in about as many chunks as a production cell. */
-  private RunParameters createParameters(int serverCount, boolean isBalancerEnabled) {
+  private RunParameters createParameters(
+      int serverCount, int coreCount, boolean isBalancerEnabled) {
     NodeTuning defaults = NodeTuning.createDefault();
     return new RunParameters(
         serverCount,
@@ -129,7 +148,8 @@ final class MeteredCluster {
             16 << 10,
             defaults.scrubIntervalNanos(),
             defaults.writeMemoryBytes()),
-        PlannerOptions.createDefault());
+        PlannerOptions.createDefault(),
+        coreCount == 1 ? 0 : coreCount);
   }
 
   private void startNode(Environment environment, String address, List<String> seeds) {
@@ -143,10 +163,21 @@ final class MeteredCluster {
             parameters.settings(),
             parameters.tuning(),
             parameters.planner(),
-            1);
+            Math.max(1, parameters.queryLoopCount()));
     var host = new MeteredHost(environment, network, address, Role.NODE);
+    QueryLoops queryLoops = host.startQueryLoops(parameters.queryLoopCount());
+    Transport transport = queryLoops == null ? host : queryLoops.getOwnerTransport();
     host.process.execute(
-        () -> nodes.add(new Node(config, host.process, host, host, new InMemoryDisk(), () -> {})));
+        () ->
+            nodes.add(
+                new Node(
+                    config,
+                    host.process,
+                    transport,
+                    host,
+                    new InMemoryDisk(),
+                    () -> {},
+                    queryLoops)));
   }
 
   private void startClient(

@@ -9,11 +9,15 @@ import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.InputPacer;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.loop.QueryLoops;
+import dev.coppice.server.loop.QueryThread;
 import dev.coppice.server.message.NodeMessage.ChunkReply;
 import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.runtime.Workers.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +26,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A one-core machine on which messages, handshakes and scans take CPU time. The costs are those of
- * virtual machines with a tunneled network (docs/capacity.md).
+ * A machine, or one further core of it, on which messages, handshakes and scans take CPU time. The
+ * costs are those of virtual machines with a tunneled network (docs/capacity.md).
  */
 final class MeteredHost implements Transport, Workers {
   /** Paid once per turn for each connection that is read, and for each that is written. */
@@ -46,6 +50,7 @@ final class MeteredHost implements Transport, Workers {
 
   final SimulatedProcess process;
 
+  private final Environment environment;
   private final Network network;
   private final EventQueue events;
   private final SimulatedWorkers threads;
@@ -54,19 +59,45 @@ final class MeteredHost implements Transport, Workers {
   private final List<Runnable> output = new ArrayList<>();
   private final Queue<Socket> listenQueue = new ArrayDeque<>();
   private final InputPacer inputPacer;
+
+  /** The cores with query loops. They also run the owner's scans; the owner has a core besides. */
+  private final List<MeteredHost> cores = new ArrayList<>();
+
+  private MeteredHost scanningCore = this;
+  private int acceptedCount;
   private Listener listener;
   private long busyUntilNanos;
   private long cpuNanos;
 
   MeteredHost(Environment environment, Network network, String address, Role role) {
+    this(environment, network, new SimulatedProcess(environment), role);
+    network.hostsByAddress.put(address, this);
+  }
+
+  private MeteredHost(
+      Environment environment, Network network, SimulatedProcess process, Role role) {
+    this.environment = environment;
+    this.process = process;
     this.network = network;
     this.role = role;
     events = environment.events();
-    process = new SimulatedProcess(environment);
     threads = new SimulatedWorkers(environment, process);
-    network.hostsByAddress.put(address, this);
-    inputPacer = new InputPacer(process, process::execute);
+    inputPacer = new InputPacer(process, process);
     process.setTurnListener(this::flushOutput);
+  }
+
+  /** Returns null if {@code loopCount} is 0. */
+  QueryLoops startQueryLoops(int loopCount) {
+    while (cores.size() < loopCount) {
+      cores.add(new MeteredHost(environment, network, process.startSibling(), role));
+    }
+    List<QueryThread> queryThreads =
+        cores.stream().map(core -> new QueryThread(core.process, core, core)).toList();
+    return cores.isEmpty() ? null : new QueryLoops(process, this, queryThreads);
+  }
+
+  private MeteredHost chooseReader() {
+    return cores.isEmpty() ? this : cores.get(acceptedCount++ % cores.size());
   }
 
   private void flushOutput() {
@@ -79,7 +110,7 @@ final class MeteredHost implements Transport, Workers {
     long nanos = role == Role.NODE ? costNanos * network.costFactor : 0;
     cpuNanos += nanos;
     busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos()) + nanos;
-    process.pause(getBusyNanos());
+    process.pauseThread(getBusyNanos());
   }
 
   private long getBusyNanos() {
@@ -111,12 +142,17 @@ final class MeteredHost implements Transport, Workers {
   }
 
   @Override
+  public void setInputSuspended(boolean isSuspended) {
+    inputPacer.setSuspended(isSuspended);
+  }
+
+  @Override
   public Connection getConnection(String address) {
     return socketsByAddress.computeIfAbsent(
         address,
         _ -> {
           var socket = new Socket();
-          socket.peer = network.hostsByAddress.get(address).new Socket();
+          socket.peer = network.hostsByAddress.get(address).chooseReader().new Socket();
           socket.peer.peer = socket;
           socket.isAccepted = true;
           socket.peer.isOpen = true;
@@ -130,6 +166,18 @@ final class MeteredHost implements Transport, Workers {
       threads.submit(lane, work, onDone);
       return;
     }
+    if (!cores.isEmpty()) {
+      MeteredHost core =
+          Collections.min(cores, Comparator.comparingLong(other -> other.busyUntilNanos));
+      core.process.execute(
+          () -> {
+            scanningCore = core;
+            T result = work.get();
+            events.schedule(
+                core.getBusyNanos(), () -> process.deliver(() -> onDone.accept(result)));
+          });
+      return;
+    }
     process.defer(
         () -> {
           T result = work.get();
@@ -139,23 +187,29 @@ final class MeteredHost implements Transport, Workers {
 
   @Override
   public int getParallelism(Lane lane) {
-    return 1;
+    return lane == Lane.SCAN ? getCoreCount() : 1;
   }
 
   @Override
   public int getCoreCount() {
-    return 1;
+    return Math.max(1, cores.size());
   }
 
   @Override
   public long getProcessCpuNanos() {
+    return getLoopBusyNanos() + cores.stream().mapToLong(MeteredHost::getLoopBusyNanos).sum();
+  }
+
+  @Override
+  public long getLoopBusyNanos() {
     return cpuNanos - getBusyNanos();
   }
 
   @Override
   public long readWorkClockNanos(long vectorCount) {
-    charge(vectorCount == 0 ? 0 : SCAN_TASK_NANOS + vectorCount * SCANNED_VECTOR_NANOS);
-    return cpuNanos;
+    scanningCore.charge(
+        vectorCount == 0 ? 0 : SCAN_TASK_NANOS + vectorCount * SCANNED_VECTOR_NANOS);
+    return scanningCore.cpuNanos;
   }
 
   /** One end of an ordered connection, which opens with its first message. */

@@ -1,6 +1,6 @@
 package dev.coppice.protocol.net;
 
-import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Loop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
@@ -12,7 +12,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #execute}, {@link #call}, {@link #close} and the clocks may be used on any thread; all
  * else only on the loop's own.
  */
-public final class EventLoop implements Scheduler, Executor, AutoCloseable {
+public final class EventLoop implements Loop, AutoCloseable {
   private static final int TICK_SHIFT = 20;
   private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 2;
 
@@ -88,8 +87,13 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Starts a loop whose time comes from {@code clock}, in monotonic nanoseconds of any origin. */
   public EventLoop(String threadName, Consumer<Throwable> onFailure, LongSupplier clock) {
+    this(threadName, onFailure, clock, clock.getAsLong() - Duration.ofDays(1).toNanos());
+  }
+
+  private EventLoop(
+      String threadName, Consumer<Throwable> onFailure, LongSupplier clock, long clockOriginNanos) {
     this.clock = clock;
-    clockOriginNanos = clock.getAsLong() - Duration.ofDays(1).toNanos();
+    this.clockOriginNanos = clockOriginNanos;
     this.onFailure = onFailure;
     thread = new FastThreadLocalThread(this::runUntilStopped, threadName);
     ioLoop =
@@ -100,6 +104,11 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
           }
         };
     thread.start();
+  }
+
+  /** Starts another loop with the clock and the failure handler of this one. */
+  public EventLoop startSibling(String threadName) {
+    return new EventLoop(threadName, onFailure, clock, clockOriginNanos);
   }
 
   @Override
@@ -221,8 +230,8 @@ public final class EventLoop implements Scheduler, Executor, AutoCloseable {
     operation.awaitUninterruptibly();
   }
 
-  /** Runs {@code flush} after the deferred tasks of this turn. */
-  void flushLater(Runnable flush) {
+  @Override
+  public void flushLater(Runnable flush) {
     flushTasks.add(flush);
   }
 

@@ -57,6 +57,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final SequencedSet<InboundSession> unauthenticatedSessions = new LinkedHashSet<>();
   private final List<Channel> serverChannels = new ArrayList<>();
   private volatile @Nullable Listener listener;
+  private List<NettyTransport> siblings = List.of();
   private boolean isClosed;
 
   public NettyTransport(EventLoop loop, MessageCodec codec, TransportSecurity security) {
@@ -65,13 +66,49 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   NettyTransport(
       EventLoop loop, MessageCodec codec, TransportSecurity security, TransportLimits limits) {
+    this(
+        loop,
+        codec,
+        security,
+        limits,
+        new MemoryBudget(limits.partialFrameBytes()),
+        new MemoryBudget(limits.partialFrameBytes()));
+  }
+
+  private NettyTransport(
+      EventLoop loop,
+      MessageCodec codec,
+      TransportSecurity security,
+      TransportLimits limits,
+      MemoryBudget nodeFrameBudget,
+      MemoryBudget clientFrameBudget) {
     this.loop = loop;
     this.codec = codec;
     this.security = security;
     this.limits = limits;
     inputPacer = new InputPacer(loop, loop::executeInNextTurn);
-    nodeFrameBudget = new MemoryBudget(limits.partialFrameBytes());
-    clientFrameBudget = new MemoryBudget(limits.partialFrameBytes());
+    this.nodeFrameBudget = nodeFrameBudget;
+    this.clientFrameBudget = clientFrameBudget;
+  }
+
+  /**
+   * Returns a transport on each of {@code loops}. They share the limits of this one, and take all
+   * connections that it accepts. Call it before {@link #listen}.
+   */
+  public List<NettyTransport> createSiblings(List<EventLoop> loops) {
+    siblings =
+        loops.stream()
+            .map(
+                other ->
+                    new NettyTransport(
+                        other,
+                        codec,
+                        security,
+                        limits.divideHandshakes(loops.size()),
+                        nodeFrameBudget,
+                        clientFrameBudget))
+            .toList();
+    return siblings;
   }
 
   /** Sets the listener. Events before this call are dropped. */
@@ -83,6 +120,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public long getInputDelayNanos() {
     return inputPacer.getDelayNanos();
+  }
+
+  @Override
+  public void setInputSuspended(boolean isSuspended) {
+    inputPacer.setSuspended(isSuspended);
   }
 
   @Override
@@ -129,7 +171,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private ChannelFuture bind(InetSocketAddress address) {
     ChannelFactory<ServerChannel> channelFactory = Sockets::createServerChannel;
-    ChannelFuture binding =
+    ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(loop.getIoLoop())
             .channelFactory(channelFactory)
@@ -138,14 +180,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator()
                     .maxMessagesPerRead(MAX_ACCEPT_COUNT_PER_TURN))
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptChannel(channel);
-                  }
-                })
-            .bind(address);
+            .childHandler(createInitializer());
+    if (!siblings.isEmpty()) {
+      bootstrap.handler(new ConnectionDistributor(loop, siblings));
+    }
+    ChannelFuture binding = bootstrap.bind(address);
     loop.awaitOperation(binding);
     if (binding.isSuccess()) {
       serverChannels.add(binding.channel());
@@ -156,6 +195,21 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static UncheckedIOException createListenFailure(String address, Throwable cause) {
     return new UncheckedIOException(
         "cannot listen on %s: %s".formatted(address, cause.getMessage()), new IOException(cause));
+  }
+
+  /** Takes over a connection that another event loop has accepted. */
+  void registerChannel(Channel channel) {
+    channel.pipeline().addLast(createInitializer());
+    var _ = loop.getIoLoop().register(channel);
+  }
+
+  private ChannelInitializer<Channel> createInitializer() {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        acceptChannel(channel);
+      }
+    };
   }
 
   private void acceptChannel(Channel channel) {

@@ -32,4 +32,16 @@ record TransportLimits(
           Duration.ofSeconds(10),
           Duration.ofSeconds(10),
           Transport.IDLE_TIMEOUT);
+
+  /** Returns the limits of each of {@code transportCount} transports that share one address. */
+  TransportLimits divideHandshakes(int transportCount) {
+    return new TransportLimits(
+        maxFrameBytes,
+        maxQueuedBytes,
+        partialFrameBytes,
+        Math.ceilDiv(maxHandshakeCount, transportCount),
+        handshakeTimeout,
+        stallTimeout,
+        idleTimeout);
+  }
 }

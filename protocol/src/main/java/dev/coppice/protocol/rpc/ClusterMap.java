@@ -73,6 +73,7 @@ public final class ClusterMap {
 
   private final NavigableMap<Long, Set<Key>> keysByPublishedVersion = new TreeMap<>();
   private Consumer<List<Fact>> changeListener = _ -> {};
+  private Runnable mergeListener = () -> {};
   private @Nullable NodeRecord localNode;
   private @Nullable MapPageRequest nextPageRequest;
   private Recovery recovery = Recovery.NONE;
@@ -203,6 +204,11 @@ public final class ClusterMap {
     this.changeListener = changeListener;
   }
 
+  /** Sets the listener that runs after each merge, even one that only advances the version. */
+  void setMergeListener(Runnable mergeListener) {
+    this.mergeListener = mergeListener;
+  }
+
   /** Merges the reply to a request for the facts since this map's version, or an earlier one. */
   public void merge(MapDelta delta) {
     if (delta.clusterId() != clusterId) {
@@ -321,6 +327,7 @@ public final class ClusterMap {
     for (int index = 0; index < facts.size(); index++) {
       recordPublication(uniteWithCurrent(facts.get(index)), getPublishedVersion.applyAsLong(index));
     }
+    mergeListener.run();
     if (!changedFacts.isEmpty()) {
       changeListener.accept(changedFacts);
     }

@@ -31,6 +31,9 @@ public interface Transport {
     return 0;
   }
 
+  /** Stops or resumes reading the requests of clients. */
+  default void setInputSuspended(boolean isSuspended) {}
+
   /** Returns the duration of the owner thread's previous turn, for which input may have waited. */
   default long getLastTurnNanos() {
     return 0;

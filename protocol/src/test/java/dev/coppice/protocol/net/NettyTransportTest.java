@@ -22,8 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +46,7 @@ class NettyTransportTest {
           Duration.ofMinutes(1));
 
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+  private final Queue<String> readerNames = new ConcurrentLinkedQueue<>();
   private final EventLoop loop = new EventLoop("test", events::add);
   private final NettyTransport server = createTransport();
   private final NettyTransport client = createTransport();
@@ -52,6 +55,11 @@ class NettyTransportTest {
   /** Returns a transport that echoes requests, and records replies and outbound disconnects. */
   private NettyTransport createTransport() {
     var transport = new NettyTransport(loop, CODEC, TransportSecurity.createPlaintext(), LIMITS);
+    setEchoListener(transport);
+    return transport;
+  }
+
+  private void setEchoListener(NettyTransport transport) {
     transport.setListener(
         new Transport.Listener() {
           @Override
@@ -59,6 +67,7 @@ class NettyTransportTest {
             if (envelope.isReply()) {
               events.add(envelope.message());
             } else {
+              readerNames.add(Thread.currentThread().getName());
               connection.send(new Envelope(envelope.requestId(), true, 0, 0, envelope.message()));
             }
           }
@@ -70,7 +79,6 @@ class NettyTransportTest {
             }
           }
         });
-    return transport;
   }
 
   private void send(Message message) {
@@ -101,6 +109,28 @@ class NettyTransportTest {
     }
     for (float[] expected : vectors) {
       assertThat(Arrays.equals(((GetReply) takeEvent()).vector(), expected)).isTrue();
+    }
+  }
+
+  @Test
+  void distributesConnectionsEvenlyOverSiblings() throws Exception {
+    try (EventLoop first = loop.startSibling("first");
+        EventLoop second = loop.startSibling("second")) {
+      NettyTransport acceptor = createTransport();
+      acceptor.createSiblings(List.of(first, second)).forEach(this::setEchoListener);
+      String sharedAddress = acceptor.listen("localhost:0");
+
+      for (int count = 0; count < 8; count++) {
+        NettyTransport caller = createTransport();
+        var request = new Envelope(1, false, 0, 0, new OkReply());
+        loop.execute(() -> caller.getConnection(sharedAddress).send(request));
+      }
+
+      for (int count = 0; count < 8; count++) {
+        assertThat(takeEvent()).isEqualTo(new OkReply());
+      }
+      assertThat(readerNames).filteredOn("first"::equals).hasSize(4);
+      assertThat(readerNames).filteredOn("second"::equals).hasSize(4);
     }
   }
 

@@ -1,0 +1,187 @@
+package dev.coppice.server.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Loop;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.runtime.Counters;
+import dev.coppice.server.runtime.Counters.Counter;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a share of the node's connections, and routes each request to itself, to a less busy query
+ * loop or to the owner thread. The reply returns through the loop that has the socket.
+ */
+final class QueryLoop {
+  /**
+   * A loop passes a query on if it has this many more than another loop. Fewer would only even out
+   * the bursts in which queries are read, and passing one on costs a tenth of a cheap scan.
+   */
+  private static final int MAX_EXCESS_QUERY_COUNT = Integer.getInteger("coppice.excess", 8);
+
+  /** Beyond this lag of the owner thread clients are not read, which bounds its queue. */
+  private static final long MAX_OWNER_LAG_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long NO_PROBE = Long.MAX_VALUE;
+
+  final QueryThread thread;
+
+  private final QueryLoops group;
+  private final Loop loop;
+  private final Outbox outbox;
+  private final InterceptedTransport transport;
+
+  /** The queries and remote scans that were routed to this loop and have no reply yet. */
+  private final AtomicInteger activeCount = new AtomicInteger();
+
+  /** The submission time of a task that the owner thread has not reached yet. */
+  private volatile long probeNanos = NO_PROBE;
+
+  // The latest sample, for the owner thread.
+  private volatile int load;
+  private volatile long inputDelayNanos;
+
+  private @Nullable QueryServices services;
+  private int nextCandidateIndex;
+  private boolean isInputSuspended;
+  private boolean isSampleScheduled;
+  private boolean hasServedSinceSample;
+
+  QueryLoop(QueryLoops group, QueryThread thread) {
+    this.group = group;
+    this.thread = thread;
+    loop = thread.loop();
+    outbox = new Outbox(loop);
+    transport =
+        new InterceptedTransport(
+            thread.transport(), this::route, thread.transport()::getInputDelayNanos);
+    thread.transport().setListener(transport);
+  }
+
+  int getLoad() {
+    return load;
+  }
+
+  long getInputDelayNanos() {
+    return inputDelayNanos;
+  }
+
+  void startServices(OwnerServices owner, NodeRecord self, MapDelta wholeMap, Counters counters) {
+    services = new QueryServices(this, transport, owner, self, wholeMap, counters);
+  }
+
+  void mergeMap(MapDelta delta) {
+    if (services != null) {
+      services.context.map().merge(delta);
+    }
+  }
+
+  /** Runs {@code task} on this loop. Call it on the owner thread. */
+  void submitFromOwner(Runnable task) {
+    group.ownerOutbox.submit(loop, task);
+  }
+
+  void submitToOwner(Runnable task) {
+    outbox.submit(group.ownerLoop, task);
+    long nowNanos = loop.nanoTime();
+    long sinceNanos = probeNanos;
+    if (sinceNanos == NO_PROBE) {
+      probeNanos = nowNanos;
+      outbox.submit(group.ownerLoop, () -> probeNanos = NO_PROBE);
+    } else if (nowNanos - sinceNanos > MAX_OWNER_LAG_NANOS && !isInputSuspended) {
+      setInputSuspended(true);
+      outbox.submit(group.ownerLoop, () -> submitFromOwner(() -> setInputSuspended(false)));
+    }
+  }
+
+  private void setInputSuspended(boolean isSuspended) {
+    isInputSuspended = isSuspended;
+    thread.transport().setInputSuspended(isSuspended);
+  }
+
+  private void route(Connection socket, Envelope envelope) {
+    if (envelope.requestId() == 0
+        || !(envelope.message() instanceof SearchRequest
+            || envelope.message() instanceof ScanRequest)) {
+      forwardToOwner(this, socket, envelope);
+      return;
+    }
+    QueryLoop target = chooseLoop();
+    target.activeCount.incrementAndGet();
+    if (target.equals(this)) {
+      serve(this, socket, envelope);
+    } else {
+      outbox.submit(target.loop, () -> target.serve(this, socket, envelope));
+    }
+  }
+
+  /** A few connections, such as that of the HTTP server, must be able to use all cores. */
+  private QueryLoop chooseLoop() {
+    int excessCount = activeCount.get() - MAX_EXCESS_QUERY_COUNT;
+    if (excessCount <= 0) {
+      return this;
+    }
+    nextCandidateIndex = (nextCandidateIndex + 1) % group.loops.size();
+    QueryLoop candidate = group.loops.get(nextCandidateIndex);
+    return candidate.activeCount.get() < excessCount ? candidate : this;
+  }
+
+  private void serve(QueryLoop home, Connection socket, Envelope envelope) {
+    hasServedSinceSample = true;
+    scheduleSample();
+    if (services == null || !services.canServe(envelope.message(), socket.getRole())) {
+      activeCount.decrementAndGet();
+      forwardToOwner(home, socket, envelope);
+      return;
+    }
+    Consumer<Envelope> sender =
+        reply -> {
+          activeCount.decrementAndGet();
+          if (home.equals(this)) {
+            socket.send(reply);
+          } else {
+            outbox.submit(home.loop, () -> socket.send(reply));
+          }
+        };
+    transport.deliver(new ForwardedConnection(socket, sender), envelope);
+  }
+
+  private void forwardToOwner(QueryLoop home, Connection socket, Envelope envelope) {
+    var connection =
+        new ForwardedConnection(socket, reply -> home.submitFromOwner(() -> socket.send(reply)));
+    submitToOwner(() -> group.ownerTransport.deliver(connection, envelope));
+  }
+
+  private void scheduleSample() {
+    if (!isSampleScheduled) {
+      isSampleScheduled = true;
+      loop.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
+    }
+  }
+
+  private void takeSample() {
+    isSampleScheduled = false;
+    inputDelayNanos = thread.transport().getInputDelayNanos();
+    boolean isActive = hasServedSinceSample || activeCount.get() > 0 || inputDelayNanos > 0;
+    hasServedSinceSample = false;
+    if (services != null) {
+      load = isActive ? services.admission.getLoad() : 0;
+      Counters counters = services.context.counters();
+      long messageNanos = thread.workers().getLoopBusyNanos() - counters.get(Counter.SCAN_NANOS);
+      counters.add(
+          Counter.QUERY_LOOP_MESSAGE_NANOS,
+          Math.max(0, messageNanos - counters.get(Counter.QUERY_LOOP_MESSAGE_NANOS)));
+    }
+    if (isActive) {
+      scheduleSample();
+    }
+  }
+}

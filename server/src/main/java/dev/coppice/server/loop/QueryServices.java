@@ -1,0 +1,112 @@
+package dev.coppice.server.loop;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.query.Admission;
+import dev.coppice.server.query.PublishedScanner;
+import dev.coppice.server.query.QueryCoordinator;
+import dev.coppice.server.query.ScanScheduler;
+import dev.coppice.server.runtime.Counters;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.function.Consumer;
+
+/**
+ * The query path of one query loop: the classes of the owner thread, with a copy of the map and
+ * with published cells in place of replicas.
+ */
+final class QueryServices {
+  /** Outlasts the timeouts of a read barrier and of a sync, by which such calls end. */
+  private static final long OWNER_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  final NodeContext context;
+  final Admission admission;
+
+  private final QueryLoop queryLoop;
+  private final OwnerServices owner;
+  private final PublishedScanner scanner;
+  private final QueryCoordinator coordinator;
+
+  /** Call it on the query loop. */
+  QueryServices(
+      QueryLoop queryLoop,
+      Transport transport,
+      OwnerServices owner,
+      NodeRecord self,
+      MapDelta wholeMap,
+      Counters counters) {
+    this.queryLoop = queryLoop;
+    this.owner = owner;
+    QueryThread thread = queryLoop.thread;
+    NodeContext ownerContext = owner.context();
+    var rpc =
+        new Rpc(thread.loop(), transport, self.address(), ownerContext.rpc().getPauseDetector());
+    ClusterMap map = ClusterMap.create(wholeMap);
+    map.setLocalNode(self);
+    var synchronizer = new MapSynchronizer(rpc, map, owner.seeds());
+    context =
+        new NodeContext(
+            self.nodeId(),
+            thread.loop(),
+            thread.workers(),
+            rpc,
+            map,
+            synchronizer,
+            new GroupCaller(rpc, map, synchronizer),
+            ownerContext.catalog(),
+            ownerContext.tuning(),
+            counters);
+    var scheduler =
+        new ScanScheduler(
+            context, fileId -> queryLoop.submitToOwner(() -> owner.onCorruptFile().accept(fileId)));
+    admission = new Admission(thread.loop(), scheduler);
+    scanner =
+        new PublishedScanner(context, owner.publisher(), scheduler, admission, this::callOwner);
+    coordinator = new QueryCoordinator(context, scanner, admission);
+    rpc.setLoadSupplier(admission::getLoad);
+    rpc.setRequestHandler(this::dispatch);
+  }
+
+  /** Returns whether this loop can start a request. The owner also answers the invalid ones. */
+  boolean canServe(Message message, Role role) {
+    return owner.validator().test(message, role)
+        && switch (message) {
+          case SearchRequest search ->
+              scanner.canScan(context.map().getTree().findLeaf(search.vector()).owner());
+          case ScanRequest scan -> scanner.canScan(scan.labels());
+          default -> false;
+        };
+  }
+
+  private void dispatch(Request request) {
+    switch (request.getMessage()) {
+      case SearchRequest search -> coordinator.search(search, request);
+      case ScanRequest scan -> scanner.startScan(scan, request::reply);
+      default -> callOwner(request.getMessage(), request::reply);
+    }
+  }
+
+  /** Lets the owner thread serve a request of this loop, such as a scan or a sync of its map. */
+  private void callOwner(Message message, Consumer<Message> onReply) {
+    Rpc ownerRpc = owner.context().rpc();
+    queryLoop.submitToOwner(
+        () ->
+            ownerRpc.call(
+                requireNonNull(ownerRpc.getLocalAddress()),
+                message,
+                OWNER_TIMEOUT_NANOS,
+                reply -> queryLoop.submitFromOwner(() -> onReply.accept(reply))));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.coppice.server.query;
+
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellLoad;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest state and read lease of one replica, which the owner thread writes and the query loops
+ * read.
+ *
+ * <p>The owner replaces the view before it extends the lease. A reader that has found the lease
+ * valid therefore acquires a view that contains everything that the lease requires.
+ */
+final class PublishedCell implements ScanTarget {
+  /** A view and its acquisitions. */
+  private final class Version {
+    final CellView ownerView;
+    final CellView readerView;
+    int readerCount;
+
+    Version(CellView ownerView) {
+      this.ownerView = ownerView;
+      readerView = ownerView.withReleaser(() -> release(this));
+    }
+  }
+
+  private final Cell cell;
+  private final List<Version> replacedVersions = new ArrayList<>();
+  private @Nullable Version current;
+  private int passCount;
+  private volatile long leaseExpiryNanos = Long.MIN_VALUE;
+  private volatile boolean isCheap;
+
+  PublishedCell(Cell cell) {
+    this.cell = cell;
+  }
+
+  boolean hasLease(long nowNanos) {
+    return nowNanos < leaseExpiryNanos;
+  }
+
+  /** Returns whether the scans of the cell are too short for the owner thread to schedule. */
+  boolean isCheap() {
+    return isCheap;
+  }
+
+  CellLoad getLoad() {
+    return cell.getLoad();
+  }
+
+  @Override
+  public synchronized @Nullable CellView acquireView() {
+    if (current == null) {
+      return null;
+    }
+    passCount++;
+    current.readerCount++;
+    return current.readerView;
+  }
+
+  @Override
+  public ClientMessage createReadFailure() {
+    return new RedirectReply(0, null);
+  }
+
+  private synchronized void release(Version version) {
+    version.readerCount--;
+  }
+
+  // The remaining methods belong to the owner thread.
+
+  Cell getCell() {
+    return cell;
+  }
+
+  /** Publishes the cell's current state. */
+  void update(long newLeaseExpiryNanos, boolean newIsCheap) {
+    replaceView(CellView.acquire(cell));
+    isCheap = newIsCheap;
+    leaseExpiryNanos = newLeaseExpiryNanos;
+  }
+
+  /** Ends the publication for good. Scans that have not started fail. */
+  void withdraw() {
+    leaseExpiryNanos = Long.MIN_VALUE;
+    replaceView(null);
+  }
+
+  private synchronized void replaceView(@Nullable CellView view) {
+    if (current != null) {
+      replacedVersions.add(current);
+    }
+    current = view == null ? null : new Version(view);
+  }
+
+  /** Releases the replaced views that no pass reads, and returns whether that was all of them. */
+  boolean releaseReplacedViews() {
+    // Releasing can delete files, so it happens outside the lock.
+    takeUnreadVersions().forEach(version -> version.ownerView.release());
+    return replacedVersions.isEmpty();
+  }
+
+  private synchronized List<Version> takeUnreadVersions() {
+    List<Version> unread = replacedVersions.stream().filter(old -> old.readerCount == 0).toList();
+    replacedVersions.removeIf(old -> old.readerCount == 0);
+    return unread;
+  }
+
+  synchronized int takePassCount() {
+    int count = passCount;
+    passCount = 0;
+    return count;
+  }
+}
