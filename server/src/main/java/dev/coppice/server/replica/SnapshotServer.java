@@ -1,5 +1,7 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.index.PointStore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.StoreManifest;
@@ -37,8 +39,8 @@ public final class SnapshotServer {
   /** Sending costs 3 to 7 ns of CPU per byte with TLS, so copies take up to half of a core. */
   private static final double BYTES_PER_SECOND_PER_CORE = 100e6;
 
-  /** A replica that asks this long after the first of a chain starts a new one. */
-  private static final long CHAIN_LIFETIME_NANOS = SECONDS.toNanos(1);
+  /** A replica that asks this long after the first of a tree starts a new one. */
+  private static final long TREE_LIFETIME_NANOS = SECONDS.toNanos(4);
 
   /** One receiver's access to a snapshot, which is either pinned here or relayed. */
   private static final class Session {
@@ -58,7 +60,7 @@ public final class SnapshotServer {
   private final NodeContext context;
   private final Scrubber scrubber;
   private final Long2ObjectMap<Session> sessions = new Long2ObjectLinkedOpenHashMap<>();
-  private final Long2ObjectMap<SnapshotChains> chainsByGroupId = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<SnapshotTree> treesByGroupId = new Long2ObjectOpenHashMap<>();
   private long nextSendNanos;
 
   public SnapshotServer(ReplicaSet replicas, Scrubber scrubber) {
@@ -75,21 +77,38 @@ public final class SnapshotServer {
       request.reply(replicas.createRedirect(groupId));
       return;
     }
-    if (!chainsByGroupId.containsKey(groupId)) {
-      chainsByGroupId.put(groupId, new SnapshotChains(context.scheduler().getRandom().nextLong()));
-      context.scheduler().schedule(CHAIN_LIFETIME_NANOS, () -> chainsByGroupId.remove(groupId));
+    SnapshotTree tree = treesByGroupId.get(groupId);
+    // A node that asks again has lost its source, and so have the nodes that copy from it.
+    if (tree == null || tree.includes(message.nodeId())) {
+      tree = startTree(replica, message.nodeId());
     }
+    NodeRecord node = context.map().getNode(message.nodeId());
+    String machineId =
+        node == null || node.machineId().isEmpty() ? "node " + message.nodeId() : node.machineId();
+    request.reply(new SnapshotSourceReply(tree.addReceiver(message.nodeId(), machineId)));
+  }
+
+  /** The root is a random current member. The leader comes last, because it sends every write. */
+  private SnapshotTree startTree(Replica replica, long receiverNodeId) {
     RaftNode raft = replica.getRaft();
     long[] followerNodeIds =
         Arrays.stream(raft.getConfiguration().getMembers())
             .filter(member -> member != raft.getMemberId() && raft.isCaughtUp(member))
             .map(Ids::getNodeId)
+            .filter(nodeId -> nodeId != receiverNodeId)
             .toArray();
-    request.reply(
-        new SnapshotSourceReply(
-            chainsByGroupId
-                .get(groupId)
-                .addReceiver(message.nodeId(), followerNodeIds, context.nodeId())));
+    long byteCount =
+        replica.getMachine().getStores().stream().mapToLong(PointStore::getByteCount).sum();
+    var tree =
+        new SnapshotTree(
+            followerNodeIds.length == 0
+                ? context.nodeId()
+                : followerNodeIds[context.scheduler().getRandom().nextInt(followerNodeIds.length)],
+            byteCount / context.tuning().chunkBytes());
+    long groupId = replica.getGroupId();
+    treesByGroupId.put(groupId, tree);
+    context.scheduler().schedule(TREE_LIFETIME_NANOS, () -> treesByGroupId.remove(groupId, tree));
+    return tree;
   }
 
   public void openSession(SnapshotRequest message, Request request) {
@@ -157,7 +176,7 @@ public final class SnapshotServer {
     }
   }
 
-  /** A relayed chunk goes out as it arrives, at the rate of the chain's first source. */
+  /** A relayed chunk goes out as it arrives, at the rate of the tree's root. */
   public void readChunk(ChunkRequest message, Request request) {
     Session session = findSession(message, request);
     if (session == null) {
