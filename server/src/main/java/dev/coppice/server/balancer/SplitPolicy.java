@@ -25,7 +25,7 @@ final class SplitPolicy {
   private final Allocator allocator;
   private int remainingSelections;
 
-  /** The eligible nodes by zone and machine, or empty until this round needs them. */
+  /** The eligible nodes in the order of a plan, or empty until this round needs them. */
   private List<NodeModel> sortedNodes = List.of();
 
   /** The conflicts among the voters that the allocator chooses; valid with {@link #sortedNodes}. */
@@ -205,12 +205,7 @@ final class SplitPolicy {
       return selectByScore(donor, hasBudget);
     }
     if (sortedNodes.isEmpty()) {
-      sortedNodes =
-          model.eligibleNodes.stream()
-              .sorted(
-                  Comparator.<NodeModel>comparingInt(node -> node.zoneIndex)
-                      .thenComparingInt(node -> node.machineIndex))
-              .toList();
+      sortedNodes = PlanPosition.sortNodes(model.eligibleNodes);
       minConflictCount = sumConflicts(selectByScore(donor, _ -> true));
     }
     List<ReplicaModel> voters =
