@@ -1,9 +1,9 @@
 package dev.coppice.server.balancer;
 
-import java.util.Comparator;
-import java.util.ArrayList;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**

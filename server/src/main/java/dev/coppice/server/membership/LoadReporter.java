@@ -95,7 +95,8 @@ public final class LoadReporter {
             SURGE_CHECK_INTERVAL_NANOS,
             () -> {
               boolean isSurge = sampler.checkSurge();
-              if (isSurge || wasSurge) {
+              // A sample of a moment, after one of the node's tick, would have random rates.
+              if ((isSurge || wasSurge) && sampler.getIntervalNanos() >= MIN_INTERVAL_NANOS) {
                 sampler.takeSample(wasSurge);
               }
               if (wasSurge) {

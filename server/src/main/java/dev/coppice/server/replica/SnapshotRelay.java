@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The chunks that one download has received, kept in memory so that its children in the {@link
- * SnapshotTree} can copy them while the download runs. A request for a chunk waits until that has arrived.
+ * SnapshotTree} can copy them while the download runs. A request for a chunk waits until that has
+ * arrived.
  */
 final class SnapshotRelay {
   /** Larger snapshots are not relayed. A cell of the default size and dimension has 45 MB. */

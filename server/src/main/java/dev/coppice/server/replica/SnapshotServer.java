@@ -1,10 +1,10 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.index.PointStore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.index.PointStore;
 import dev.coppice.index.StoreManifest;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
