@@ -35,8 +35,8 @@ final class MaintenancePolicy {
   /** A store counts as searched if it had this many scans since the flush before the last one. */
   private static final int MIN_SEARCHED_SCAN_COUNT = 128;
 
-  /** Scanning {@code flushRowCount} rows this many times costs about as much as writing a file. */
-  private static final int SCANS_PER_FLUSH = 16;
+  /** Scanning {@code flushRowCount} buffered rows this many times costs as much as their flush. */
+  private static final int SCANS_PER_FLUSH = 512;
 
   /** Merges four segments of equal size. */
   private static final double MIN_SEARCHED_MERGE_RATIO = 0.4;
@@ -122,7 +122,7 @@ final class MaintenancePolicy {
   }
 
   /**
-   * One more segment costs a scan about as much as rewriting one row does, so a store that has
+   * One more segment costs a scan about as much as rewriting two rows does, so a store that has
    * fewer scans than writes merges less eagerly.
    */
   private double getMergeRatio(Mode mode) {
@@ -130,7 +130,7 @@ final class MaintenancePolicy {
       return Mode.WRITE_ONLY.mergeRatio;
     }
     return mode == Mode.SEARCHED
-        ? Math.clamp(scansPerWrite, MIN_SEARCHED_MERGE_RATIO, mode.mergeRatio)
+        ? Math.clamp(2 * scansPerWrite, MIN_SEARCHED_MERGE_RATIO, mode.mergeRatio)
         : mode.mergeRatio;
   }
 

@@ -3,6 +3,7 @@ package dev.coppice.index;
 import static dev.coppice.index.Shortlist.BATCH_SIZE;
 
 import dev.coppice.geometry.Distance;
+import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowSource;
@@ -20,11 +21,13 @@ final class Reranker {
   private final long[] ids = new long[BATCH_SIZE];
   private final int[] liveRows = new int[BATCH_SIZE];
   private final float[] vector;
+  private final float[] scaledQuery;
   private final RowVerifier verifier = new RowVerifier();
   private List<RowView> views = List.of();
 
   Reranker(int dimension) {
     vector = new float[dimension];
+    scaledQuery = new float[ByteCodes.getPaddedDimension(dimension)];
   }
 
   /** Sets the views to which view indexes refer. */
@@ -45,13 +48,20 @@ final class Reranker {
   }
 
   /**
-   * Does the same for the live rows in {@code [from, to)} of a view, without using codes. In a
-   * write buffer, {@code from} must start a chunk.
+   * Does the same for the live rows in {@code [from, to)} of a view, without the codes of parts. In
+   * a write buffer, {@code from} must be a multiple of {@link ByteCodes#ROW_COUNT}.
    */
   void rerankRange(QueryScan scan, RowView view, int viewIndex, int from, int to) {
     if (view.source() instanceof WriteBuffer buffer) {
-      for (int row = from; row < to; row += buffer.getChunkRowCount()) {
-        rerankChunk(scan, view, viewIndex, row, Math.min(to - row, buffer.getChunkRowCount()));
+      for (int row = from; row < to; row += ByteCodes.ROW_COUNT) {
+        long liveMask = view.getLiveWord(row / Long.SIZE);
+        if (liveMask != 0 && to - row >= ByteCodes.ROW_COUNT) {
+          liveMask &=
+              buffer
+                  .getCodes(row)
+                  .findCandidates(scan.getQuery(), scan.getSquaredRadius(), scaledQuery);
+        }
+        rerankBufferedRows(scan, buffer, viewIndex, row, liveMask);
       }
       return;
     }
@@ -65,20 +75,17 @@ final class Reranker {
     }
   }
 
-  private void rerankChunk(
-      QueryScan scan, RowView view, int viewIndex, int firstRow, int rowCount) {
-    float maxEstimate = FloatKernels.getMaxEstimate(scan.getSquaredRadius(), vector.length);
-    long mask =
-        ((WriteBuffer) view.source())
-            .estimateChunk(scan.getQuery(), firstRow, rowCount, maxEstimate, estimates);
-    mask &= view.getLiveWord(firstRow / Long.SIZE) >>> firstRow;
+  private void rerankBufferedRows(
+      QueryScan scan, WriteBuffer buffer, int viewIndex, int firstRow, long rowMask) {
     int count = 0;
-    for (; mask != 0; mask &= mask - 1) {
-      int index = Long.numberOfTrailingZeros(mask);
-      estimates[count] = estimates[index];
-      liveRows[count++] = firstRow + index;
+    for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+      int row = firstRow + Long.numberOfTrailingZeros(mask);
+      estimates[count] = buffer.estimateSquaredDistance(scan.getQuery(), row);
+      liveRows[count++] = row;
     }
-    addToShortlist(scan, viewIndex, liveRows, 0, count);
+    if (count > 0) {
+      addToShortlist(scan, viewIndex, liveRows, 0, count);
+    }
   }
 
   /**

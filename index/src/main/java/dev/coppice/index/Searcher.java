@@ -1,5 +1,6 @@
 package dev.coppice.index;
 
+import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.KernelWarmUp;
 import dev.coppice.index.part.BlockVerifier;
 import dev.coppice.index.segment.Part;
@@ -181,8 +182,9 @@ public final class Searcher {
   }
 
   private long scanRowsWithoutCodes(List<RowView> views, int count) {
-    // A power of two, so that each range starts a chunk of a write buffer.
-    int rangeRowCount = Integer.highestOneBit(RANGE_COMPONENT_COUNT / dimension);
+    // A power of two, so that each range starts a block of a write buffer's codes.
+    int rangeRowCount =
+        Math.max(ByteCodes.ROW_COUNT, Integer.highestOneBit(RANGE_COMPONENT_COUNT / dimension));
     long scannedCount = 0;
     for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       RowView view = views.get(viewIndex);

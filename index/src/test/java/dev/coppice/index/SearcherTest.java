@@ -40,6 +40,18 @@ class SearcherTest {
     checkSearches(family, dimension, 2500);
   }
 
+  /** Queries of other families have other magnitudes than the rows. */
+  @ParameterizedTest
+  @MethodSource("listFamiliesAndDimensions")
+  void matchesLinearScanOnBufferedRows(VectorFamily family, int dimension) {
+    checkBufferedSearches(family, dimension, 500);
+  }
+
+  @Test
+  void matchesLinearScanOnLongBufferedRows() {
+    checkBufferedSearches(VectorFamily.BLOBS, 2050, 140);
+  }
+
   @Tag("large")
   @ParameterizedTest
   @CsvSource({
@@ -137,6 +149,15 @@ class SearcherTest {
 
   private long search(Snapshot snapshot, float[] query, NeighborCollector collector) {
     return searcher.search(snapshot, new float[][] {query}, new NeighborCollector[] {collector}, 1);
+  }
+
+  private void checkBufferedSearches(VectorFamily family, int dimension, int rowCount) {
+    var random = new SplittableRandom(SEED * 37 + dimension * 17L + family.name().hashCode());
+    Supplier<float[]> sampler = family.createSampler(dimension, 2, random.nextLong());
+    var store = new PointStore(dimension, true, catalog);
+    List<Row> rows = insertRows(store, sampler, 0, rowCount);
+    rows.removeIf(row -> random.nextInt(10) == 0 && store.remove(row.id(), row.version()));
+    checkBatch(store, rows, sampler, random, 30);
   }
 
   /** Searches a large segment, a small one and a buffer, before and after deletions. */

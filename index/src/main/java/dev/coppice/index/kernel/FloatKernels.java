@@ -166,48 +166,6 @@ public final class FloatKernels {
   }
 
   /**
-   * Writes the float32 squared distances from {@code query} to the first {@code rowCount} rows of a
-   * row-major matrix, at most 64, to {@code estimates}. Returns one bit for each that is at most
-   * {@code maxEstimate}.
-   */
-  public static long estimateConsecutiveRows(
-      float[] query, float[] matrix, int rowCount, float maxEstimate, float[] estimates) {
-    int dimension = query.length;
-    int maxBits = Float.floatToRawIntBits(maxEstimate);
-    long mask = 0;
-    // Two rows at a time share the loads of the query. An odd count repeats the last row.
-    for (int first = 0; first < rowCount; first += 2) {
-      int second = Math.min(first + 1, rowCount - 1);
-      FloatVector firstSums = FloatVector.zero(SPECIES);
-      FloatVector secondSums = firstSums;
-      int index = 0;
-      for (; dimension - index >= LANES; index += LANES) {
-        FloatVector components = FloatVector.fromArray(SPECIES, query, index);
-        FloatVector difference =
-            FloatVector.fromArray(SPECIES, matrix, first * dimension + index).sub(components);
-        firstSums = difference.mul(difference).add(firstSums);
-        difference =
-            FloatVector.fromArray(SPECIES, matrix, second * dimension + index).sub(components);
-        secondSums = difference.mul(difference).add(secondSums);
-      }
-      float firstSum = firstSums.reduceLanes(VectorOperators.ADD);
-      float secondSum = secondSums.reduceLanes(VectorOperators.ADD);
-      for (; index < dimension; index++) {
-        float difference = matrix[first * dimension + index] - query[index];
-        firstSum += difference * difference;
-        difference = matrix[second * dimension + index] - query[index];
-        secondSum += difference * difference;
-      }
-      estimates[first] = firstSum;
-      estimates[second] = secondSum;
-      // The bits of non-negative floats have the order of their values.
-      mask |= (long) ((Float.floatToRawIntBits(firstSum) - maxBits - 1) >>> 31) << first;
-      mask |= (long) ((Float.floatToRawIntBits(secondSum) - maxBits - 1) >>> 31) << second;
-    }
-    return mask;
-  }
-
-  /**
    * Writes the float32 squared distances from {@code query} to {@code rows[from..to)} of a
    * row-major matrix to {@code estimates[0..to-from)}. The first four cache lines of all those rows
    * should fit in the L1 cache.

@@ -51,6 +51,8 @@ public final class KernelWarmUp {
   private final CheckedChunks[] wordBlocks = new CheckedChunks[MAX_WORD_COUNT + 1];
 
   private final float[] query;
+  private final float[] paddedQuery;
+  private final int[] byteCodeWords;
   private final float[] matrix;
   private final float[] results = new float[MAX_COLUMN_COUNT];
   private final int[] terms = new int[MAX_WORD_COUNT * TERM_STRIDE];
@@ -71,6 +73,8 @@ public final class KernelWarmUp {
     vectors = createChunk(mapping, dimension * Float.BYTES);
     Arrays.setAll(wordBlocks, wordCount -> createChunk(mapping, wordCount * WORD_BYTES));
     query = new float[dimension];
+    paddedQuery = new float[ByteCodes.getPaddedDimension(dimension)];
+    byteCodeWords = new int[paddedQuery.length / Integer.BYTES * ByteCodes.ROW_COUNT];
     matrix = new float[BLOCK_COUNT * Math.max(dimension, MAX_COLUMN_COUNT)];
     for (int index = 0; index < randomScores.length; index++) {
       randomScores[index] = (short) random.nextInt();
@@ -104,7 +108,7 @@ public final class KernelWarmUp {
                 FloatKernels.estimateSquaredDistances(
                     query, vectors, blocks, 0, drawCount() / 2, results),
             () -> FloatKernels.estimateSquaredDistance(query, matrix, 0),
-            () -> FloatKernels.estimateConsecutiveRows(query, matrix, drawCount(), 0, results),
+            () -> ByteCodes.estimateRows(paddedQuery, byteCodeWords, random.nextInt(-1, 1)),
             () -> FloatKernels.computeDot(matrix, 0, matrix, 0, drawColumnCount()),
             () ->
                 FloatKernels.combineRows(

@@ -1,9 +1,11 @@
 package dev.coppice.index.segment;
 
+import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.FloatKernels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Append-only rows on the heap, in chunks so that growth copies no vector. One thread appends and
@@ -11,10 +13,20 @@ import java.util.Arrays;
  */
 public final class WriteBuffer implements RowSource {
   private static final int CHUNK_COMPONENT_COUNT = 4096;
-  private static final int MAX_CHUNK_ROW_COUNT = 64;
 
   /** {@code keys} holds an id and a version per row. */
-  private record Chunk(long[] keys, float[] vectors) {}
+  private static final class Chunk {
+    final long[] keys;
+    final float[] vectors;
+
+    /** The codes of the rows from this chunk on. Threads that race for them build equal ones. */
+    @Nullable ByteCodes codes;
+
+    Chunk(long[] keys, float[] vectors) {
+      this.keys = keys;
+      this.vectors = vectors;
+    }
+  }
 
   private final int dimension;
   private final int chunkShift;
@@ -29,7 +41,7 @@ public final class WriteBuffer implements RowSource {
   /** Creates an empty buffer. */
   public WriteBuffer(int dimension) {
     this.dimension = dimension;
-    int chunkRowCount = Math.clamp(CHUNK_COMPONENT_COUNT / dimension, 1, MAX_CHUNK_ROW_COUNT);
+    int chunkRowCount = Math.clamp(CHUNK_COMPONENT_COUNT / dimension, 1, ByteCodes.ROW_COUNT);
     chunkShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(chunkRowCount));
     chunkMask = (1 << chunkShift) - 1;
     lastRowById.defaultReturnValue(NO_ROW);
@@ -46,22 +58,34 @@ public final class WriteBuffer implements RowSource {
       chunks = grown;
     }
     Chunk chunk = getChunk(row);
-    System.arraycopy(vectors, offset, chunk.vectors(), slot * dimension, dimension);
-    chunk.keys()[2 * slot] = id;
-    chunk.keys()[2 * slot + 1] = version;
+    System.arraycopy(vectors, offset, chunk.vectors, slot * dimension, dimension);
+    chunk.keys[2 * slot] = id;
+    chunk.keys[2 * slot + 1] = version;
     previousRows.add(lastRowById.put(id, row));
   }
 
-  /** Returns the number of rows in a chunk: a power of two, at most 64. */
-  public int getChunkRowCount() {
-    return chunkMask + 1;
+  /**
+   * Returns the codes of the {@link ByteCodes#ROW_COUNT} rows from {@code firstRow}, which is a
+   * multiple of that. They are built on first use, so a buffer that is not scanned has none.
+   */
+  public ByteCodes getCodes(int firstRow) {
+    Chunk chunk = getChunk(firstRow);
+    ByteCodes codes = chunk.codes;
+    if (codes == null) {
+      float[] rows = new float[ByteCodes.ROW_COUNT * dimension];
+      for (int index = 0; index < ByteCodes.ROW_COUNT; index++) {
+        copyVector(firstRow + index, rows, index * dimension);
+      }
+      codes = new ByteCodes(rows, dimension);
+      chunk.codes = codes;
+    }
+    return codes;
   }
 
-  /** Applies {@link FloatKernels#estimateConsecutiveRows} to the chunk at {@code firstRow}. */
-  public long estimateChunk(
-      float[] query, int firstRow, int rowCount, float maxEstimate, float[] estimates) {
-    return FloatKernels.estimateConsecutiveRows(
-        query, getChunk(firstRow).vectors(), rowCount, maxEstimate, estimates);
+  /** Applies {@link FloatKernels#estimateSquaredDistance} to a row. */
+  public float estimateSquaredDistance(float[] query, int row) {
+    return FloatKernels.estimateSquaredDistance(
+        query, getChunk(row).vectors, (row & chunkMask) * dimension);
   }
 
   @Override
@@ -81,18 +105,18 @@ public final class WriteBuffer implements RowSource {
 
   @Override
   public long getId(int row) {
-    return getChunk(row).keys()[2 * (row & chunkMask)];
+    return getChunk(row).keys[2 * (row & chunkMask)];
   }
 
   @Override
   public long getVersion(int row) {
-    return getChunk(row).keys()[2 * (row & chunkMask) + 1];
+    return getChunk(row).keys[2 * (row & chunkMask) + 1];
   }
 
   @Override
   public void copyVector(int row, float[] target, int offset) {
     System.arraycopy(
-        getChunk(row).vectors(), (row & chunkMask) * dimension, target, offset, dimension);
+        getChunk(row).vectors, (row & chunkMask) * dimension, target, offset, dimension);
   }
 
   @Override
