@@ -123,6 +123,10 @@ class QueryBenchmark:
     def run_hotspots(self, scenario: str) -> None:
         self.report_run(scenario, self.start_load(scenario, PEAK_LOAD, f"--hot-write-rate={HOT_WRITE_RATE}"))
 
+    def run_hotspot_control(self) -> None:
+        """Runs the same hotspots without their writes, which shows what the writes cost."""
+        self.report_run("hotspot-control", self.start_load("hotspot", PEAK_LOAD))
+
     def run_overloads(self, scenario: str, max_rate: float) -> None:
         """One warm generator runs all overloads, each between two steps of a load that the cluster can take."""
         loads = [PEAK_LOAD, *(load for factor in self.arguments.overload_factors for load in (factor, PEAK_LOAD))]
@@ -160,6 +164,7 @@ class QueryBenchmark:
 STEPS: dict[str, Callable[[QueryBenchmark], None]] = {
     "steady": QueryBenchmark.run_steady,
     "hotspot": lambda benchmark: benchmark.run_hotspots("hotspot"),
+    "hotspot-control": QueryBenchmark.run_hotspot_control,
     "alternating": lambda benchmark: benchmark.run_hotspots("hotspot-alternating"),
     "arriving": lambda benchmark: benchmark.run_hotspots("hotspot-arriving"),
     "overload": lambda benchmark: benchmark.run_overloads("uniform", benchmark.max_rate),
