@@ -1,5 +1,6 @@
 package dev.coppice.server.loop;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
@@ -10,7 +11,6 @@ import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Loop;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters;
-import dev.coppice.server.runtime.Counters.Counter;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,6 @@ final class QueryLoop {
   /** Beyond this lag of the owner thread clients are not read, which bounds its queue. */
   private static final long MAX_OWNER_LAG_NANOS = MILLISECONDS.toNanos(50);
 
-  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final long NO_PROBE = Long.MAX_VALUE;
 
   final QueryThread thread;
@@ -45,15 +44,9 @@ final class QueryLoop {
   /** The submission time of a task that the owner thread has not reached yet. */
   private volatile long probeNanos = NO_PROBE;
 
-  // The latest sample, for the owner thread.
-  private volatile int load;
-  private volatile long inputDelayNanos;
-
-  private @Nullable QueryServices services;
+  private volatile @Nullable QueryServices services;
   private int nextCandidateIndex;
   private boolean isInputSuspended;
-  private boolean isSampleScheduled;
-  private boolean hasServedSinceSample;
 
   QueryLoop(QueryLoops group, QueryThread thread) {
     this.group = group;
@@ -66,12 +59,16 @@ final class QueryLoop {
     thread.transport().setListener(transport);
   }
 
+  /** Thread-safe. */
   int getLoad() {
-    return load;
+    QueryServices current = services;
+    return current == null ? 0 : current.sampler.getLoad();
   }
 
+  /** Thread-safe. */
   long getInputDelayNanos() {
-    return inputDelayNanos;
+    QueryServices current = services;
+    return current == null ? 0 : current.sampler.getInputDelayNanos();
   }
 
   void startServices(OwnerServices owner, NodeRecord self, MapDelta wholeMap, Counters counters) {
@@ -79,9 +76,7 @@ final class QueryLoop {
   }
 
   void mergeMap(MapDelta delta) {
-    if (services != null) {
-      services.context.map().merge(delta);
-    }
+    requireNonNull(services).context.map().merge(delta);
   }
 
   /** Runs {@code task} on this loop. Call it on the owner thread. */
@@ -135,9 +130,11 @@ final class QueryLoop {
   }
 
   private void serve(QueryLoop home, Connection socket, Envelope envelope) {
-    hasServedSinceSample = true;
-    scheduleSample();
-    if (services == null || !services.canServe(envelope.message(), socket.getRole())) {
+    QueryServices current = services;
+    if (current != null) {
+      current.sampler.recordRequest();
+    }
+    if (current == null || !current.canServe(envelope.message(), socket.getRole())) {
       activeCount.decrementAndGet();
       forwardToOwner(home, socket, envelope);
       return;
@@ -158,30 +155,5 @@ final class QueryLoop {
     var connection =
         new ForwardedConnection(socket, reply -> home.submitFromOwner(() -> socket.send(reply)));
     submitToOwner(() -> group.ownerTransport.deliver(connection, envelope));
-  }
-
-  private void scheduleSample() {
-    if (!isSampleScheduled) {
-      isSampleScheduled = true;
-      loop.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
-    }
-  }
-
-  private void takeSample() {
-    isSampleScheduled = false;
-    inputDelayNanos = thread.transport().getInputDelayNanos();
-    boolean isActive = hasServedSinceSample || activeCount.get() > 0 || inputDelayNanos > 0;
-    hasServedSinceSample = false;
-    if (services != null) {
-      load = isActive ? services.admission.getLoad() : 0;
-      Counters counters = services.context.counters();
-      long messageNanos = thread.workers().getLoopBusyNanos() - counters.get(Counter.SCAN_NANOS);
-      counters.add(
-          Counter.QUERY_LOOP_MESSAGE_NANOS,
-          Math.max(0, messageNanos - counters.get(Counter.QUERY_LOOP_MESSAGE_NANOS)));
-    }
-    if (isActive) {
-      scheduleSample();
-    }
   }
 }

@@ -32,7 +32,7 @@ final class QueryServices {
   private static final long OWNER_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   final NodeContext context;
-  final Admission admission;
+  final LoopSampler sampler;
 
   private final QueryLoop queryLoop;
   private final OwnerServices owner;
@@ -71,10 +71,11 @@ final class QueryServices {
     var scheduler =
         new ScanScheduler(
             context, fileId -> queryLoop.submitToOwner(() -> owner.onCorruptFile().accept(fileId)));
-    admission = new Admission(thread.loop(), scheduler);
+    var admission = new Admission(thread.loop(), scheduler);
     scanner =
         new PublishedScanner(context, owner.publisher(), scheduler, admission, this::callOwner);
     coordinator = new QueryCoordinator(context, scanner, admission);
+    sampler = new LoopSampler(context, admission);
     rpc.setLoadSupplier(admission::getLoad);
     rpc.setRequestHandler(this::dispatch);
   }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures the load of a node and of its replicas, over the interval between two samples.
  *
- * <p>A scan costs its measured time plus an equal part of the event loop's other busy time, which
+ * <p>A scan costs its measured time plus an equal part of the event loops' other busy time, which
  * is mostly spent on its messages. That part differs tenfold between networks, so it is measured
  * too.
  */
@@ -67,6 +67,7 @@ final class LoadSampler {
   private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1);
   private double scanRate;
   private double messageNanos;
+  private double queryLoopMessageNanos;
   private boolean isSaturated;
   private long lastSampleNanos;
   private long lastCheckNanos;
@@ -209,19 +210,27 @@ final class LoadSampler {
     double writeNanos = 1e9 * ratesByGroupId.values().stream().mapToDouble(Rates::writeCores).sum();
     double otherNanos =
         loopNanos - writeNanos - (context.workers().getCoreCount() == 1 ? scanNanos : 0);
-    double measuredNanos =
-        Math.clamp(otherNanos / Math.max(1, measureRate(Counter.SCANS)), 0, MAX_MESSAGE_NANOS);
+    double scansPerSecond = Math.max(1, measureRate(Counter.SCANS));
+    double measuredNanos = Math.clamp(otherNanos / scansPerSecond, 0, MAX_MESSAGE_NANOS);
+    double measuredQueryLoopNanos =
+        Math.min(measureRate(Counter.QUERY_LOOP_MESSAGE_NANOS) / scansPerSecond, MAX_MESSAGE_NANOS);
     // The cost of a copy must not count as demand, which would cause more copies.
     boolean isCopying =
         measureRate(Counter.COPIED_BYTES) + measureRate(Counter.SNAPSHOTS_INSTALLED) > 0
             || !replicas.getAll().stream().allMatch(Replica::isServing);
     messageNanos = isCopying ? Math.min(messageNanos, measuredNanos) : measuredNanos;
+    queryLoopMessageNanos =
+        isCopying
+            ? Math.min(queryLoopMessageNanos, measuredQueryLoopNanos)
+            : measuredQueryLoopNanos;
   }
 
-  /** A node is full when its one event loop is, however many cores it has. */
+  /** A node is full when its owner thread is, however many cores it has. */
   private double computeScanCores(Rates measured) {
     return measured.scanRate()
-        * Math.max(measured.meanScanNanos() + messageNanos, capacityCores * messageNanos)
+        * Math.max(
+            measured.meanScanNanos() + messageNanos + queryLoopMessageNanos,
+            capacityCores * messageNanos)
         / 1e9;
   }
 

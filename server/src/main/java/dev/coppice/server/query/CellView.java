@@ -19,9 +19,8 @@ record CellView(
     DepartureLog departures,
     Runnable releaser) {
 
-  /** Acquires the current state of {@code cell}, on the owner thread. */
-  static CellView acquire(Cell cell) {
-    Snapshot snapshot = cell.getPoints().acquireSnapshot();
+  /** Takes over {@code snapshot}, the current one of {@code cell}, on the owner thread. */
+  static CellView create(Cell cell, Snapshot snapshot) {
     return new CellView(
         cell.getLabel(),
         cell.getRegions().leafIds(),

@@ -79,7 +79,7 @@ final class PublishedCell implements ScanTarget {
 
   /** Publishes the cell's current state. */
   void update(long newLeaseExpiryNanos, boolean newIsCheap) {
-    replaceView(CellView.acquire(cell));
+    replaceView(CellView.create(cell, cell.getPoints().acquireSharedSnapshot()));
     isCheap = newIsCheap;
     leaseExpiryNanos = newLeaseExpiryNanos;
   }

@@ -41,7 +41,8 @@ public final class ScanService implements LocalScanner {
   private record OwnedReplica(Replica replica) implements ScanTarget {
     @Override
     public @Nullable CellView acquireView() {
-      return replica.isClosed() ? null : CellView.acquire(getCell(replica));
+      Cell cell = getCell(replica);
+      return replica.isClosed() ? null : CellView.create(cell, cell.getPoints().acquireSnapshot());
     }
 
     @Override
