@@ -7,6 +7,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.server.NodeOptions;
 import dev.coppice.server.NodeProcess;
+import dev.coppice.server.runtime.ProcessPriority;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -129,6 +130,7 @@ final class NodeCommand implements Callable<Integer> {
                 shared.getCredentialsDirectory(),
                 shared.isChurnEnabled(),
                 cpuCapacity));
+    ProcessPriority.lowerCompilerThreads();
     LOGGER.info("Listening on {}, and for HTTP on {}", listenAddress, httpAddress);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "coppice-shutdown"));
     node.awaitTermination();
