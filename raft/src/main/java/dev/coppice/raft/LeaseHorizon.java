@@ -10,9 +10,6 @@ package dev.coppice.raft;
  * wait after an election.
  */
 final class LeaseHorizon {
-  /** Tolerates clocks whose rates differ by one part in this many. */
-  private static final int DRIFT_MARGIN_DIVISOR = 16;
-
   private final long maxLifetimeNanos;
   private long expiryNanos = Long.MIN_VALUE;
 
@@ -21,7 +18,7 @@ final class LeaseHorizon {
 
   LeaseHorizon(RaftOptions options) {
     long durationNanos = options.isLeaseEnabled() ? options.leaseDurationNanos() : 0;
-    maxLifetimeNanos = durationNanos + durationNanos / DRIFT_MARGIN_DIVISOR;
+    maxLifetimeNanos = ClockDrift.computeMaxNanos(durationNanos);
   }
 
   /** Returns the local time by which a lease requested before {@code nowNanos} has expired. */

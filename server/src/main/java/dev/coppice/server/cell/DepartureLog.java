@@ -2,6 +2,7 @@ package dev.coppice.server.cell;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.raft.ClockDrift;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.DepartureHistory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -31,9 +32,6 @@ public final class DepartureLog {
 
   /** Limits the vectors that a handoff carries to 256 KiB. */
   private static final int MAX_TRANSFERRED_COMPONENT_COUNT = 1 << 16;
-
-  /** Converts a duration on another node's clock into one that is not too long on this one. */
-  private static final double MIN_CLOCK_RATE_RATIO = 0.95;
 
   private record TimedDeparture(long timeNanos, Departure departure) {}
 
@@ -100,7 +98,7 @@ public final class DepartureLog {
   }
 
   private static long convertAge(long ageNanos, long nowNanos) {
-    return nowNanos - (long) (MIN_CLOCK_RATE_RATIO * ageNanos);
+    return nowNanos - ClockDrift.computeMinNanos(ageNanos);
   }
 
   public long getHorizonNanos() {
