@@ -77,8 +77,12 @@ public sealed interface NodeMessage extends Message {
   /** Asks a group's leader where the replica on {@code nodeId} should copy a snapshot from. */
   record SnapshotSourceRequest(long groupId, long nodeId) implements NodeMessage {}
 
-  /** The reply to a {@link SnapshotSourceRequest}. */
-  record SnapshotSourceReply(long nodeId) implements NodeMessage {}
+  /**
+   * The reply to a {@link SnapshotSourceRequest}.
+   *
+   * @param isPaced the copy is for a new voter and yields to queries, unlike that of a read replica
+   */
+  record SnapshotSourceReply(long nodeId, @Added boolean isPaced) implements NodeMessage {}
 
   /**
    * Asks a replica to pin a snapshot whose index is at least {@code minIndex}.

@@ -46,6 +46,10 @@ final class Leadership {
     return reconfigurer != null;
   }
 
+  boolean isPacedCopy(long nodeId) {
+    return reconfigurer != null && reconfigurer.isPacedCopy(nodeId);
+  }
+
   /** Passes a request to the role, or redirects it and makes sure that a leader exists. */
   void handleRequest(Request request) {
     Message message = request.getMessage();

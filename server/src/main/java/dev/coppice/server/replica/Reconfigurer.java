@@ -71,6 +71,13 @@ final class Reconfigurer {
     return Arrays.equals(nodeIds, target.voterNodeIds());
   }
 
+  /** Returns whether the node is to become a voter of a group that needs no read replica. */
+  boolean isPacedCopy(long nodeId) {
+    return target.learnerNodeIds().length == 0
+        && !contains(
+            Ids.getNodeIds(replica.getRaft().getConfiguration().getNominalVoters()), nodeId);
+  }
+
   void cancel() {
     isCancelled = true;
   }

@@ -140,6 +140,11 @@ public final class Replica {
     return leadership.isReconfiguring();
   }
 
+  /** See {@link Reconfigurer#isPacedCopy}. */
+  boolean isPacedCopy(long nodeId) {
+    return leadership.isPacedCopy(nodeId);
+  }
+
   public long getUncommittedBytes() {
     return raft.getUncommittedBytes();
   }

@@ -38,6 +38,12 @@ final class SnapshotDownload {
   /** The chunks that are requested or received, and not yet passed to the disk. */
   private static final int MAX_PENDING_CHUNK_COUNT = 24;
 
+  /**
+   * A paced download takes this much per queueing delay of the busier end: 10 MB/s at 1 ms. At full
+   * speed, the repair after a failure would saturate every node (journal/failover.md).
+   */
+  private static final double PACED_BYTES_PER_DELAY = 10_000;
+
   /** Receives the chunks as they arrive, and the result once no write is running. */
   interface Listener {
     void onChunk(long sourceFileId, long offset, byte[] bytes);
@@ -64,6 +70,7 @@ final class SnapshotDownload {
   private final DiskSegmentStorage segments;
   private final String source;
   private final SnapshotOffer offer;
+  private final boolean isPaced;
   private final BooleanSupplier isCancelled;
   private final Listener listener;
   private final long[] sourceFileIds;
@@ -77,6 +84,7 @@ final class SnapshotDownload {
   private long nextOffset;
   private boolean hasProgressed = true;
   private Scheduler.@Nullable Timer stallTimer;
+  private boolean isPausing;
   private boolean isWriting;
   private boolean hasFailed;
   private boolean isEnded;
@@ -86,12 +94,14 @@ final class SnapshotDownload {
       DiskSegmentStorage segments,
       String source,
       SnapshotOffer offer,
+      boolean isPaced,
       BooleanSupplier isCancelled,
       Listener listener) {
     this.context = context;
     this.segments = segments;
     this.source = source;
     this.offer = offer;
+    this.isPaced = isPaced;
     this.isCancelled = isCancelled;
     this.listener = listener;
     sourceFileIds = offer.image().getFileIds();
@@ -115,12 +125,15 @@ final class SnapshotDownload {
     hasFailed |= isCancelled.getAsBoolean();
     if (!hasFailed) {
       writeReceivedChunks();
-      while (pendingChunks.size() < MAX_PENDING_CHUNK_COUNT
+      while (!isPausing
+          && pendingChunks.size() < MAX_PENDING_CHUNK_COUNT
           && nextFileIndex < sourceFileIds.length) {
         requestNextChunk();
       }
     }
-    if (!isEnded && !isWriting && (hasFailed || pendingChunks.isEmpty())) {
+    if (!isEnded
+        && !isWriting
+        && (hasFailed || (pendingChunks.isEmpty() && nextFileIndex == sourceFileIds.length))) {
       isEnded = true;
       if (stallTimer != null) {
         stallTimer.cancel();
@@ -159,6 +172,28 @@ final class SnapshotDownload {
             });
     nextOffset = chunk.isLast ? 0 : nextOffset + byteCount;
     nextFileIndex += chunk.isLast ? 1 : 0;
+    if (isPaced) {
+      pauseAfterRequest(byteCount);
+    }
+  }
+
+  /** The pause is bounded, so that a repair also ends during an overload. */
+  private void pauseAfterRequest(int byteCount) {
+    double delayMicros =
+        Math.max(
+            context.rpc().getLocalLoad(),
+            context.rpc().getPeer(source).estimateWaitMicros(context.nanoTime()));
+    isPausing = true;
+    context
+        .scheduler()
+        .schedule(
+            Math.min(
+                (long) (1e3 * delayMicros * byteCount / PACED_BYTES_PER_DELAY),
+                STALL_TIMEOUT_NANOS / 16),
+            () -> {
+              isPausing = false;
+              advance();
+            });
   }
 
   private void writeReceivedChunks() {

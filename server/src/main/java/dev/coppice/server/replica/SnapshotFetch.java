@@ -50,6 +50,7 @@ final class SnapshotFetch {
 
   private @Nullable SnapshotRelay relay;
   private long receivedBytes;
+  private boolean isPaced;
 
   SnapshotFetch(ReplicaSet replicas, Replica replica, long leaderNodeId, long minIndex) {
     this.replicas = replicas;
@@ -64,10 +65,14 @@ final class SnapshotFetch {
     call(
         leaderNodeId,
         new SnapshotSourceRequest(replica.getGroupId(), context.nodeId()),
-        reply ->
-            requestOffer(
-                listSources(reply instanceof SnapshotSourceReply(long nodeId) ? nodeId : 0),
-                reply instanceof SnapshotSourceReply));
+        reply -> {
+          if (reply instanceof SnapshotSourceReply source) {
+            isPaced = source.isPaced();
+            requestOffer(listSources(source.nodeId()), /* allowsRelay= */ true);
+          } else {
+            requestOffer(listSources(0), /* allowsRelay= */ false);
+          }
+        });
   }
 
   long getReceivedBytes() {
@@ -175,7 +180,13 @@ final class SnapshotFetch {
           }
         };
     new SnapshotDownload(
-            context, replicas.store.getSegments(), source, offer, replica::isClosed, listener)
+            context,
+            replicas.store.getSegments(),
+            source,
+            offer,
+            isPaced,
+            replica::isClosed,
+            listener)
         .start();
     releaseRelayWaiters();
   }

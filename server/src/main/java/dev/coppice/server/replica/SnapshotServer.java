@@ -85,7 +85,9 @@ public final class SnapshotServer {
     NodeRecord node = context.map().getNode(message.nodeId());
     String machineId =
         node == null || node.machineId().isEmpty() ? "node " + message.nodeId() : node.machineId();
-    request.reply(new SnapshotSourceReply(tree.addReceiver(message.nodeId(), machineId)));
+    request.reply(
+        new SnapshotSourceReply(
+            tree.addReceiver(message.nodeId(), machineId), replica.isPacedCopy(message.nodeId())));
   }
 
   /** The root is a random current member. The leader comes last, because it sends every write. */

@@ -31,7 +31,9 @@ public final class ProcessPriority {
     File[] threads = THREAD_DIRECTORY.toFile().listFiles();
     for (File thread : threads == null ? new File[0] : threads) {
       try {
-        if (COMPILER_THREAD_NAME.matcher(Files.readString(thread.toPath().resolve("comm"))).lookingAt()) {
+        if (COMPILER_THREAD_NAME
+            .matcher(Files.readString(thread.toPath().resolve("comm")))
+            .lookingAt()) {
           Linux.setNiceValue(Integer.parseInt(thread.getName()), COMPILER_NICE_VALUE);
         }
       } catch (IOException _) {
