@@ -12,6 +12,7 @@ import dev.coppice.bench.workload.RateSteps;
 import dev.coppice.bench.workload.Workload;
 import dev.coppice.bench.workload.WorkloadSource;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.server.runtime.ProcessPriority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -167,6 +168,7 @@ final class BenchCommand implements Callable<Integer> {
     if (isPartitionOnly || isLoadOnly) {
       return 0;
     }
+    ProcessPriority.lowerCompilerThreads();
     RunRecord record =
         new Benchmark(source, workload, options, connection.toClientOptions(), this::logProgress)
             .replayWorkload(load);

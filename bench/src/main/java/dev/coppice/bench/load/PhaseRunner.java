@@ -111,7 +111,8 @@ final class PhaseRunner {
               factor * getQueryRate(phase),
               phase.queries(),
               TRIAL_TIMEOUT,
-              0,
+              // Otherwise the first sample of a phase would discard the sender's compiled code.
+              options.checkCount(),
               writeRate,
               writes,
               (_, _, _, _) -> {}));
