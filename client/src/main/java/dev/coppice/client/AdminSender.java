@@ -119,7 +119,7 @@ final class AdminSender {
   /** Brings the cached map up to date with some node. */
   CompletableFuture<@Nullable Void> syncMap() {
     var future = new CompletableFuture<@Nullable Void>();
-    synchronizer.sync(synchronizer.chooseAnyAddress(), () -> future.complete(null));
+    synchronizer.syncCompletely(() -> future.complete(null));
     return future;
   }
 

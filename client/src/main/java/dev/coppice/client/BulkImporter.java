@@ -151,9 +151,8 @@ public final class BulkImporter {
   }
 
   private void startRun() throws IOException {
-    CoppiceClient.await(client.<@Nullable Void>submitAdmin(AdminSender::syncMap));
     long cellCount =
-        getTreeNodes().stream().filter(TreeNode::isLeaf).map(TreeNode::owner).distinct().count();
+        fetchTreeNodes().stream().filter(TreeNode::isLeaf).map(TreeNode::owner).distinct().count();
     if (cellCount * ROWS_PER_CELL_WRITE <= batcher.getMaxRowCount()) {
       remainingRunRowCount = (long) client.getSettings().shardCount() * batcher.getMaxRowCount();
       return;
@@ -174,12 +173,13 @@ public final class BulkImporter {
     try (CellSorter run = sorter) {
       sorter = null;
       if (run != null) {
-        run.emitRows(getTreeNodes(), batcher::add);
+        run.emitRows(fetchTreeNodes(), batcher::add);
       }
     }
   }
 
-  private List<TreeNode> getTreeNodes() {
+  private List<TreeNode> fetchTreeNodes() {
+    CoppiceClient.await(client.<@Nullable Void>submitAdmin(AdminSender::syncMap));
     return CoppiceClient.await(
         client.submitAdmin(admin -> CompletableFuture.completedFuture(admin.getTreeNodes())));
   }

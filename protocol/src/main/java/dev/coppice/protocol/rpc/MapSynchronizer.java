@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class MapSynchronizer {
   private static final long SYNC_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long MIN_REFRESH_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final int COMPLETE_SYNC_ATTEMPT_COUNT = 8;
   private static final int RANDOM_CHOICE_COUNT = 8;
   private static final int MIN_CONNECTED_CHOICE_COUNT = 24;
 
@@ -43,6 +44,7 @@ public final class MapSynchronizer {
   private boolean isFetchingLargeDelta;
   private long nextRefreshNanos;
   private long syncCount;
+  private long completeSyncCount;
   private long syncedFactCount;
 
   public MapSynchronizer(Rpc rpc, ClusterMap map, List<String> seeds) {
@@ -91,6 +93,8 @@ public final class MapSynchronizer {
         && delta.clusterId() == map.getClusterId()) {
       cursorsByAddress.put(address, cursor);
       syncCount++;
+      // A refusal claims no version.
+      completeSyncCount += delta.version() > 0 ? 1 : 0;
       syncedFactCount += delta.facts().size();
       map.merge(delta);
     }
@@ -115,6 +119,28 @@ public final class MapSynchronizer {
             isFetchingLargeDelta = false;
           } else {
             sync(directoryAddress, () -> isFetchingLargeDelta = false);
+          }
+        });
+  }
+
+  /**
+   * Syncs with random nodes until one has sent all that it knows, then runs {@code onDone}. A node
+   * can refuse a large delta, or be too slow for a large page. Gives up after a few attempts.
+   */
+  public void syncCompletely(Runnable onDone) {
+    syncCompletely(COMPLETE_SYNC_ATTEMPT_COUNT, onDone);
+  }
+
+  private void syncCompletely(int attemptCount, Runnable onDone) {
+    long previousCount = completeSyncCount;
+    sync(
+        chooseAnyAddress(),
+        () -> {
+          if (completeSyncCount > previousCount || attemptCount == 1) {
+            onDone.run();
+          } else {
+            rpc.getScheduler()
+                .schedule(MIN_REFRESH_INTERVAL_NANOS, () -> syncCompletely(attemptCount - 1, onDone));
           }
         });
   }

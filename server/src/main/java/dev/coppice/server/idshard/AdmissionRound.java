@@ -36,10 +36,9 @@ final class AdmissionRound {
   /** The least that a round takes of a request, however small the chunks are. */
   private static final int MIN_SLICE_ROW_COUNT = 64;
 
-  /** In a wide tree the first vector of each cluster takes up to a millisecond to route. */
+  /** In a wide tree the first vector of a cluster can take milliseconds to route. */
   private static final long MAX_DURATION_NANOS = MILLISECONDS.toNanos(20);
 
-  private static final int ROWS_PER_CLOCK_READ = 16;
 
   final List<ShardBatch.Admission> admissions = new ArrayList<>();
   final List<AdmittedRows> admittedRows = new ArrayList<>();
@@ -119,8 +118,7 @@ final class AdmissionRound {
           remainingIds.add(ids[row]);
           mustWait |= health == Health.UNDECIDED;
         }
-        if (row % ROWS_PER_CLOCK_READ == ROWS_PER_CLOCK_READ - 1
-            && (mustWait || !rows.isEmpty())
+        if ((mustWait || !rows.isEmpty())
             && context.nanoTime() > deadlineNanos) {
           maxRowCount = rows.size();
         }

@@ -1,5 +1,7 @@
 package dev.coppice.server.query;
 
+import java.util.concurrent.CompletableFuture;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -42,6 +44,20 @@ class LargeDeltaFetchTest {
 
     assertThat(map.getVersion()).isEqualTo(cluster.map.getVersion());
     assertThat(directory.syncCount).isEqualTo(1);
+  }
+
+  @Test
+  void repeatsACompleteSyncUntilANodeAnswers() {
+    peer.isPaused = true;
+    var done = new CompletableFuture<Boolean>();
+    synchronizer.syncCompletely(() -> done.complete(true));
+    cluster.scheduler.advanceMillis(6000);
+    assertThat(done).isNotDone();
+    peer.isPaused = false;
+    cluster.scheduler.advanceMillis(6000);
+
+    assertThat(done).isDone();
+    assertThat(map.getVersion()).isEqualTo(cluster.map.getVersion());
   }
 
   @Test
