@@ -140,7 +140,8 @@ public final class MapSynchronizer {
             onDone.run();
           } else {
             rpc.getScheduler()
-                .schedule(MIN_REFRESH_INTERVAL_NANOS, () -> syncCompletely(attemptCount - 1, onDone));
+                .schedule(
+                    MIN_REFRESH_INTERVAL_NANOS, () -> syncCompletely(attemptCount - 1, onDone));
           }
         });
   }

@@ -209,8 +209,10 @@ final class TreePolicy {
     }
   }
 
+  /** A new planner does not know which cells an import has planned, and has yet to fill. */
   private boolean isCheckDue(GroupModel cell) {
     return cell.treeHistory.remainingCheckCount > 0
+        && !(model.isImporting && model.getRelativeSize(cell) < ClusterModel.SMALL_CELL_SIZE)
         && cell.leafCount >= MIN_CHECKED_LEAF_COUNT
         && model.nowNanos - cell.treeHistory.lastCheckNanos >= model.options.settleTimeNanos()
         && (cell.members.learners().isEmpty() || cell.hasLostDemand())

@@ -39,7 +39,6 @@ final class AdmissionRound {
   /** In a wide tree the first vector of a cluster can take milliseconds to route. */
   private static final long MAX_DURATION_NANOS = MILLISECONDS.toNanos(20);
 
-
   final List<ShardBatch.Admission> admissions = new ArrayList<>();
   final List<AdmittedRows> admittedRows = new ArrayList<>();
 
@@ -118,8 +117,7 @@ final class AdmissionRound {
           remainingIds.add(ids[row]);
           mustWait |= health == Health.UNDECIDED;
         }
-        if ((mustWait || !rows.isEmpty())
-            && context.nanoTime() > deadlineNanos) {
+        if ((mustWait || !rows.isEmpty()) && context.nanoTime() > deadlineNanos) {
           maxRowCount = rows.size();
         }
       }

@@ -49,6 +49,24 @@ final class TreePolicyTest {
   }
 
   @Test
+  void keepsTheBallsOfAnEmptyCellWhileTheClusterFills() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 6, 2);
+    SimulatedGroup empty = cluster.getCells().getFirst();
+    SimulatedGroup filling = cluster.getCells().getLast();
+    empty.pointCount = 0;
+    filling.pointCount = 1000;
+    cluster.replacePlanner(true, PlannerOptions.createDefault());
+    for (int second = 0; second < 60; second++) {
+      if (second == 10) {
+        LongStream.range(1000, 1010).forEach(empty.leafIds::add);
+      }
+      filling.pointCount += 1000;
+      cluster.runFor(1);
+    }
+    assertThat(countOrders(cluster, DropUnusedBalls.class)).isZero();
+  }
+
+  @Test
   void doesNotCollectCellsWhoseQueriesRarelyNeedEachOther() {
     SimulatedCluster cluster = createQueried(6);
     SimulatedCluster.shareQueries(cluster.getCells(), 0.02f);

@@ -1,7 +1,5 @@
 package dev.coppice.server.query;
 
-import java.util.concurrent.CompletableFuture;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -10,6 +8,7 @@ import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A node whose map is behind, and lists no nodes, so that its random choice is the seed. */
@@ -51,12 +50,12 @@ class LargeDeltaFetchTest {
     peer.isPaused = true;
     var done = new CompletableFuture<Boolean>();
     synchronizer.syncCompletely(() -> done.complete(true));
-    cluster.scheduler.advanceMillis(6000);
-    assertThat(done).isNotDone();
+    cluster.scheduler.advanceMillis(100);
     peer.isPaused = false;
-    cluster.scheduler.advanceMillis(6000);
+    cluster.scheduler.advanceMillis(10_000);
 
     assertThat(done).isDone();
+    assertThat(peer.syncCount).isEqualTo(2);
     assertThat(map.getVersion()).isEqualTo(cluster.map.getVersion());
   }
 
