@@ -105,6 +105,7 @@ bits too. Adding `floor(f.l / 2^j)` to the score replaces `|e| C` by `|e'| C / 2
 `2^23 + 1` of that, and converting it to float32 adds at most 64. The query `s (q - c)` is rounded twice, so it is off by at most
 `2^-22.9 (s r + 2^31 sqrt(d))` in norm. The two are thus at most `s r (1 + 2^-20) + (2^23 + 2^11) sqrt(d)` apart, and the test of filter 5
 follows. Rows with a component above `2^60` get no filter, so `q - c` cannot overflow. If the product does, the limit is infinite too.
+A sum of squares only grows, so the test may end early.
 
 The partitioning, the choice of axes, stages and widths, the visiting order and the "likely" threshold affect only speed.
 `SearcherTest` compares searches with a linear scan on 14 data families, including denormals, components near the largest

@@ -36,7 +36,7 @@ final class MaintenancePolicy {
   private static final int MIN_SEARCHED_SCAN_COUNT = 128;
 
   /** Scanning {@code flushRowCount} buffered rows this many times costs as much as their flush. */
-  private static final int SCANS_PER_FLUSH = 512;
+  private static final int SCANS_PER_FLUSH = 128;
 
   /** Merges four segments of equal size. */
   private static final double MIN_SEARCHED_MERGE_RATIO = 0.4;

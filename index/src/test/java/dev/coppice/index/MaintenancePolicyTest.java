@@ -46,7 +46,7 @@ class MaintenancePolicyTest {
       }
       writtenRowCount += runMaintenance(store, isIdle);
 
-      assertThat(store.getBufferedRowCount()).isLessThan(isIdle ? 200 : 500);
+      assertThat(store.getBufferedRowCount()).isLessThan(isIdle ? 200 : 250);
       assertThat(storage.getFileIds()).hasSizeLessThan(6);
     }
 

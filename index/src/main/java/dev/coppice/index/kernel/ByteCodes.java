@@ -1,8 +1,11 @@
 package dev.coppice.index.kernel;
 
+import static jdk.incubator.vector.VectorOperators.I2F;
+import static jdk.incubator.vector.VectorOperators.LE;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -15,8 +18,15 @@ import jdk.incubator.vector.VectorSpecies;
 public final class ByteCodes {
   public static final int ROW_COUNT = Long.SIZE;
 
-  private static final VectorSpecies<Float> FLOATS = FloatVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Float> FLOATS =
+      FloatVector.SPECIES_PREFERRED.length() > ROW_COUNT / 4
+          ? FloatVector.SPECIES_512
+          : FloatVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> INTS = FLOATS.withLanes(int.class);
+  private static final int LANES = FLOATS.length();
+
+  /** Distant rows are excluded after a part of their words, which saves reading the rest. */
+  private static final int WORDS_PER_TEST = 4;
 
   /** The value of one unit in the top byte of a code. */
   private static final int STEP = 1 << 24;
@@ -109,26 +119,42 @@ public final class ByteCodes {
   /** Returns the rows whose float32 squared distance in code units is within the limit. */
   static long estimateRows(float[] scaledQuery, int[] words, float maxEstimate) {
     long mask = 0;
-    for (int row = 0; row < ROW_COUNT; row += FLOATS.length()) {
-      FloatVector sums = FloatVector.zero(FLOATS);
+    for (int row = 0; row < ROW_COUNT; row += 4 * LANES) {
+      FloatVector sums0 = FloatVector.zero(FLOATS);
+      FloatVector sums1 = sums0;
+      FloatVector sums2 = sums0;
+      FloatVector sums3 = sums0;
       for (int group = 0; group < scaledQuery.length / Integer.BYTES; group++) {
-        IntVector word = IntVector.fromArray(INTS, words, group * ROW_COUNT + row);
-        int index = group * Integer.BYTES;
-        FloatVector first =
-            ((FloatVector) word.convert(VectorOperators.I2F, 0)).sub(scaledQuery[index]);
-        FloatVector second =
-            ((FloatVector) word.lanewise(VectorOperators.LSHL, 8).convert(VectorOperators.I2F, 0))
-                .sub(scaledQuery[index + 1]);
-        FloatVector third =
-            ((FloatVector) word.lanewise(VectorOperators.LSHL, 16).convert(VectorOperators.I2F, 0))
-                .sub(scaledQuery[index + 2]);
-        FloatVector fourth =
-            ((FloatVector) word.lanewise(VectorOperators.LSHL, 24).convert(VectorOperators.I2F, 0))
-                .sub(scaledQuery[index + 3]);
-        FloatVector firstPair = first.mul(first).add(second.mul(second));
-        sums = firstPair.add(third.mul(third).add(fourth.mul(fourth))).add(sums);
+        int offset = group * ROW_COUNT + row;
+        IntVector words0 = IntVector.fromArray(INTS, words, offset);
+        IntVector words1 = IntVector.fromArray(INTS, words, offset + LANES);
+        IntVector words2 = IntVector.fromArray(INTS, words, offset + 2 * LANES);
+        IntVector words3 = IntVector.fromArray(INTS, words, offset + 3 * LANES);
+        for (int index = 0; index < Integer.BYTES; index++) {
+          FloatVector component =
+              FloatVector.broadcast(FLOATS, scaledQuery[group * Integer.BYTES + index]);
+          FloatVector difference = component.sub(words0.convert(I2F, 0));
+          sums0 = difference.mul(difference).add(sums0);
+          difference = component.sub(words1.convert(I2F, 0));
+          sums1 = difference.mul(difference).add(sums1);
+          difference = component.sub(words2.convert(I2F, 0));
+          sums2 = difference.mul(difference).add(sums2);
+          difference = component.sub(words3.convert(I2F, 0));
+          sums3 = difference.mul(difference).add(sums3);
+          words0 = words0.lanewise(LSHL, Byte.SIZE);
+          words1 = words1.lanewise(LSHL, Byte.SIZE);
+          words2 = words2.lanewise(LSHL, Byte.SIZE);
+          words3 = words3.lanewise(LSHL, Byte.SIZE);
+        }
+        if (group % WORDS_PER_TEST == WORDS_PER_TEST - 1
+            && !sums0.min(sums1).min(sums2.min(sums3)).compare(LE, maxEstimate).anyTrue()) {
+          break;
+        }
       }
-      mask |= sums.compare(VectorOperators.LE, maxEstimate).toLong() << row;
+      mask |= sums0.compare(LE, maxEstimate).toLong() << row;
+      mask |= sums1.compare(LE, maxEstimate).toLong() << (row + LANES);
+      mask |= sums2.compare(LE, maxEstimate).toLong() << (row + 2 * LANES);
+      mask |= sums3.compare(LE, maxEstimate).toLong() << (row + 3 * LANES);
     }
     return mask;
   }
