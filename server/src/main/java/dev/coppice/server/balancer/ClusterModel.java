@@ -31,9 +31,6 @@ final class ClusterModel {
   /** From this node count on, the directory's voters hold nothing else: that costs at most 4%. */
   private static final int DEDICATED_DIRECTORY_NODE_COUNT = 128;
 
-  /** A draining node that stops is not marked DOWN, so liveness also requires a recent report. */
-  private static final long MAX_REPORT_AGE_NANOS = 4_000_000_000L;
-
   /** The relative size below which a cell is merged, and is not split for its writes. */
   static final double SMALL_CELL_SIZE = 0.25;
 
@@ -276,7 +273,7 @@ final class ClusterModel {
       boolean wasLive = node.isLive;
       node.isLive =
           (node.state == NodeState.UP || node.state == NodeState.DRAINING)
-              && nowNanos - node.lastReportNanos <= MAX_REPORT_AGE_NANOS;
+              && node.load != null;
       if (node.isLive) {
         node.lastLiveNanos = nowNanos;
       } else if (wasLive || node.state == NodeState.DOWN) {

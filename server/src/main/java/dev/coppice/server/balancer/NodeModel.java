@@ -28,7 +28,7 @@ final class NodeModel {
   /** The time of the first report after a gap. Its replicas get time to recover from then. */
   long reportingSinceNanos;
 
-  /** Whether the node is reporting and the directory considers it up or draining. */
+  /** Whether the node has reported to this planner, and the directory has it as up or draining. */
   boolean isLive;
 
   long lastLiveNanos;
