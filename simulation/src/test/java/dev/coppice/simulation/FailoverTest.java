@@ -98,6 +98,36 @@ final class FailoverTest {
     assertThat(resumed.writeMillis).as("write").isLessThan(MAX_WRITE_MILLIS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void orderlyStopDelaysNoRequest(int seed) {
+    startCluster(seed);
+    sendRequests(SECONDS.toNanos(1));
+    SimulatedMachine target = simulation.cluster.findLeader(Ids.FIRST_LABEL);
+    stopAfterHandOver(target == null ? simulation.cluster.chooseMachine() : target);
+    Latencies stopping = sendRequests(MILLISECONDS.toNanos(2500));
+    simulation.workload.requireSuccess("during an orderly stop");
+
+    assertThat(simulation.cluster.getMachines()).anyMatch(SimulatedMachine::hasCrashed);
+    assertThat(stopping.readMillis).as("read").isLessThan(MAX_UNDISTURBED_MILLIS);
+    assertThat(stopping.writeMillis).as("write").isLessThan(MAX_UNDISTURBED_MILLIS);
+  }
+
+  /** Polls as a process does after SIGTERM. */
+  private void stopAfterHandOver(SimulatedMachine machine) {
+    machine
+        .getProcess()
+        .execute(
+            () -> {
+              boolean isDone = machine.getNode().handOverLeadership();
+              simulation.events.schedule(
+                  isDone ? 0 : MILLISECONDS.toNanos(50),
+                  isDone
+                      ? () -> simulation.faults.inject(Fault.KILL, machine, SECONDS.toNanos(10))
+                      : () -> stopAfterHandOver(machine));
+            });
+  }
+
   /** Uses the first seed from {@code 100 * seed} on that gives at least five nodes. */
   private void startCluster(int seed) {
     long candidateSeed = 100L * seed;

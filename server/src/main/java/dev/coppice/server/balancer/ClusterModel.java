@@ -272,8 +272,7 @@ final class ClusterModel {
     for (NodeModel node : nodes) {
       boolean wasLive = node.isLive;
       node.isLive =
-          (node.state == NodeState.UP || node.state == NodeState.DRAINING)
-              && node.load != null;
+          (node.state == NodeState.UP || node.state == NodeState.DRAINING) && node.load != null;
       if (node.isLive) {
         node.lastLiveNanos = nowNanos;
       } else if (wasLive || node.state == NodeState.DOWN) {

@@ -155,7 +155,7 @@ final class Reconfigurer {
     }
     boolean isTransferring =
         offerLeadership(voter -> Ids.getNodeId(voter) == preferredLeader)
-            || (surplusVoter.isPresent() && offerLeadership(this::isTargetVoter));
+            || (surplusVoter.isPresent() && offerLeadershipToTargetVoter(current));
     // A voter whose disk is full, or that is stopping, responds but never takes over.
     return !isTransferring && !offeredVoters.isEmpty();
   }
@@ -177,6 +177,18 @@ final class Reconfigurer {
       }
     }
     return areAllActive;
+  }
+
+  /**
+   * The newest voter comes last: after a snapshot it would delay writes until all leases have
+   * expired.
+   */
+  private boolean offerLeadershipToTargetVoter(Configuration current) {
+    long newestIncarnation =
+        Arrays.stream(current.voters()).map(Ids::getIncarnation).max().orElse(0);
+    return offerLeadership(
+            voter -> isTargetVoter(voter) && Ids.getIncarnation(voter) < newestIncarnation)
+        || offerLeadership(this::isTargetVoter);
   }
 
   private boolean offerLeadership(LongPredicate isEligible) {

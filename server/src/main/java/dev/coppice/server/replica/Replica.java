@@ -102,10 +102,12 @@ public final class Replica {
   }
 
   /**
-   * Returns whether the replica has the group's state, so that a read would not wait for a copy.
+   * Returns whether the replica has the group's state, so that a read would not wait for a copy,
+   * and its node is not stopping.
    */
   public boolean isServing() {
     return !isClosed
+        && !owner.isStopping()
         && !isHalted()
         && snapshotFetch == null
         && raft.getAppliedConfiguration().contains(raft.getMemberId());

@@ -11,6 +11,7 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.raft.ClockDrift;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftMessage;
@@ -67,6 +68,8 @@ public final class ReplicaSet {
   private Consumer<Replica> changeListener = _ -> {};
   private long nextTransferNanos;
   private boolean isStopping;
+  private boolean hadLeaseAtStop;
+  private long leaseEndNanos = Long.MIN_VALUE;
 
   public ReplicaSet(NodeContext context, NodeStore store, GroupFactory factory) {
     this.context = context;
@@ -145,7 +148,7 @@ public final class ReplicaSet {
   /** Returns the local replica if it can serve reads. */
   public @Nullable Replica getServing(long groupId) {
     Replica replica = replicas.get(groupId);
-    if (replica == null || !replica.isServing() || isStopping) {
+    if (replica == null || !replica.isServing()) {
       return null;
     }
     // A follower that cannot write its log falls behind, and each read would wait for its timeout.
@@ -255,8 +258,7 @@ public final class ReplicaSet {
   }
 
   public void deliver(RaftPacket packet) {
-    if (Ids.getNodeId(packet.toMemberId()) != context.nodeId()
-        || (isStopping && packet.message() instanceof RaftMessage.TimeoutNow)) {
+    if (Ids.getNodeId(packet.toMemberId()) != context.nodeId()) {
       return;
     }
     Replica replica = replicas.get(packet.groupId());
@@ -330,11 +332,22 @@ public final class ReplicaSet {
 
   /**
    * Stops serving reads and gives leadership away. Returns true once no other voter could take
-   * more.
+   * more, and the node's leases have expired, for which writes would otherwise wait after its exit.
    */
   public boolean handOverLeadership() {
+    boolean isFirstCall = !isStopping;
     isStopping = true;
-    return transferAllLeaderships();
+    onStructureChanged(); // The planner must not order the leaderships back.
+    hadLeaseAtStop |=
+        replicas.values().stream().anyMatch(replica -> replica.getRaft().hasReadLease());
+    boolean isTransferred = transferAllLeaderships();
+    // A new leader counts every member as a holder for the lifetime of a lease.
+    if (hadLeaseAtStop && (isFirstCall || !isTransferred)) {
+      leaseEndNanos =
+          context.nanoTime()
+              + ClockDrift.computeMaxNanos(context.tuning().raft().leaseDurationNanos());
+    }
+    return isTransferred && context.nanoTime() >= leaseEndNanos;
   }
 
   /** An attempt stops a group's deletes until it times out, which it does if all disks are full. */
@@ -356,6 +369,10 @@ public final class ReplicaSet {
       }
     }
     return isDone;
+  }
+
+  boolean isStopping() {
+    return isStopping;
   }
 
   boolean isNodeDown(long nodeId) {
