@@ -187,7 +187,11 @@ public final class PointStore {
 
   /** Returns the size of the segment files and write buffers, including any that are shared. */
   public long getByteCount() {
-    return members.stream().mapToLong(member -> member.source.getByteCount()).sum();
+    long byteCount = 0;
+    for (StoreMember member : members) {
+      byteCount += member.source.getByteCount();
+    }
+    return byteCount;
   }
 
   /** Returns the ids of the segment files. */

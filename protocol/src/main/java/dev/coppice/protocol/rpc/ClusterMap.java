@@ -285,6 +285,19 @@ public final class ClusterMap {
     return new MapDelta(clusterId, settings, deltaVersion, facts, versions);
   }
 
+  /** The same for facts that this map once held. An outdated one counts as unpublished. */
+  MapDelta createDeltaOfEarlierFacts(List<Fact> facts, long deltaVersion) {
+    long[] versions = new long[facts.size()];
+    for (int index = 0; index < versions.length; index++) {
+      Key key = getKey(facts.get(index));
+      Fact current = getFact(key);
+      if (current != null && getFactVersion(current) == getFactVersion(facts.get(index))) {
+        versions[index] = Math.max(UNPUBLISHED, publishedVersions.getOrDefault(key, UNPUBLISHED));
+      }
+    }
+    return new MapDelta(clusterId, settings, deltaVersion, facts, versions);
+  }
+
   private Fact uniteWithCurrent(Fact fact) {
     return fact instanceof RetiredCells block
         ? block.unite(retiredCellsByBlockIndex.getOrDefault(block.blockIndex(), block))

@@ -14,6 +14,8 @@ import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.SyncReply;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -129,7 +131,10 @@ public final class MapServer {
             : null);
   }
 
-  /** The first page has all that requests need: the nodes, the ID shards and the root. */
+  /**
+   * Returns the present facts in pages. The first has all that requests need: the nodes, the ID
+   * shards and the root. Each access builds its page, so that no call takes long in a large map.
+   */
   public static List<MapDelta> splitMap(ClusterMap map) {
     var facts = new ArrayList<Fact>(map.getNodes());
     map.getPlacements().stream().filter(group -> !Ids.isCell(group.groupId())).forEach(facts::add);
@@ -140,19 +145,30 @@ public final class MapServer {
     map.getTree().getNodes().forEach(node -> facts.add(new Region(node)));
     map.getPlacements().stream().filter(group -> Ids.isCell(group.groupId())).forEach(facts::add);
     facts.addAll(map.getRetiredCells());
-    var pages = new ArrayList<MapDelta>();
-    int firstIndex = 0;
+    var boundaries = IntArrayList.of(0);
     long byteCount = 0;
     for (int index = rootIndex; index < facts.size() - 1; index++) {
       byteCount += estimateBytes(facts.get(index));
       if (byteCount >= PAGE_BYTES) {
-        pages.add(map.createDelta(facts.subList(firstIndex, index + 1), 0));
-        firstIndex = index + 1;
+        boundaries.add(index + 1);
         byteCount = 0;
       }
     }
-    pages.add(map.createDelta(facts.subList(firstIndex, facts.size()), map.getVersion()));
-    return pages;
+    boundaries.add(facts.size());
+    long version = map.getVersion();
+    return new AbstractList<>() {
+      @Override
+      public MapDelta get(int page) {
+        return map.createDeltaOfEarlierFacts(
+            facts.subList(boundaries.getInt(page), boundaries.getInt(page + 1)),
+            page == size() - 1 ? version : 0);
+      }
+
+      @Override
+      public int size() {
+        return boundaries.size() - 1;
+      }
+    };
   }
 
   private static long estimateBytes(Fact fact) {

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact;
@@ -63,6 +64,21 @@ class MapServerTest {
     copy.merge(source.createDelta(copy.getVersion()));
 
     assertEqualMaps(copy, source);
+  }
+
+  @Test
+  void marksAFactAsUnpublishedIfItChangesBeforeItsPageIsBuilt() {
+    ClusterMap source = SyntheticMap.create("unused:1", 10, 60, 60);
+    long version = source.getVersion();
+    Fact outdated = requireNonNull(source.getPlacement(2));
+    List<MapDelta> pages = MapServer.splitMap(source);
+    source.publish(List.of(Placement.createRetired(2)));
+
+    ClusterMap copy = ClusterMap.create(pages.getFirst());
+    pages.forEach(copy::merge);
+
+    assertThat(copy.getVersion()).isEqualTo(version);
+    assertThat(copy.getUnpublishedFacts()).containsExactly(outdated);
   }
 
   @Test
