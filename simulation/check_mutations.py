@@ -15,8 +15,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 SIMULATION_DIRECTORY = Path(__file__).resolve().parent
-# The first runs the schedules that random faults reach too rarely, on one Raft group.
-RUNNERS = ("dev.coppice.raft.RecoveryScript", "dev.coppice.simulation.SimulationRunner")
+# Runs the schedules that random faults reach too rarely, on one Raft group.
+RAFT_RUNNER = "dev.coppice.raft.RecoveryScript"
+MAX_RAFT_SEED_COUNT = 1000
+SYSTEM_RUNNER = "dev.coppice.simulation.SimulationRunner"
 FAILURE_PATTERN = re.compile(r"^FAILED seed=(\d+) scenario=(\w+) (.*)", re.MULTILINE)
 
 
@@ -27,6 +29,7 @@ class Edit:
     name: str
     old: str
     new: str
+    scenario: str | None = None
 
 
 class Failure(NamedTuple):
@@ -53,10 +56,11 @@ def write_mutated_sources(edits: list[Edit], output_directory: Path) -> None:
         path.write_text(edit.new.join(parts))
 
 
-def run_seeds(runner: str, classpath: str, seeds: range, arguments: argparse.Namespace) -> Failure | None:
+def run_seeds(runner: list[str], classpath: str, seeds: range, arguments: argparse.Namespace) -> Failure | None:
     """Returns the lowest seed that fails, or None if all pass."""
     java = [arguments.java_home / "bin/java", *arguments.java_options.split(), "-cp", classpath]
-    command = [*java, runner, str(seeds.start), str(len(seeds)), "--stop-at-failure"]
+    main_class, *scenarios = runner
+    command = [*java, main_class, str(seeds.start), str(len(seeds)), *scenarios, "--stop-at-failure"]
     run = subprocess.run(command, capture_output=True, text=True, check=False)
     failures = [Failure(int(seed), *texts) for seed, *texts in FAILURE_PATTERN.findall(run.stdout)]
     if run.returncode != 0 and not failures:
@@ -64,9 +68,10 @@ def run_seeds(runner: str, classpath: str, seeds: range, arguments: argparse.Nam
     return min(failures, default=None)
 
 
-def find_detection(runner: str, mutant_directory: str, arguments: argparse.Namespace) -> Failure | None:
+def find_detection(
+    runner: list[str], seeds: range, mutant_directory: str, arguments: argparse.Namespace
+) -> Failure | None:
     """Returns the lowest seed that fails with the mutant, and passes without it."""
-    seeds = range(arguments.max_seeds)
     while seeds and (failure := run_seeds(runner, f"{mutant_directory}:{arguments.classpath}", seeds, arguments)):
         if run_seeds(runner, arguments.classpath, range(failure.seed, failure.seed + 1), arguments) is None:
             return failure
@@ -88,10 +93,11 @@ def run_mutant(edits: list[Edit], arguments: argparse.Namespace) -> Failure | No
         )
         if compilation.returncode != 0:
             raise ValueError(f"the mutant does not compile:\n{compilation.stderr}")
-        for runner in RUNNERS:
-            if failure := find_detection(runner, directory, arguments):
-                return failure
-    return None
+        seeds = range(arguments.max_seeds)
+        if scenario := edits[0].scenario:
+            return find_detection([SYSTEM_RUNNER, scenario], seeds, directory, arguments)
+        failure = find_detection([RAFT_RUNNER], seeds[:MAX_RAFT_SEED_COUNT], directory, arguments)
+        return failure or find_detection([SYSTEM_RUNNER], seeds, directory, arguments)
 
 
 def main() -> int:
