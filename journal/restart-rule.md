@@ -78,6 +78,7 @@ The Raft simulator with rollbacks found no safety violation in 100,000 seeds, bu
 | A new node became a voter before the directory had published it, and restarts lost its address | The announcement carries its record |
 | Idle groups took 12 s to demote the node that had led the directory | The directory's timeout counts as absence |
 | A replica with an old configuration did not know that its group waited, and was not released | Disks are trusted per group |
+| A delayed report of its predecessor replaced a node that was down, and the directory needed its vote to admit it again | Raft messages go to a replaced node that has just sent one |
 
 ## Long runs
 
@@ -145,7 +146,7 @@ placement, and the inquiry read only the map. No seed had found that. With the f
 | Voters | Restarts | Million states | Result |
 |---|---|---|---|
 | 2 | Any | 0.2 | No violation |
-| 3 | 1 | 7.2 | No violation |
+| 3 | Any | 67 | No violation |
 | 3, without the inquiry, or with a proof that survives a restart | 1 | | Two leaders of one term |
 
 The simulator found a new wait, in 4 of 30,000 seeds. A group can now start, and change its configuration, while one voter is down. That

@@ -65,6 +65,27 @@ final class IdentityTest {
     assertThat(newSeeds).allMatch(server -> server.node.getClusterId() == clusterId);
   }
 
+  /** A delayed report of an earlier node at its address replaces a node that is down. */
+  @Test
+  void replacedNodeReturnsAlthoughTheDirectoryWaitsForIt() {
+    List<String> seeds = createAddresses("a", 3);
+    List<Server> servers = cluster.found(seeds, 3);
+    Server survivor = servers.getLast();
+    var map = survivor.node.getContext().map();
+    var replaced = map.getNode(servers.getFirst().getNodeId()).withState(NodeState.REPLACED);
+    servers.subList(0, 2).forEach(Server::kill);
+    survivor.process.execute(() -> map.learn(List.of(replaced)));
+    servers.set(1, cluster.start(seeds.get(1), seeds, servers.get(1).disk));
+    Server restarted = servers.get(1);
+    cluster.waitUntil(restarted.node::isReady);
+    restarted.process.execute(() -> restarted.node.getContext().map().learn(List.of(replaced)));
+
+    servers.set(0, cluster.start(seeds.getFirst(), seeds, servers.getFirst().disk));
+
+    cluster.waitUntilRecovered(servers);
+    cluster.waitUntil(() -> map.getNode(replaced.nodeId()).state() == NodeState.UP);
+  }
+
   @Test
   void clientsAndNodesRejectASeedOfAnotherCluster() {
     List<String> seeds = createAddresses("a", 3);

@@ -3,6 +3,7 @@ package dev.coppice.server.replica;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.ReplacementNotice;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -31,6 +32,22 @@ public final class PeerContacts {
       successorIdsByAddress.computeIfPresent(
           context.map().getAddress(nodeId),
           (_, successorId) -> successorId == nodeId ? successorId : null);
+    }
+  }
+
+  /**
+   * Sends also to a replaced node that has returned. The directory admits it again, but may need
+   * its vote first.
+   */
+  void sendBatch(long nodeId, RaftBatch batch) {
+    NodeRecord node = context.map().getNode(nodeId);
+    if (node != null
+        && node.state() == NodeState.REPLACED
+        && !node.isEvicted()
+        && isActive(nodeId, context.tuning().raft().maxElectionTimeoutNanos())) {
+      context.rpc().send(node.address(), batch);
+    } else {
+      context.sendToNode(nodeId, batch);
     }
   }
 

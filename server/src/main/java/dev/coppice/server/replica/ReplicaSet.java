@@ -79,7 +79,7 @@ public final class ReplicaSet {
     outbox =
         new RaftOutbox(
             context.scheduler(),
-            (nodeId, packets) -> context.sendToNode(nodeId, new RaftBatch(packets)));
+            (nodeId, packets) -> getContacts().sendBatch(nodeId, new RaftBatch(packets)));
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
     founder = new GroupFounder(this);
