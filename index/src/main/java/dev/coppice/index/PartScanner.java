@@ -18,15 +18,12 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.shorts.ShortArrays;
 
 /**
- * Scans one part for one query at a time. Only the rows that are likely to shrink the radius are
+ * Scans the codes of one part for one query. Only the rows that are likely to shrink the radius are
  * re-ranked at once. The other candidates wait in {@link DeferredRows} for the final radius, at
  * which most of them no longer qualify.
  */
 final class PartScanner {
   private static final int MIN_SELECTION_COUNT = 8;
-
-  /** Re-ranking so few rows costs less than preparing the query for their codes. */
-  private static final int MAX_UNFILTERED_ROW_COUNT = 48;
 
   private final PartQuery partQuery;
   private final RowScorer scorer;
@@ -48,28 +45,55 @@ final class PartScanner {
     this.reranker = reranker;
   }
 
-  /** Scans one part of the segment of {@code view}, and returns the number of rows it scored. */
-  int scanPart(QueryScan scan, RowView view, int viewIndex, Part part) {
-    PartModel model = part.model();
-    if (part.isSortedTie()) {
-      reranker.offerTiedRows(scan, view, part);
-      return Math.min(model.rowCount(), scan.getRank());
-    }
-    if (model.rowCount() <= MAX_UNFILTERED_ROW_COUNT) {
-      reranker.rerankRange(
-          scan, view, viewIndex, part.firstRow(), part.firstRow() + model.rowCount());
-      return model.rowCount();
-    }
+  /** Prepares a query for a part with codes. Returns false if no row is within its radius. */
+  boolean startScan(QueryScan scan, PartModel model) {
     partQuery.project(model, scan.getQuery());
     if (partQuery.isPartExcluded(model, scan.getSquaredRadius())) {
-      return 0;
+      return false;
     }
     ensureCapacity(model.getBlockCount());
+    scorer.startPart(model);
+    return true;
+  }
+
+  /** Returns whether the started scan may be finished by {@link #finishPairedScans}. */
+  boolean isPairable(PartModel model) {
+    return scorer.canShareBlocks(model);
+  }
+
+  /** Finishes the started scans of this scanner and of {@code other}, which score every row. */
+  void finishPairedScans(
+      QueryScan scan,
+      PartScanner other,
+      QueryScan otherScan,
+      RowView view,
+      int viewIndex,
+      Part part) {
+    PartModel model = part.model();
+    for (int block = 0; block < model.getBlockCount(); block++) {
+      blocks[block] = block;
+      other.blocks[block] = block;
+    }
+    if (!scorer.scoreAllBlocksWith(
+        other.scorer, model, part.codes(), blocks, scores, other.scores)) {
+      throw createDamageException(view, part);
+    }
+    selectScoredRows(scan, view, viewIndex, part);
+    other.selectScoredRows(otherScan, view, viewIndex, part);
+  }
+
+  private void selectScoredRows(QueryScan scan, RowView view, int viewIndex, Part part) {
+    int count = scorer.retainBlocks(part.model(), scan.getSquaredRadius(), blocks, scores);
+    selectRows(scan, view, viewIndex, part, count);
+  }
+
+  /** Finishes the started scan, and returns the number of rows that it scored. */
+  int finishScan(QueryScan scan, RowView view, int viewIndex, Part part) {
+    PartModel model = part.model();
     // In a part without boxes all blocks score 0, so that one round takes them all.
     if (!partQuery.scoreBoxes(model, part.boxes(), boxScores, boxBound)) {
       throw createDamageException(view, part);
     }
-    scorer.startPart(model);
     int boxBlockCount = ScoreKernels.getBlockCount(model.getBlockCount());
     int scannedCount = 0;
     // The blocks whose boxes meet the ball, nearest first, in rounds of growing size.
@@ -88,10 +112,7 @@ final class PartScanner {
       if (count == RowScorer.DAMAGED) {
         throw createDamageException(view, part);
       }
-      if (count > 0) {
-        rerankLikelyRows(scan, view, viewIndex, part, count);
-        deferRows(scan, view, viewIndex, part, count);
-      }
+      selectRows(scan, view, viewIndex, part, count);
       if (limited == threshold) {
         return Math.min(model.rowCount(), scannedCount);
       }
@@ -116,6 +137,13 @@ final class PartScanner {
       scratch = new short[scores.length];
       rows = new int[scores.length];
       rowScores = new short[scores.length];
+    }
+  }
+
+  private void selectRows(QueryScan scan, RowView view, int viewIndex, Part part, int blockCount) {
+    if (blockCount > 0) {
+      rerankLikelyRows(scan, view, viewIndex, part, blockCount);
+      deferRows(scan, view, viewIndex, part, blockCount);
     }
   }
 

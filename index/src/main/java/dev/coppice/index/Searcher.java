@@ -2,7 +2,6 @@ package dev.coppice.index;
 
 import dev.coppice.index.kernel.ByteCodes;
 import dev.coppice.index.kernel.KernelWarmUp;
-import dev.coppice.index.part.BlockVerifier;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
@@ -25,9 +24,9 @@ public final class Searcher {
   private static final int RANGE_COMPONENT_COUNT = 1 << 16;
 
   private final QueryScan[] scans = new QueryScan[MAX_QUERY_COUNT];
-  private final BlockVerifier blockVerifier = new BlockVerifier();
+  private final QueryScan[] partScans = new QueryScan[MAX_QUERY_COUNT];
   private Reranker reranker = new Reranker(0);
-  private PartScanner scanner = new PartScanner(0, reranker, blockVerifier);
+  private PartPass partPass = new PartPass(0, reranker);
   private int dimension;
 
   /** Creates a searcher for snapshots of any dimension. */
@@ -128,7 +127,7 @@ public final class Searcher {
   private void allocateBuffers(int newDimension) {
     dimension = newDimension;
     reranker = new Reranker(dimension);
-    scanner = new PartScanner(dimension, reranker, blockVerifier);
+    partPass = new PartPass(dimension, reranker);
   }
 
   /**
@@ -160,8 +159,7 @@ public final class Searcher {
     }
     RowView view = views.get(viewIndex);
     Part segmentPart = ((Segment) view.source()).getPart(partIndex);
-    blockVerifier.startPart(segmentPart.model());
-    long scannedCount = 0;
+    int joinedCount = 0;
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
       boolean joins =
@@ -171,11 +169,14 @@ public final class Searcher {
               || scan.getParts().getTakenCount() >= SEED_PART_COUNT
               || scan.getParts().isNear(part);
       if (joins && scan.getParts().takePart(part, scan.getSquaredRadius())) {
-        blockVerifier.setRemainingQueryCount(count - index);
-        scannedCount += scanner.scanPart(scan, view, viewIndex, segmentPart);
-        if (scan.getDeferredRows().isFull()) {
-          scan.getDeferredRows().rerankRows(scan, views, reranker);
-        }
+        partScans[joinedCount++] = scan;
+      }
+    }
+    long scannedCount = partPass.scanPart(partScans, joinedCount, view, viewIndex, segmentPart);
+    for (int index = 0; index < joinedCount; index++) {
+      QueryScan scan = partScans[index];
+      if (scan.getDeferredRows().isFull()) {
+        scan.getDeferredRows().rerankRows(scan, views, reranker);
       }
     }
     return scannedCount;

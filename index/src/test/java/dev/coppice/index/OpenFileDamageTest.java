@@ -49,6 +49,8 @@ class OpenFileDamageTest {
       Arrays.fill(contents, offset, offset + SECTOR_BYTES, (byte) (attempt % 3 * 0x7F));
       float[] query = rows.get(random.nextInt(ROW_COUNT)).vector();
       detectedCount += isDamageDetected(() -> checkSearch(snapshot, rows, query)) ? 1 : 0;
+      isDamageDetected(
+          () -> checkSearch(snapshot, rows, query, rows.get(offset % ROW_COUNT).vector()));
       detectedCount += isDamageDetected(() -> checkLookups(store, rows)) ? 1 : 0;
       System.arraycopy(intact, 0, contents, 0, intact.length);
     }
@@ -57,10 +59,13 @@ class OpenFileDamageTest {
     checkSearch(snapshot, rows, rows.getFirst().vector());
   }
 
-  private void checkSearch(Snapshot snapshot, List<Row> rows, float[] query) {
-    NeighborCollector[] collectors = {new NeighborCollector(ROW_COUNT / 10)};
-    searcher.search(snapshot, new float[][] {query}, collectors, 1);
-    assertMatchesLinearScan(collectors[0], rows, query, Double.POSITIVE_INFINITY);
+  private void checkSearch(Snapshot snapshot, List<Row> rows, float[]... queries) {
+    var collectors = new NeighborCollector[queries.length];
+    Arrays.setAll(collectors, _ -> new NeighborCollector(ROW_COUNT / 10));
+    searcher.search(snapshot, queries, collectors, queries.length);
+    for (int index = 0; index < queries.length; index++) {
+      assertMatchesLinearScan(collectors[index], rows, queries[index], Double.POSITIVE_INFINITY);
+    }
   }
 
   private static void checkLookups(PointStore store, List<Row> rows) {

@@ -96,7 +96,20 @@ public final class KernelWarmUp {
         List.of(
             this::scoreShortCodes,
             () -> ShortCodeKernel.verifyBlocks(wordBlocks[MAX_WORD_COUNT], blocks, drawCount()),
-            this::scoreLongCodes,
+            () ->
+                ScoreKernels.scoreBlocks(
+                    drawLongStage(), terms, (short) 0, blocks, drawCount(), scores),
+            () ->
+                PairedCodeKernel.scoreBlocks(
+                    drawLongStage(),
+                    blocks,
+                    drawCount(),
+                    terms,
+                    (short) 0,
+                    scores,
+                    terms,
+                    (short) 0,
+                    scratch),
             () -> ScoreKernels.scoreBoxes(wordBlocks[random.nextInt(5)], terms, 1, scores),
             () -> SelectionKernels.retainBlocks(scores, blocks, drawCount(), random.nextInt(2) - 1),
             () -> SelectionKernels.findMasks(randomScores, drawCount(), drawThreshold(), masks),
@@ -159,14 +172,14 @@ public final class KernelWarmUp {
         positions);
   }
 
-  private void scoreLongCodes() {
+  /** Returns a stage of random length, and writes random shifts for it to {@link #terms}. */
+  private CheckedChunks drawLongStage() {
     int wordCount = random.nextInt(2, MAX_WORD_COUNT);
     for (int word = 1; word <= wordCount; word++) {
       terms[word * TERM_STRIDE - 1] = WORD_SHIFTS[random.nextInt(WORD_SHIFTS.length)];
     }
     terms[wordCount * TERM_STRIDE - 1] |= ScoreKernels.LAST_WORD_FLAG;
-    ScoreKernels.scoreBlocks(
-        wordBlocks[wordCount], terms, (short) 0, blocks, 0, drawCount(), scores);
+    return wordBlocks[wordCount];
   }
 
   private int drawCount() {

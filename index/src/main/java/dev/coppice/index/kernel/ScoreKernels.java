@@ -24,7 +24,7 @@ public final class ScoreKernels {
   public static final int WORD_BYTES = BLOCK_SIZE * Short.BYTES;
 
   /** The number of blocks that {@link #scoreBlocks} reads together. */
-  public static final int GROUP_SIZE = 4;
+  static final int GROUP_SIZE = 4;
 
   /**
    * The number of elements of {@code terms} per word: four packed multipliers, then four 4-bit
@@ -66,22 +66,15 @@ public final class ScoreKernels {
   }
 
   /**
-   * Scores the items of {@code blocks[from..to)} into {@code scores[32 * from..32 * to)}. A score
-   * is {@code bias} plus, for each word and each of its four terms, {@code (word >>> shift) *
-   * multiplier}, modulo 2^16. The first shift of a word is 0; a third or fourth term with shift 0
-   * is omitted.
+   * Scores the items of {@code blocks[0..blockCount)} into {@code scores}. A score is {@code bias}
+   * plus, for each word and each of its four terms, {@code (word >>> shift) * multiplier}, modulo
+   * 2^16. The first shift of a word is 0; a third or fourth term with shift 0 is omitted.
    *
    * @param stage one chunk per block
    * @return whether the blocks match their checksums
    */
   public static boolean scoreBlocks(
-      CheckedChunks stage,
-      int[] terms,
-      short bias,
-      int[] blocks,
-      int from,
-      int to,
-      short[] scores) {
+      CheckedChunks stage, int[] terms, short bias, int[] blocks, int blockCount, short[] scores) {
     MemorySegment codes = stage.data;
     long blockBytes = stage.chunkBytes;
     int[] checksums = stage.checksums;
@@ -89,11 +82,11 @@ public final class ScoreKernels {
     int expectedChecksum = 0;
     // The four blocks come from the four quarters of the list: four sequential streams keep more
     // cache misses in flight than one. Positions past the end repeat the last block.
-    int quarter = Math.ceilDiv(to - from, GROUP_SIZE);
-    for (int position0 = from; position0 < from + quarter; position0++) {
-      int position1 = Math.min(position0 + quarter, to - 1);
-      int position2 = Math.min(position1 + quarter, to - 1);
-      int position3 = Math.min(position2 + quarter, to - 1);
+    int quarter = Math.ceilDiv(blockCount, GROUP_SIZE);
+    for (int position0 = 0; position0 < quarter; position0++) {
+      int position1 = Math.min(position0 + quarter, blockCount - 1);
+      int position2 = Math.min(position1 + quarter, blockCount - 1);
+      int position3 = Math.min(position2 + quarter, blockCount - 1);
       expectedChecksum +=
           checksums[blocks[position0]]
               + checksums[blocks[position1]]
@@ -169,9 +162,13 @@ public final class ScoreKernels {
         sum3.intoArray(scores, position3 * BLOCK_SIZE + lane);
       }
     }
-    // A repeated block counts twice in the sum, which cancels damage to the highest bit of a word.
-    return wordSums.reduceLanes(ADD) == expectedChecksum
-        && ((to - from) % GROUP_SIZE == 0 || stage.isIntact(blocks[to - 1]));
+    return isSumIntact(stage, wordSums.reduceLanes(ADD) - expectedChecksum, blocks, blockCount);
+  }
+
+  /** A repeated block counts twice in the sum, which cancels damage to a word's highest bit. */
+  static boolean isSumIntact(CheckedChunks stage, int difference, int[] blocks, int blockCount) {
+    return difference == 0
+        && (blockCount % GROUP_SIZE == 0 || stage.isIntact(blocks[blockCount - 1]));
   }
 
   /**

@@ -4,6 +4,7 @@ import static dev.coppice.index.kernel.ScoreKernels.TERM_STRIDE;
 import static dev.coppice.index.kernel.ScoreKernels.packPair;
 
 import dev.coppice.index.kernel.CheckedChunks;
+import dev.coppice.index.kernel.PairedCodeKernel;
 import dev.coppice.index.kernel.ScoreKernels;
 import dev.coppice.index.kernel.ShortCodeKernel;
 
@@ -102,7 +103,19 @@ final class IntegerWeights {
   }
 
   /** Evaluates the function on any other stage, as {@link ScoreKernels#scoreBlocks} describes. */
-  boolean scoreBlockRange(CheckedChunks codes, int[] blocks, int from, int to, short[] scores) {
-    return ScoreKernels.scoreBlocks(codes, terms, bias, blocks, from, to, scores);
+  boolean scoreLongBlocks(CheckedChunks codes, int[] blocks, int blockCount, short[] scores) {
+    return ScoreKernels.scoreBlocks(codes, terms, bias, blocks, blockCount, scores);
+  }
+
+  /** Does as {@link #scoreLongBlocks} for this function and for another of the same stage. */
+  boolean scoreLongBlocksWith(
+      IntegerWeights other,
+      CheckedChunks codes,
+      int[] blocks,
+      int blockCount,
+      short[] scores,
+      short[] otherScores) {
+    return PairedCodeKernel.scoreBlocks(
+        codes, blocks, blockCount, terms, bias, scores, other.terms, other.bias, otherScores);
   }
 }

@@ -1,7 +1,6 @@
 package dev.coppice.index.part;
 
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
-import static dev.coppice.index.kernel.ScoreKernels.GROUP_SIZE;
 
 import dev.coppice.index.kernel.CheckedChunks;
 import dev.coppice.index.kernel.ScoreKernels;
@@ -184,6 +183,50 @@ public final class RowScorer {
         model.codebook().stages()[0].layout().isShort()
             ? scoreShortStages(model, codes, squaredRadius, blocks, blockCount, scores)
             : scoreLongStage(model, codes[0], squaredRadius, blocks, blockCount, scores);
+    return excludePadding(model, blocks, count, scores);
+  }
+
+  /**
+   * Returns whether {@link #scoreAllBlocksWith} applies to this query. Where boxes or stages drop
+   * blocks, each query reads other ones.
+   */
+  public boolean canShareBlocks(PartModel model) {
+    if (model.boxGrid().getAxisCount() > 0 || model.codebook().stages()[0].layout().isShort()) {
+      return false;
+    }
+    if (preparedStageCount == 0) {
+      prepareStage(model);
+    }
+    return fractionShift == 0;
+  }
+
+  /**
+   * Scores all blocks of the part for this query and for that of {@code other}. Each must then call
+   * {@link #retainBlocks}.
+   *
+   * @param blocks the indexes of all blocks, ascending
+   * @return whether the blocks match their checksums
+   */
+  public boolean scoreAllBlocksWith(
+      RowScorer other,
+      PartModel model,
+      CheckedChunks[] codes,
+      int[] blocks,
+      short[] scores,
+      short[] otherScores) {
+    return weights[0].scoreLongBlocksWith(
+        other.weights[0], codes[0], blocks, model.getBlockCount(), scores, otherScores);
+  }
+
+  /** Completes {@link #scoreAllBlocksWith}, with the result of {@link #scoreBlocks}. */
+  public int retainBlocks(PartModel model, double squaredRadius, int[] blocks, short[] scores) {
+    int count =
+        SelectionKernels.retainBlocks(
+            scores, blocks, model.getBlockCount(), bounds[0].getThreshold(squaredRadius));
+    return excludePadding(model, blocks, count, scores);
+  }
+
+  private static int excludePadding(PartModel model, int[] blocks, int count, short[] scores) {
     if (count > 0 && blocks[count - 1] == model.getBlockCount() - 1) {
       int paddingCount = model.getBlockCount() * BLOCK_SIZE - model.rowCount();
       int end = count * BLOCK_SIZE;
@@ -232,7 +275,7 @@ public final class RowScorer {
     }
     boolean isIntact =
         fractionShift == 0
-            ? weights[0].scoreBlockRange(codes, blocks, 0, blockCount, scores)
+            ? weights[0].scoreLongBlocks(codes, blocks, blockCount, scores)
             : scoreBlocksTwice(codes, blocks, blockCount, scores);
     return isIntact
         ? SelectionKernels.retainBlocks(
@@ -242,13 +285,9 @@ public final class RowScorer {
 
   private boolean scoreBlocksTwice(CheckedChunks codes, int[] blocks, int count, short[] scores) {
     fractionScores = ShortArrays.grow(fractionScores, scores.length);
-    boolean isIntact = true;
-    // A few blocks at a time, so that the second pass finds them in the cache.
-    for (int start = 0; start < count; start += GROUP_SIZE) {
-      int end = Math.min(count, start + GROUP_SIZE);
-      isIntact &= weights[0].scoreBlockRange(codes, blocks, start, end, scores);
-      isIntact &= fractionWeights.scoreBlockRange(codes, blocks, start, end, fractionScores);
-    }
+    boolean isIntact =
+        weights[0].scoreLongBlocksWith(
+            fractionWeights, codes, blocks, count, scores, fractionScores);
     for (int index = 0; index < count * BLOCK_SIZE; index++) {
       scores[index] = (short) (scores[index] + (fractionScores[index] >> fractionShift));
     }

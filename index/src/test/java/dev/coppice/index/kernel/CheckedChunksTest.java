@@ -26,7 +26,7 @@ class CheckedChunksTest {
   }
 
   @Test
-  void generalKernelDetectsDamageInRepeatedBlock() {
+  void generalKernelsDetectDamageInRepeatedBlock() {
     terms[2 * TERM_STRIDE - 1] = ScoreKernels.LAST_WORD_FLAG;
     for (int[] blocks : new int[][] {CHUNKS, {1, 1, 1, 0}}) {
       short[] blockScores = new short[blocks.length * BLOCK_SIZE];
@@ -34,7 +34,20 @@ class CheckedChunksTest {
           2 * WORD_BYTES,
           codes ->
               ScoreKernels.scoreBlocks(
-                  codes, terms, (short) 0, blocks, 0, blocks.length, blockScores));
+                  codes, terms, (short) 0, blocks, blocks.length, blockScores));
+      assertDetectsDamage(
+          2 * WORD_BYTES,
+          codes ->
+              PairedCodeKernel.scoreBlocks(
+                  codes,
+                  blocks,
+                  blocks.length,
+                  terms,
+                  (short) 0,
+                  blockScores,
+                  terms,
+                  (short) 0,
+                  blockScores));
     }
   }
 

@@ -1,0 +1,70 @@
+package dev.coppice.index;
+
+import dev.coppice.index.part.BlockVerifier;
+import dev.coppice.index.part.PartModel;
+import dev.coppice.index.segment.Part;
+import dev.coppice.index.segment.RowView;
+
+/** Scans one part for several queries while it is cached, two at a time where that is possible. */
+final class PartPass {
+  /** Re-ranking so few rows costs less than preparing a query for their codes. */
+  private static final int MAX_UNFILTERED_ROW_COUNT = 48;
+
+  private final BlockVerifier blockVerifier = new BlockVerifier();
+  private final Reranker reranker;
+  private final PartScanner firstScanner;
+  private final PartScanner secondScanner;
+
+  PartPass(int dimension, Reranker reranker) {
+    this.reranker = reranker;
+    firstScanner = new PartScanner(dimension, reranker, blockVerifier);
+    secondScanner = new PartScanner(dimension, reranker, blockVerifier);
+  }
+
+  /** Scans a part of {@code view} for {@code scans[0..count)}; returns the rows scored in all. */
+  long scanPart(QueryScan[] scans, int count, RowView view, int viewIndex, Part part) {
+    int rowCount = part.model().rowCount();
+    if (!part.isSortedTie() && rowCount > MAX_UNFILTERED_ROW_COUNT) {
+      return scanCodes(scans, count, view, viewIndex, part);
+    }
+    long scannedCount = 0;
+    for (int index = 0; index < count; index++) {
+      QueryScan scan = scans[index];
+      if (part.isSortedTie()) {
+        reranker.offerTiedRows(scan, view, part);
+        scannedCount += Math.min(rowCount, scan.getRank());
+      } else {
+        reranker.rerankRange(scan, view, viewIndex, part.firstRow(), part.firstRow() + rowCount);
+        scannedCount += rowCount;
+      }
+    }
+    return scannedCount;
+  }
+
+  private long scanCodes(QueryScan[] scans, int count, RowView view, int viewIndex, Part part) {
+    PartModel model = part.model();
+    blockVerifier.startPart(model);
+    long scannedCount = 0;
+    // A scan that firstScanner has started, and that waits for a second one.
+    QueryScan unpaired = null;
+    for (int index = 0; index < count; index++) {
+      QueryScan scan = scans[index];
+      PartScanner scanner = unpaired == null ? firstScanner : secondScanner;
+      if (!scanner.startScan(scan, model)) {
+        continue;
+      }
+      if (!scanner.isPairable(model)) {
+        blockVerifier.setRemainingQueryCount(count - index);
+        scannedCount += scanner.finishScan(scan, view, viewIndex, part);
+      } else if (unpaired == null) {
+        unpaired = scan;
+      } else {
+        firstScanner.finishPairedScans(unpaired, secondScanner, scan, view, viewIndex, part);
+        scannedCount += 2L * model.rowCount();
+        unpaired = null;
+      }
+    }
+    return scannedCount
+        + (unpaired == null ? 0 : firstScanner.finishScan(unpaired, view, viewIndex, part));
+  }
+}
