@@ -22,6 +22,7 @@ from local_cluster import LAUNCHER, LocalCluster
 
 PEAK_LOAD = 0.7
 INTERFERENCE_LOAD = 0.3
+SATURATION_LOADS = (1, 1.15, 1.3, 1.6, 2, 3)
 HOT_WRITE_RATE = 5000
 FLOOD_WRITE_RATE = 40_000
 PAUSE_SECONDS = 4
@@ -130,9 +131,19 @@ class QueryBenchmark:
     def run_overloads(self, scenario: str, max_rate: float) -> None:
         """One warm generator runs all overloads, each between two steps of a load that the cluster can take."""
         loads = [PEAK_LOAD, *(load for factor in self.arguments.overload_factors for load in (factor, PEAK_LOAD))]
-        rates = ",".join(str(round(load * max_rate)) for load in loads)
-        options = ("--skip-load", "--warm-up=8", "--check-count=300", "--timeout=2", f"--rate-steps={rates}")
-        self.report_run("overload", self.start_bench(scenario, *options, phase_count=len(loads)))
+        self.run_rate_steps("overload", scenario, [load * max_rate for load in loads])
+
+    def run_rate_steps(self, step: str, scenario: str, rates: list[float]) -> list[dict[str, Any]]:
+        rate_steps = "--rate-steps=" + ",".join(str(round(rate)) for rate in rates)
+        options = ("--skip-load", "--warm-up=8", "--check-count=300", "--timeout=2", rate_steps)
+        return self.report_run(step, self.start_bench(scenario, *options, phase_count=len(rates)))
+
+    def run_saturation(self) -> None:
+        """Compares the highest rate with the most answers per second at any load."""
+        phases = self.run_rate_steps("saturation", "uniform", [load * self.max_rate for load in SATURATION_LOADS])
+        saturated_rate = max(phase["achieved_qps"] for phase in phases)
+        result = {"saturated_qps": round(saturated_rate), "max_rate_share": round(self.max_rate / saturated_rate, 2)}
+        print(json.dumps({"step": "saturation", **result}), flush=True)
 
     def run_far_overloads(self) -> None:
         self.run_overloads("far-queries", self.find_max_rate("far-queries", self.max_rate / 8, warm_up_seconds=8))
@@ -163,6 +174,7 @@ class QueryBenchmark:
 
 STEPS: dict[str, Callable[[QueryBenchmark], None]] = {
     "steady": QueryBenchmark.run_steady,
+    "saturation": QueryBenchmark.run_saturation,
     "hotspot": lambda benchmark: benchmark.run_hotspots("hotspot"),
     "hotspot-control": QueryBenchmark.run_hotspot_control,
     "alternating": lambda benchmark: benchmark.run_hotspots("hotspot-alternating"),
@@ -200,6 +212,7 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--duration", type=int, default=20, help="the seconds of a phase")
     parser.add_argument("--first-rate", type=int, default=2000, help="where the search for the highest rate starts")
+    parser.add_argument("--warm-up", type=int, default=30, help="the seconds of load before that search")
     parser.add_argument("--max-rate", type=int, default=0, help="a known highest rate, which replaces the search")
     parser.add_argument("--overload-factors", type=float, nargs="+", default=[2, 5, 10])
     parser.add_argument("--base-port", type=int, default=7400)
@@ -215,7 +228,7 @@ def main() -> None:
         benchmark.start_nodes()
         benchmark.load_base()
         if not benchmark.max_rate:
-            benchmark.max_rate = benchmark.find_max_rate("uniform", arguments.first_rate, warm_up_seconds=30)
+            benchmark.max_rate = benchmark.find_max_rate("uniform", arguments.first_rate, arguments.warm_up)
         for step in arguments.steps:
             STEPS[step](benchmark)
     finally:
