@@ -93,7 +93,8 @@ def summarize_faults(phases: list[dict[str, Any]], schedule: list[Fault]) -> Ite
         return [value for phase in phases for value in phase[name][: round(phase["duration_s"])]]
 
     starts = [0, *(fault.second - 1 for fault in schedule)]
-    for action, start, end in zip(["none", *(fault.action for fault in schedule)], starts, [*starts[1:], None]):
+    actions = ["none", *(fault.action for fault in schedule)]
+    for action, start, end in zip(actions, starts, [*starts[1:], None], strict=True):
         p99_values = get_values("p99_ms_by_second")[start:end]
         yield {
             "fault": action,
