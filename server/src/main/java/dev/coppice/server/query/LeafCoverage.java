@@ -122,14 +122,9 @@ final class LeafCoverage {
     var neededCells = new Long2DoubleLinkedOpenHashMap();
     candidates.forEach(
         candidate -> neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound()));
-    while (neededCells.size() < maxCount && !laterCandidates.isEmpty()) {
-      Candidate candidate = laterCandidates.remove();
-      if (candidate.lowerBound() > radius) {
-        laterCandidates.clear();
-      } else if (!isCovered(candidate.leaf(), 0)) {
-        candidates.add(candidate);
-        neededCells.putIfAbsent(candidate.leaf().owner(), candidate.lowerBound());
-      }
+    for (Candidate next;
+        neededCells.size() < maxCount && (next = takeCandidate(radius)) != null; ) {
+      neededCells.putIfAbsent(next.leaf().owner(), next.lowerBound());
     }
     for (SeenDeparture seen : departures) {
       Departure departure = seen.departure();
@@ -147,6 +142,37 @@ final class LeafCoverage {
       }
     }
     return neededCells;
+  }
+
+  /**
+   * Returns the next {@code maxCount} cells that {@link #findNeededCells} has omitted and that have
+   * had no read. Returns none if the tree has changed.
+   */
+  Long2DoubleMap findFurtherCells(NeighborMerger neighbors, int maxCount) {
+    var cells = new Long2DoubleLinkedOpenHashMap();
+    if (candidatesTreeChangeCount != map.getTreeChangeCount()) {
+      return cells;
+    }
+    double radius = Math.nextUp(Math.sqrt(neighbors.getSquaredRadius()));
+    for (Candidate next; cells.size() < maxCount && (next = takeCandidate(radius)) != null; ) {
+      if (!reads.containsKey(next.leaf().owner())) {
+        cells.putIfAbsent(next.leaf().owner(), next.lowerBound());
+      }
+    }
+    return cells;
+  }
+
+  /** Moves the nearest later candidate that is not covered to {@link #candidates}. */
+  private @Nullable Candidate takeCandidate(double radius) {
+    for (Candidate next; (next = laterCandidates.poll()) != null; ) {
+      if (next.lowerBound() > radius) {
+        laterCandidates.clear();
+      } else if (!isCovered(next.leaf(), 0)) {
+        candidates.add(next);
+        return next;
+      }
+    }
+    return null;
   }
 
   private void findCandidates(double squaredRadius) {
