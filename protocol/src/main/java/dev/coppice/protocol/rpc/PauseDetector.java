@@ -63,6 +63,13 @@ public final class PauseDetector {
     }
   }
 
+  /** Notes that an event loop of the node has read no input for {@code durationNanos}. */
+  public void recordStall(long durationNanos) {
+    if (durationNanos > MIN_PAUSE_NANOS) {
+      inputSuspectUntilNanos = scheduler.nanoTime() + RECOVERY_NANOS;
+    }
+  }
+
   /** Returns whether a lease may have expired although the monotonic clock says that it has not. */
   public boolean mayHaveHiddenPause() {
     return scheduler.nanoTime() < leaseSuspectUntilNanos;
@@ -82,9 +89,7 @@ public final class PauseDetector {
       leaseSuspectUntilNanos = nowNanos + RECOVERY_NANOS;
       leadMillisByOrigin.clear();
     }
-    if (nowNanos - lastCheckNanos > MIN_PAUSE_NANOS) {
-      inputSuspectUntilNanos = nowNanos + RECOVERY_NANOS;
-    }
+    recordStall(nowNanos - lastCheckNanos);
     clockOffsetMillis = offsetMillis;
     lastCheckNanos = nowNanos;
   }

@@ -24,7 +24,7 @@ final class QueryLoop {
    * A loop passes a query on if it has this many more than another loop. Fewer would only even out
    * the bursts in which queries are read, and passing one on costs a tenth of a cheap scan.
    */
-  private static final int MAX_EXCESS_QUERY_COUNT = Integer.getInteger("coppice.excess", 8);
+  private static final int MAX_EXCESS_QUERY_COUNT = 8;
 
   /** Beyond this lag of the owner thread clients are not read, which bounds its queue. */
   private static final long MAX_OWNER_LAG_NANOS = MILLISECONDS.toNanos(50);
@@ -103,6 +103,11 @@ final class QueryLoop {
   }
 
   private void route(Connection socket, Envelope envelope) {
+    QueryServices current = services;
+    if (current != null) {
+      // A scan that waits for the disk stalls only this loop, and delays the writes that it reads.
+      current.context.rpc().getPauseDetector().recordStall(thread.transport().getLastTurnNanos());
+    }
     if (envelope.requestId() == 0
         || !(envelope.message() instanceof SearchRequest
             || envelope.message() instanceof ScanRequest)) {
