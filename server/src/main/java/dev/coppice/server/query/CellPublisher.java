@@ -28,11 +28,11 @@ public final class CellPublisher {
   /** Far below the quarter of a lease after which its renewal is due. */
   private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
-  /**
-   * Twice the owner thread's time for one scan. It can feed all cores with scans that take this
-   * long per core, and those gain by sharing passes in its one queue.
-   */
-  private static final long OWNER_SCAN_NANOS = Long.getLong("coppice.ownerScanNanos", 40_000);
+  /** Longer scans gain more by sharing passes in the owner thread's queue than the detour costs. */
+  private static final long MIN_SHARED_SCAN_NANOS = 160_000;
+
+  /** The owner thread's time per scan, which limits the cores that its queue can keep busy. */
+  private static final long OWNER_SCAN_NANOS = 20_000;
 
   private final Scheduler scheduler;
   private final ReplicaSet replicas;
@@ -52,7 +52,7 @@ public final class CellPublisher {
     this.scheduler = scheduler;
     this.replicas = replicas;
     this.mayBeEvicted = mayBeEvicted;
-    maxCheapScanNanos = OWNER_SCAN_NANOS * loopCount;
+    maxCheapScanNanos = Math.max(MIN_SHARED_SCAN_NANOS, OWNER_SCAN_NANOS * loopCount);
     replicas.setChangeListener(replica -> publish(replica.getGroupId()));
   }
 
