@@ -16,7 +16,7 @@ final class WorkloadOptions {
   static final String NAMES =
       "blobs, drives or towns (steady skewed load), or a scenario: steady, uniform, hotspot,"
           + " hotspot-ramp, hotspot-moving, hotspot-alternating, repeated-query, identical-vectors,"
-          + " moving-cell, stale-routers, growth, shrink, churn.";
+          + " hotspot-ending, moving-cell, stale-routers, growth, shrink, churn.";
 
   private static final long DEFAULT_COUNT = 1_000_000;
   private static final double DEFAULT_QUERY_RATE = 2_000;

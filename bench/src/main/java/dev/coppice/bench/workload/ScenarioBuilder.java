@@ -59,11 +59,14 @@ final class ScenarioBuilder {
       case STEADY ->
           addMixedPhase("steady", seconds, dataset.skewedQueries().limit(QUERY_ROW_COUNT));
       case UNIFORM -> addMixedPhase("uniform", seconds, uniformQueries);
-      case HOTSPOT -> {
+      case HOTSPOT, HOTSPOT_ENDING -> {
         addMixedPhase("uniform", seconds, uniformQueries);
         List<Hotspot> hotspots = createHotspotPair();
         addHotPhase("hotspot-1", seconds, hotspots.getFirst());
         addHotPhase("hotspot-2", seconds, hotspots.getLast());
+        if (spec.scenario() == Scenario.HOTSPOT_ENDING) {
+          addMixedPhase("cool-down", 2 * seconds, uniformQueries);
+        }
       }
       case HOTSPOT_RAMP -> addRampPhases();
       case HOTSPOT_ALTERNATING -> addAlternatingPhases();
