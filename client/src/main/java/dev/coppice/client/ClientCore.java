@@ -107,6 +107,7 @@ public final class ClientCore {
     long groupId = Ids.getShardGroupId(Ids.findShardIndex(id, getSettings().shardCount()));
     caller.callReplica(
         groupId,
+        /* costClass= */ 0,
         ReadTarget.REPLICA,
         (_, _) -> new GetRequest(id),
         createDeadline(),

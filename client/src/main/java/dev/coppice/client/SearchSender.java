@@ -25,6 +25,7 @@ final class SearchSender {
   private final ClusterMap map;
   private final MapSynchronizer synchronizer;
   private final GroupCaller caller;
+  private final CostPredictor costPredictor = new CostPredictor();
   private long nextBackgroundSyncNanos;
 
   SearchSender(
@@ -45,18 +46,27 @@ final class SearchSender {
     final CompletableFuture<SearchResult> future = new CompletableFuture<>();
     private final Query query;
     private final long deadlineNanos;
+    private final int costKey;
+    private final int costClass;
     private long homeLabel;
     private boolean isWide;
 
     PendingSearch(Query query, long deadlineNanos) {
       this.query = query;
       this.deadlineNanos = deadlineNanos;
+      costKey = CostPredictor.computeKey(query);
+      costClass = costPredictor.predictClass(costKey);
     }
 
     void send() {
       homeLabel = map.getTree().findLikelyLeaf(query.vector()).owner();
       caller.callReplica(
-          homeLabel, chooseTarget(), this::createRequest, deadlineNanos, this::handleOutcome);
+          homeLabel,
+          costClass,
+          chooseTarget(),
+          this::createRequest,
+          deadlineNanos,
+          this::handleOutcome);
     }
 
     private ReadTarget chooseTarget() {
@@ -77,11 +87,13 @@ final class SearchSender {
           isWide,
           demandCount,
           isLastCredit,
-          query.maxDistance());
+          query.maxDistance(),
+          costClass);
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {
       if (outcome.reply() instanceof SearchReply reply) {
+        costPredictor.recordClass(costKey, reply.costClass());
         updateMap(homeLabel, reply, outcome.address());
         future.complete(createResult(reply));
       } else if (outcome.reply() instanceof WideQueryReply && !isWide) {

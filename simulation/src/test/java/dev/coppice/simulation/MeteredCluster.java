@@ -102,6 +102,10 @@ final class MeteredCluster {
     network.costFactor = costFactor;
   }
 
+  void reportTurns() {
+    network.isTurnReported = true;
+  }
+
   /** Returns the sum of a counter over all nodes. */
   long getCount(Counter counter) {
     return nodes.stream().mapToLong(node -> node.getContext().counters().get(counter)).sum();
@@ -112,10 +116,15 @@ final class MeteredCluster {
   }
 
   Second runSecond() {
+    return runPeriod(1);
+  }
+
+  /** Returns the totals of several seconds. */
+  Second runPeriod(int seconds) {
     latencyNanos.reset();
     failedQueryCount = 0;
     failedWriteCount = 0;
-    events.runFor(SECONDS.toNanos(1));
+    events.runFor(SECONDS.toNanos(seconds));
     return new Second(
         latencyNanos.getTotalCount(),
         failedQueryCount,
@@ -202,7 +211,11 @@ final class MeteredCluster {
   }
 
   void search(int cluster) {
-    search(drawVector(centers[cluster], 1));
+    search(drawNearVector(cluster, 1));
+  }
+
+  float[] drawNearVector(int cluster, double deviation) {
+    return drawVector(centers[cluster], deviation);
   }
 
   /** Returns a vector whose ball meets every cell. */
@@ -210,17 +223,20 @@ final class MeteredCluster {
     return drawVector(new float[DIMENSION], 3000);
   }
 
-  /** Sends a query that no {@link Second} includes, from a client that sends no other request. */
-  void searchUnmeasured(float[] vector, Runnable onAnswer) {
+  /** Sends a query that no {@link Second} includes, from a measured client or from another one. */
+  void searchUnmeasured(Query query, boolean isClientShared, Runnable onAnswer) {
     send(
-        events.choose(otherClients),
-        core -> core.search(Query.create(vector, 20)),
+        events.choose(isClientShared ? clients : otherClients),
+        core -> core.search(query),
         onAnswer,
         () -> {});
   }
 
   void search(float[] vector) {
-    Query query = Query.create(vector, 20);
+    search(Query.create(vector, 20));
+  }
+
+  void search(Query query) {
     long startNanos = events.getNowNanos();
     send(
         events.choose(clients),

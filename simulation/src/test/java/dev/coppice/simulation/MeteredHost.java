@@ -46,6 +46,11 @@ final class MeteredHost implements Transport, Workers {
 
     /** Multiplies every cost. With 0, a cluster is set up quickly. */
     int costFactor;
+
+    /**
+     * Nodes see the length of their turns. A large factor makes one query exceed the target delay.
+     */
+    boolean isTurnReported;
   }
 
   final SimulatedProcess process;
@@ -68,6 +73,7 @@ final class MeteredHost implements Transport, Workers {
   private Listener listener;
   private long busyUntilNanos;
   private long cpuNanos;
+  private long lastTurnNanos;
 
   MeteredHost(Environment environment, Network network, String address, Role role) {
     this(environment, network, new SimulatedProcess(environment), role);
@@ -101,6 +107,7 @@ final class MeteredHost implements Transport, Workers {
   }
 
   private void flushOutput() {
+    lastTurnNanos = getBusyNanos();
     output.forEach(Runnable::run);
     output.clear();
   }
@@ -134,6 +141,11 @@ final class MeteredHost implements Transport, Workers {
     if (!listenQueue.isEmpty()) {
       process.execute(this::acceptConnections);
     }
+  }
+
+  @Override
+  public long getLastTurnNanos() {
+    return network.isTurnReported ? lastTurnNanos : 0;
   }
 
   @Override

@@ -2,12 +2,14 @@ package dev.coppice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.Query;
 import dev.coppice.simulation.MeteredCluster.Second;
+import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** More demand than a whole cluster can serve, from many clients. */
 class OverloadTest {
@@ -17,14 +19,19 @@ class OverloadTest {
   private static final int DETECTION_SECONDS = 7;
 
   private MeteredCluster cluster;
+  private Duration timeout = Duration.ofSeconds(10);
+
+  /** At 1, which is that of the points, about 2% of the queries need a second cell. */
+  private double nearDeviation = 1;
+
   private double queryRate;
   private int farAnswerCount;
 
   @ParameterizedTest
   @CsvSource({"false, 9000, 1", "true, 3000, 2"})
   void keepsItsGoodputAndLatencyAndRecovers(boolean isFar, double capacity, long seed) {
-    startCluster(2, seed);
-    sendQueries(isFar ? this::searchFar : this::searchNear);
+    startCluster(CLIENT_COUNT, 2, seed);
+    sendQueries(() -> search(isFar));
     cluster.repeat(1, () -> cluster.upsert(cluster.chooseCluster()));
     queryRate = 2 * capacity;
     Second doubled = runSeconds(DETECTION_SECONDS + 1).getLast();
@@ -39,7 +46,7 @@ class OverloadTest {
             second -> {
               assertThat(second.answerCount()).isGreaterThan(doubled.answerCount() * 9 / 10);
               // A far query has two rounds. Reading all clients once takes 36 ms at these costs.
-              assertThat(second.p99Millis()).isLessThan(isFar ? 200 : 100);
+              assertThat(second.p99Millis()).isLessThan(isFar ? 150 : 100);
               assertThat(second.failedWriteCount()).isZero();
             });
     assertThat(after)
@@ -47,25 +54,60 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {3, 4})
-  void answersCheapQueriesBesideAFloodOfExpensiveOnes(long seed) {
-    startCluster(1, seed);
-    cluster.repeat(10, this::searchNear);
+  @CsvSource({"false, 2, 11000, 5", "true, 1, 6000, 6"})
+  void answersWithin50MillisFromTheStartOfEachOverload(
+      boolean isFar, int costFactor, double capacity, long seed) {
+    timeout = Duration.ofMillis(500);
+    startCluster(/* clientCount= */ 8, costFactor, seed);
+    nearDeviation = 0.1;
+    sendQueries(() -> search(isFar));
+    cluster.repeat(10, () -> cluster.upsert(cluster.chooseCluster()));
+    queryRate = capacity / 2;
+    cluster.runPeriod(2);
+
+    var goodputs = new LongSummaryStatistics();
+    for (int factor : new int[] {2, 5, 10}) {
+      queryRate = factor * capacity;
+      Second overload = cluster.runPeriod(2);
+      queryRate = capacity / 2;
+      Second recovery = cluster.runSecond();
+      Second after = cluster.runSecond();
+
+      assertThat(overload.failedQueryCount()).isPositive();
+      goodputs.accept(overload.answerCount() / 2);
+      assertThat(List.of(overload, recovery, after))
+          .allMatch(period -> period.p99Millis() <= 50 && period.failedWriteCount() == 0);
+      assertThat(after.failedQueryCount()).isZero();
+    }
+    assertThat((double) goodputs.getMin())
+        .isGreaterThan(0.9 * Math.max(capacity, (double) goodputs.getMax()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false, 3", "100, false, 4", "4, true, 7"})
+  void answersCheapQueriesBesideAFloodOfExpensiveOnes(
+      int clientCount, boolean isClientShared, long seed) {
+    startCluster(clientCount, 1, seed);
+    cluster.repeat(1000.0 / clientCount, () -> search(/* isFar= */ false));
     cluster.repeat(
-        120, () -> cluster.searchUnmeasured(cluster.drawFarVector(), () -> farAnswerCount++));
+        18_000.0 / clientCount,
+        () ->
+            cluster.searchUnmeasured(
+                Query.create(cluster.drawFarVector(), 20), isClientShared, () -> farAnswerCount++));
 
     List<Second> seconds = runSeconds(DETECTION_SECONDS + 2);
 
     assertThat(seconds).allMatch(second -> second.failedQueryCount() == 0);
     assertThat(seconds).allMatch(second -> second.p99Millis() <= 50);
-    assertThat(farAnswerCount).isBetween(2000 * seconds.size(), 10_000 * seconds.size());
+    assertThat(farAnswerCount).isBetween(2000 * seconds.size(), 15_000 * seconds.size());
   }
 
-  private void startCluster(int costFactor, long seed) {
-    cluster = new MeteredCluster(6, CLIENT_COUNT, 12, /* isBalancerEnabled= */ false, seed);
-    cluster.repeat(5, this::searchNear);
+  private void startCluster(int clientCount, int costFactor, long seed) {
+    cluster = new MeteredCluster(6, clientCount, 12, /* isBalancerEnabled= */ false, seed);
+    cluster.repeat(500.0 / clientCount, () -> search(/* isFar= */ false));
     runSeconds(3);
     cluster.setCostFactor(costFactor);
+    cluster.reportTurns();
   }
 
   private void sendQueries(Runnable search) {
@@ -80,12 +122,12 @@ class OverloadTest {
         });
   }
 
-  private void searchNear() {
-    cluster.search(cluster.chooseCluster());
-  }
-
-  private void searchFar() {
-    cluster.search(cluster.drawFarVector());
+  private void search(boolean isFar) {
+    float[] vector =
+        isFar
+            ? cluster.drawFarVector()
+            : cluster.drawNearVector(cluster.chooseCluster(), nearDeviation);
+    cluster.search(Query.create(vector, 20).withTimeout(timeout));
   }
 
   private List<Second> runSeconds(int count) {

@@ -4,6 +4,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
 import java.util.List;
@@ -78,6 +79,7 @@ public sealed interface ClientMessage extends Message {
    *     those that wait for a credit, which the planner counts as offered load
    * @param isLastCredit the client has no other credit at this node
    * @param maxDistance the greatest distance of a neighbor, or infinity
+   * @param costClass the class that the client expects, whose credit the request spends
    */
   record SearchRequest(
       float[] vector,
@@ -87,10 +89,11 @@ public sealed interface ClientMessage extends Message {
       boolean isWide,
       int demandCount,
       boolean isLastCredit,
-      double maxDistance)
+      double maxDistance,
+      @Added int costClass)
       implements ClientMessage {
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
-      this(vector, k, allowPartial, timeoutMillis, false, 1, false, Double.POSITIVE_INFINITY);
+      this(vector, k, allowPartial, timeoutMillis, false, 1, false, Double.POSITIVE_INFINITY, 0);
     }
   }
 
@@ -108,6 +111,9 @@ public sealed interface ClientMessage extends Message {
    * @param homeLabel the cell that owns the query's leaf in that map
    * @param homePlacementVersion the version of that cell's placement in that map, or 0
    * @param pauseMicros 0, or a mark of congestion: the time until the client's last credit is valid
+   * @param congestion the queueing delay that the query met, divided by the target delay
+   * @param isOverloaded the clients of the node start more queries of this class than it answers
+   * @param costClass the class of the query's measured cost, from 0 for the cheapest
    */
   record SearchReply(
       long[] ids,
@@ -120,7 +126,10 @@ public sealed interface ClientMessage extends Message {
       long mapVersion,
       long homeLabel,
       long homePlacementVersion,
-      int pauseMicros)
+      int pauseMicros,
+      @Added float congestion,
+      @Added boolean isOverloaded,
+      @Added int costClass)
       implements ClientMessage {}
 
   /**

@@ -11,6 +11,17 @@ public final class Limits {
   /** The most queries that one request may report as demand. */
   public static final int MAX_DEMAND_COUNT = 10_000;
 
+  /**
+   * About the longest pause of a credit, and so the time for which feedback on a queue is valid.
+   */
+  public static final long MAX_PAUSE_NANOS = 1_000_000_000;
+
+  /** Demand that exceeds the served queries by less than this share is not an overload. */
+  public static final double MIN_EXCESS_RATIO = 0.1;
+
+  /** The longest wait in a scan queue. Refusing a later scan wastes the query's earlier work. */
+  public static final long MAX_SCAN_DELAY_NANOS = 250_000_000;
+
   public static final int MAX_CLIENT_ID_LENGTH = 128;
 
   private Limits() {}

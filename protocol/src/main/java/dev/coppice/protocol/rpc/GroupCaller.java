@@ -1,7 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -10,11 +8,12 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCaller {
   /** A read fails after this many replicas have answered that they cannot serve it. */
   public static final int MAX_UNAVAILABLE_COUNT = 3;
-
-  private static final long CLEANUP_INTERVAL_NANOS = SECONDS.toNanos(20);
 
   /**
    * The end of a call.
@@ -48,10 +45,10 @@ public final class GroupCaller {
   final MapSynchronizer synchronizer;
   final Long2LongMap leaderHints = new Long2LongOpenHashMap();
   final HedgePolicy hedgePolicy;
-  final DemandTrend demandTrend = new DemandTrend();
+  final Map<Integer, ReadBacklog> backlogsByClass = new HashMap<>();
   final ReplicaSelector selector;
   private BiFunction<Long, Message, @Nullable Message> relayWrapper = (_, _) -> null;
-  private final Long2ObjectMap<ReadQueue> queuesByGroupId = new Long2ObjectOpenHashMap<>();
+  private final Map<ReadQueue.Key, ReadQueue> queuesByKey = new HashMap<>();
   private long nextCleanupNanos;
 
   public GroupCaller(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
@@ -79,11 +76,19 @@ public final class GroupCaller {
    */
   public void callReplica(
       long groupId,
+      int costClass,
       ReadTarget target,
       ReadFactory requestFactory,
       long deadlineNanos,
       Consumer<Outcome> onDone) {
-    new ReplicaCall(this, groupId, target, requestFactory, deadlineNanos, onDone).start();
+    new ReplicaCall(
+            this,
+            new ReadQueue.Key(groupId, costClass),
+            target,
+            requestFactory,
+            deadlineNanos,
+            onDone)
+        .start();
   }
 
   /**
@@ -144,17 +149,12 @@ public final class GroupCaller {
         Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered");
   }
 
-  ReadQueue getReadQueue(long groupId, long nowNanos) {
+  ReadQueue getReadQueue(ReadQueue.Key key, long nowNanos) {
     if (nowNanos >= nextCleanupNanos) {
-      nextCleanupNanos = nowNanos + CLEANUP_INTERVAL_NANOS;
-      queuesByGroupId.values().removeIf(queue -> queue.isIdle(nowNanos));
+      nextCleanupNanos = nowNanos + Transport.IDLE_TIMEOUT.toNanos();
+      queuesByKey.values().removeIf(ReadQueue::pollIdle);
     }
-    ReadQueue queue = queuesByGroupId.get(groupId);
-    if (queue == null) {
-      queue = new ReadQueue(this, groupId);
-      queuesByGroupId.put(groupId, queue);
-    }
-    return queue;
+    return queuesByKey.computeIfAbsent(key, _ -> new ReadQueue(this, key));
   }
 
   public ReplicaSelector getSelector() {

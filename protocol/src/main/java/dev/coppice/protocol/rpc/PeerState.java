@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What one process has observed of another. A node reports its load in every reply, as the
@@ -35,10 +35,7 @@ public final class PeerState {
 
   final String address;
   final Long2ObjectMap<Rpc.Call> calls = new Long2ObjectLinkedOpenHashMap<>();
-  final CreditWindow window = new CreditWindow();
-
-  /** The queues that take turns at this peer's next credits. */
-  final SequencedSet<ReadQueue> waitingQueues = new LinkedHashSet<>();
+  private final List<CreditWindow> windowsByClass = new ArrayList<>(1);
 
   double reportedLoad;
 
@@ -55,7 +52,6 @@ public final class PeerState {
   long lastPingNanos;
   boolean isWatched;
   boolean wasDialed;
-  boolean isCreditTimerSet;
 
   /** When the first request since the last received envelope was sent. */
   long unansweredSinceNanos = NOT_WAITING;
@@ -100,9 +96,11 @@ public final class PeerState {
     return nowNanos - lastReceiveNanos < HedgePolicy.MIN_DELAY_NANOS;
   }
 
-  /** Returns whether the peer is not known to be saturated, which keeps its load near 10 ms. */
-  boolean hasUnusedCapacity(long nowNanos) {
-    return reportedLoad < LIGHT_LOAD_MICROS || nowNanos - lastReceiveNanos > LOAD_HALF_LIFE_NANOS;
+  CreditWindow getWindow(int costClass) {
+    while (windowsByClass.size() <= costClass) {
+      windowsByClass.add(new CreditWindow());
+    }
+    return windowsByClass.get(costClass);
   }
 
   public boolean isBusy(long nowNanos) {

@@ -1,7 +1,8 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,28 +11,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of one client that wait for a credit of any replica of one group.
+ * The reads of one client and one cost class that wait for a credit of any replica of one group.
  *
- * <p>A short queue is served in order, and so is a steady one, which belongs to a fixed number of
- * callers. In a long and growing queue the newest read goes first: most answers then stay fast, and
- * the others follow once the group has more replicas. A read that has waited for half of its
- * timeout shows a lasting overload, during which reads fail after a short wait. It ends with an
- * answer from a lightly loaded replica (journal/admission.md).
+ * <p>They are served in order, which is best after a stall and for a fixed number of callers. An
+ * overloaded node gets only the newest reads instead, so that answers stay fast. The <em>late</em>
+ * ones follow, with the credits that new reads leave, once the demand falls or the group has more
+ * replicas. A read that has waited for half of its timeout shows a lasting overload, during which
+ * reads fail as soon as they are late (journal/admission.md).
  */
 final class ReadQueue {
-  private static final long MEMORY_NANOS = DemandTrend.MEMORY_NANOS;
-
-  /** The interval of {@link #checkWaiters}, and the longest wait during an overload. */
-  private static final long CHECK_INTERVAL_NANOS = HedgePolicy.MIN_DELAY_NANOS;
-
-  /** A queue is short while its oldest read has waited less than this, as after any stall. */
-  private static final long SHORT_WAIT_NANOS = MILLISECONDS.toNanos(200);
-
-  /** An older read has missed the latency target already. */
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(25);
+  /** The age from which a read is late, and the interval of {@link #checkWaiters}. */
+  private static final long LATE_NANOS = HedgePolicy.MIN_DELAY_NANOS;
 
   /** Bounds the memory. A longer queue is an overload as well. */
   private static final int MAX_LENGTH = 200_000;
+
+  record Key(long groupId, int costClass) {}
 
   final long groupId;
 
@@ -42,51 +37,62 @@ final class ReadQueue {
   int answerCountSinceDial;
 
   private final GroupCaller caller;
+  final ReadBacklog backlog;
+  private final int costClass;
   private final Deque<ReplicaCall> waiters = new ArrayDeque<>();
-  private long overloadEndNanos;
-  private long overloadWaitNanos;
+  private @Nullable ErrorReply overloadError;
+  private long sheddingEndNanos;
+  private long shedWaitNanos;
   private long nextExpiryNanos = Long.MAX_VALUE;
   private long answerEndNanos;
-  private long lastUseNanos;
+  private boolean isUsed;
   private int demandCount;
+
+  // New reads overtake until this time, which is extended while the queue shrinks below this
+  // length.
+  private long overtakingEndNanos;
+  private int overtakingLength;
 
   private boolean isCheckScheduled;
 
-  ReadQueue(GroupCaller caller, long groupId) {
+  ReadQueue(GroupCaller caller, Key key) {
     this.caller = caller;
-    this.groupId = groupId;
+    backlog = caller.backlogsByClass.computeIfAbsent(key.costClass(), _ -> new ReadBacklog());
+    groupId = key.groupId();
+    costClass = key.costClass();
   }
 
-  /** Sends the reads that wait for {@code peer}, one per queue in turn, while it has credits. */
-  static void useCredits(GroupCaller caller, PeerState peer) {
-    if (peer.waitingQueues.isEmpty()) {
-      return;
-    }
-    long nowNanos = caller.scheduler.nanoTime();
-    while (!peer.waitingQueues.isEmpty()
-        && peer.window.hasCredit(nowNanos)
+  CreditWindow getWindow(PeerState peer) {
+    return peer.getWindow(costClass);
+  }
+
+  /** Sends the reads of this class that wait for {@code peer}, one per queue in turn. */
+  void useCredits(PeerState peer, long nowNanos) {
+    CreditWindow window = getWindow(peer);
+    while (!window.waitingQueues.isEmpty()
+        && window.hasCredit(nowNanos)
         && !peer.isUnresponsive(nowNanos)) {
-      ReadQueue queue = peer.waitingQueues.removeFirst();
+      ReadQueue queue = window.waitingQueues.removeFirst();
       ReplicaCall call = queue.pollWaiter(peer, nowNanos);
       if (call != null) {
-        peer.waitingQueues.add(queue);
+        window.waitingQueues.add(queue);
         call.send(peer, /* isProxy= */ false, nowNanos);
       }
     }
-    long pauseNanos = peer.window.getValidFromNanos() - nowNanos;
-    if (pauseNanos > 0 && !peer.isCreditTimerSet) {
-      peer.isCreditTimerSet = true;
+    long pauseNanos = window.getValidFromNanos() - nowNanos;
+    if (pauseNanos > 0 && !window.waitingQueues.isEmpty() && !window.isTimerSet) {
+      window.isTimerSet = true;
       caller.scheduler.schedule(
           pauseNanos,
           () -> {
-            peer.isCreditTimerSet = false;
-            useCredits(caller, peer);
+            window.isTimerSet = false;
+            useCredits(peer, caller.scheduler.nanoTime());
           });
     }
   }
 
-  void recordRead(long nowNanos) {
-    lastUseNanos = nowNanos;
+  void recordRead() {
+    isUsed = true;
     demandCount++;
   }
 
@@ -97,12 +103,9 @@ final class ReadQueue {
     return count;
   }
 
-  void recordAnswer(PeerState peer, long nowNanos) {
-    if (!peer.isBusy(nowNanos)) {
-      overloadEndNanos = 0;
-    }
+  void recordAnswer(long nowNanos) {
     answerCountSinceDial++;
-    answerEndNanos = nowNanos + MEMORY_NANOS;
+    answerEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
   }
 
   boolean hasRecentAnswer(long nowNanos) {
@@ -113,26 +116,39 @@ final class ReadQueue {
     return !waiters.isEmpty();
   }
 
-  boolean isIdle(long nowNanos) {
-    return waiters.isEmpty() && nowNanos - lastUseNanos > 4 * MEMORY_NANOS;
-  }
-
-  boolean isOverloaded(long nowNanos) {
-    return nowNanos < overloadEndNanos;
+  /** Returns whether no read waits, and none has started since the previous call. */
+  boolean pollIdle() {
+    boolean isIdle = !isUsed && waiters.isEmpty();
+    isUsed = false;
+    return isIdle;
   }
 
   /** An overload says nothing about a read that may wait much longer than those that failed. */
   boolean isOverloadedFor(ReplicaCall call, long nowNanos) {
-    return isOverloaded(nowNanos) && call.getMaxWaitNanos() < 2 * overloadWaitNanos;
+    return nowNanos < sheddingEndNanos && call.getMaxWaitNanos() < 2 * shedWaitNanos;
   }
 
   void addWaiter(ReplicaCall call, long nowNanos) {
-    waiters.add(call);
-    recordExpiry(call, nowNanos);
+    addWaiter(call, /* isNewest= */ !isLate(call, nowNanos));
+    nextExpiryNanos = Math.min(nextExpiryNanos, call.getExpiryNanos());
     if (!isCheckScheduled) {
       isCheckScheduled = true;
-      caller.scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkWaiters);
+      caller.scheduler.schedule(LATE_NANOS, this::checkWaiters);
     }
+  }
+
+  private void addWaiter(ReplicaCall call, boolean isNewest) {
+    backlog.changeWaiterCount(1);
+    if (isNewest) {
+      waiters.addLast(call);
+    } else {
+      waiters.addFirst(call);
+    }
+  }
+
+  private ReplicaCall removeWaiter(boolean isNewest) {
+    backlog.changeWaiterCount(-1);
+    return isNewest ? waiters.removeLast() : waiters.removeFirst();
   }
 
   /** Returns null if no read is for {@code peer}, which may have lost its replica of the group. */
@@ -140,104 +156,116 @@ final class ReadQueue {
     if (waiters.isEmpty() || !caller.selector.hasReplica(peer, groupId)) {
       return null;
     }
-    if (!isNewestFirst(nowNanos)) {
-      return waiters.removeFirst();
-    }
-    return maySend(waiters.getLast(), peer, nowNanos) ? waiters.removeLast() : null;
+    boolean maySendOldest = maySend(waiters.getFirst(), peer, nowNanos);
+    boolean isNewest = mayOvertake(waiters.getLast(), nowNanos);
+    return isNewest || maySendOldest ? removeWaiter(isNewest) : null;
   }
 
-  /** In a long queue, a read that is late anyway gets only capacity that no other needs. */
   boolean maySend(ReplicaCall call, PeerState peer, long nowNanos) {
-    return call.getAgeNanos(nowNanos) <= LATE_NANOS
-        || !isNewestFirst(nowNanos)
-        || peer.hasUnusedCapacity(nowNanos);
+    if (isLate(call, nowNanos) && isOverloaded(getWindow(peer), nowNanos)) {
+      extendOvertaking(nowNanos);
+      return false;
+    }
+    return true;
+  }
+
+  /** Near the node's threshold its report changes often, so congestion suffices to continue. */
+  private boolean isOverloaded(CreditWindow window, long nowNanos) {
+    return window.isOverloaded(nowNanos)
+        ? backlog.isIncreasing(nowNanos) || nowNanos < sheddingEndNanos
+        : backlog.isIncreasing(nowNanos)
+            && nowNanos < overtakingEndNanos
+            && window.isCongested(nowNanos);
+  }
+
+  private void extendOvertaking(long nowNanos) {
+    overtakingEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
+    overtakingLength = waiters.size();
   }
 
   boolean mayOvertake(ReplicaCall call, long nowNanos) {
-    return waiters.isEmpty()
-        || (isNewestFirst(nowNanos) && call.getAgeNanos(nowNanos) <= LATE_NANOS);
+    return waiters.isEmpty() || (nowNanos < overtakingEndNanos && !isLate(call, nowNanos));
+  }
+
+  private static boolean isLate(ReplicaCall call, long nowNanos) {
+    return call.getAgeNanos(nowNanos) > LATE_NANOS;
   }
 
   /** Fails the expired reads, and offers the others to replicas that the group has gained. */
   private void checkWaiters() {
     long nowNanos = caller.scheduler.nanoTime();
-    boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);
     if (nowNanos >= nextExpiryNanos
-        || isOverloaded(nowNanos)
-        || lacksProxyCredit
+        || nowNanos < sheddingEndNanos
+        || !proxyWindow.hasCredit(nowNanos)
         || waiters.size() > MAX_LENGTH) {
-      nextExpiryNanos = Long.MAX_VALUE;
-      var calls = new ArrayList<>(waiters);
-      waiters.clear();
-      List<ReplicaCall> excess = calls.subList(0, Math.max(0, calls.size() - MAX_LENGTH));
-      excess.forEach(call -> failWaiter(call, nowNanos));
-      excess.clear();
-      calls.removeIf(
-          call -> {
-            if (isExpired(call, nowNanos)) {
-              failWaiter(call, nowNanos);
-              return true;
-            }
-            // These may use a proxy without a credit once they have waited for some time.
-            return lacksProxyCredit && call.allowsPartialResult() && call.tryLeaveQueue(nowNanos);
-          });
-      // A caller may have started another read when its previous one failed.
-      for (ReplicaCall call : calls.reversed()) {
-        waiters.addFirst(call);
-        recordExpiry(call, nowNanos);
-      }
+      removeExpiredWaiters(nowNanos);
     }
     if (!waiters.isEmpty()) {
       caller.synchronizer.refresh(null);
     }
+    if (nowNanos < overtakingEndNanos && waiters.size() < overtakingLength) {
+      extendOvertaking(nowNanos);
+    }
     dispatchWaiters(nowNanos);
     isCheckScheduled = !waiters.isEmpty();
     if (isCheckScheduled) {
-      caller.scheduler.schedule(CHECK_INTERVAL_NANOS, this::checkWaiters);
+      caller.scheduler.schedule(LATE_NANOS, this::checkWaiters);
     }
+  }
+
+  private void removeExpiredWaiters(long nowNanos) {
+    PeerState replica = caller.selector.chooseReplica(this, List.of(), false, nowNanos);
+    boolean isOverloaded =
+        replica == null ? nowNanos < sheddingEndNanos : isOverloaded(getWindow(replica), nowNanos);
+    boolean isCongested =
+        isOverloaded
+            || (replica != null
+                && (getWindow(replica).isCongested(nowNanos) || hasRecentAnswer(nowNanos)));
+    boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);
+    var failedCalls = new ArrayList<ReplicaCall>();
+    nextExpiryNanos = Long.MAX_VALUE;
+    for (int remainingCount = waiters.size(); remainingCount > 0; remainingCount--) {
+      ReplicaCall call = removeWaiter(/* isNewest= */ false);
+      if (remainingCount > MAX_LENGTH
+          || nowNanos >= call.getExpiryNanos()
+          || (isOverloaded && isLate(call, nowNanos) && isOverloadedFor(call, nowNanos))) {
+        failedCalls.add(call);
+        if (isCongested) {
+          recordShedRead(call, nowNanos);
+        }
+      } else if (!(lacksProxyCredit && call.tryBypassProxyWindow(nowNanos))) {
+        addWaiter(call, /* isNewest= */ true);
+        nextExpiryNanos = Math.min(nextExpiryNanos, call.getExpiryNanos());
+      }
+    }
+    // A caller may start another read when its previous one fails.
+    failedCalls.forEach(call -> call.failAfterWait(isCongested));
+  }
+
+  ErrorReply getOverloadError() {
+    if (overloadError == null) {
+      String reason = " has more queries than it can serve; retry later";
+      overloadError = new ErrorReply(ErrorCode.OVERLOADED, Ids.formatGroup(groupId) + reason);
+    }
+    return overloadError;
+  }
+
+  private void recordShedRead(ReplicaCall call, long nowNanos) {
+    backlog.recordShedRead();
+    shedWaitNanos =
+        Math.max(nowNanos < sheddingEndNanos ? shedWaitNanos : 0, call.getMaxWaitNanos());
+    sheddingEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
   }
 
   /** Sends waiting reads to any node that can take them now. */
   void dispatchWaiters(long nowNanos) {
     while (!waiters.isEmpty()) {
-      boolean isNewest = isNewestFirst(nowNanos);
-      ReplicaCall call = isNewest ? waiters.removeLast() : waiters.removeFirst();
+      boolean isNewest = mayOvertake(waiters.getLast(), nowNanos);
+      ReplicaCall call = removeWaiter(isNewest);
       if (!call.tryLeaveQueue(nowNanos)) {
-        if (isNewest) {
-          waiters.addLast(call);
-        } else {
-          waiters.addFirst(call);
-        }
+        addWaiter(call, isNewest);
         return;
       }
     }
-  }
-
-  private boolean isNewestFirst(long nowNanos) {
-    DemandTrend trend = caller.demandTrend;
-    return trend.isShedding(nowNanos)
-        || (trend.isGrowing(nowNanos)
-            && !waiters.isEmpty()
-            && waiters.element().getAgeNanos(nowNanos) > SHORT_WAIT_NANOS);
-  }
-
-  private void recordExpiry(ReplicaCall call, long nowNanos) {
-    nextExpiryNanos =
-        Math.min(nextExpiryNanos, nowNanos - call.getAgeNanos(nowNanos) + call.getMaxWaitNanos());
-  }
-
-  private boolean isExpired(ReplicaCall call, long nowNanos) {
-    return call.getAgeNanos(nowNanos)
-        > (isOverloadedFor(call, nowNanos) ? CHECK_INTERVAL_NANOS : call.getMaxWaitNanos());
-  }
-
-  private void failWaiter(ReplicaCall call, long nowNanos) {
-    if (!call.failAfterWait(nowNanos)) {
-      return;
-    }
-    caller.demandTrend.recordShedRead(nowNanos);
-    overloadWaitNanos =
-        Math.max(isOverloaded(nowNanos) ? overloadWaitNanos : 0, call.getMaxWaitNanos());
-    overloadEndNanos = nowNanos + MEMORY_NANOS;
   }
 }

@@ -1,10 +1,7 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -15,16 +12,12 @@ import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A client's read from any replica of a group. Each attempt, hedge and retry spends a credit. */
 final class ReplicaCall {
   /** A coordinator that is cut off from the cells answers pings, but may use the whole timeout. */
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(3);
-
-  /** A read that stays longer at a proxy may wait for another cell, and must not block others. */
-  private static final long PROXY_CREDIT_NANOS = MILLISECONDS.toNanos(200);
 
   private final GroupCaller caller;
   private final ReadQueue queue;
@@ -37,7 +30,7 @@ final class ReplicaCall {
   /** The peers of the current round of attempts. */
   private final List<PeerState> triedPeers = new ArrayList<>(2);
 
-  private final List<Attempt> openAttempts = new ArrayList<>(2);
+  private final List<ReadAttempt> openAttempts = new ArrayList<>(2);
   private Scheduler.@Nullable Timer timer;
   private int noReplyCount;
   private int unavailableCount;
@@ -47,24 +40,9 @@ final class ReplicaCall {
   /** A partial result. Its coordinator may be the one that is cut off, so another is asked. */
   private GroupCaller.@Nullable Outcome partialOutcome;
 
-  private static final class Attempt {
-    final PeerState peer;
-    final long sentNanos;
-    final boolean isProxy;
-    boolean holdsCredit = true;
-    boolean holdsProxyCredit;
-
-    Attempt(PeerState peer, boolean isProxy, long sentNanos) {
-      this.peer = peer;
-      this.isProxy = isProxy;
-      holdsProxyCredit = isProxy;
-      this.sentNanos = sentNanos;
-    }
-  }
-
   ReplicaCall(
       GroupCaller caller,
-      long groupId,
+      ReadQueue.Key key,
       ReadTarget target,
       GroupCaller.ReadFactory requestFactory,
       long deadlineNanos,
@@ -75,14 +53,14 @@ final class ReplicaCall {
     this.deadlineNanos = deadlineNanos;
     this.onDone = onDone;
     startNanos = caller.scheduler.nanoTime();
-    queue = caller.getReadQueue(groupId, startNanos);
+    queue = caller.getReadQueue(key, startNanos);
   }
 
   void start() {
     if (target != ReadTarget.RANDOM_NODE) {
-      queue.recordRead(startNanos);
+      queue.recordRead();
     }
-    caller.demandTrend.recordStart(startNanos);
+    queue.backlog.recordStart(startNanos);
     sendOrWait(startNanos);
   }
 
@@ -90,13 +68,13 @@ final class ReplicaCall {
     return nowNanos - startNanos;
   }
 
-  boolean allowsPartialResult() {
-    return target == ReadTarget.REPLICA_OR_PARTIAL_RESULT;
-  }
-
   /** Returns how long the read may wait for credits: half of its timeout. */
   long getMaxWaitNanos() {
     return (deadlineNanos - startNanos) / 2;
+  }
+
+  long getExpiryNanos() {
+    return startNanos + getMaxWaitNanos();
   }
 
   private void sendOrWait(long nowNanos) {
@@ -122,7 +100,7 @@ final class ReplicaCall {
         if (!hasProxyCredit(nowNanos)) {
           return false;
         }
-        PeerState proxy = selector.chooseProxy(queue.groupId, triedPeers, nowNanos);
+        PeerState proxy = selector.chooseProxy(queue, triedPeers, nowNanos);
         if (trySendTo(
             proxy == null ? selector.chooseRandomNode(triedPeers) : proxy, true, nowNanos)) {
           return true;
@@ -134,7 +112,7 @@ final class ReplicaCall {
     if (allowsProxy
         && !selector.isConnected(replica, nowNanos)
         && !selector.hasReadReplicas(queue.groupId)) {
-      PeerState proxy = selector.chooseProxy(queue.groupId, triedPeers, nowNanos);
+      PeerState proxy = selector.chooseProxy(queue, triedPeers, nowNanos);
       if (proxy != null || !hasProxyCredit(nowNanos)) {
         return hasProxyCredit(nowNanos) && trySendTo(proxy, true, nowNanos);
       }
@@ -142,15 +120,22 @@ final class ReplicaCall {
     if (queue.maySend(this, replica, nowNanos) && trySendTo(replica, false, nowNanos)) {
       return true;
     }
-    selector.awaitCredit(caller, queue, replica);
+    selector.awaitCredit(queue, replica, nowNanos);
     return false;
   }
 
-  /** A long wait shows an outage, for which any node may have a partial result. */
   private boolean hasProxyCredit(long nowNanos) {
-    return queue.proxyWindow.hasCredit(nowNanos)
-        || (target == ReadTarget.REPLICA_OR_PARTIAL_RESULT
-            && 3 * (nowNanos - startNanos) > deadlineNanos - nowNanos);
+    return queue.proxyWindow.hasCredit(nowNanos) || mayBypassProxyWindow(nowNanos);
+  }
+
+  /** A long wait shows an outage, for which any node may have a partial result. */
+  private boolean mayBypassProxyWindow(long nowNanos) {
+    return target == ReadTarget.REPLICA_OR_PARTIAL_RESULT
+        && 2 * getAgeNanos(nowNanos) > getMaxWaitNanos();
+  }
+
+  boolean tryBypassProxyWindow(long nowNanos) {
+    return mayBypassProxyWindow(nowNanos) && tryLeaveQueue(nowNanos);
   }
 
   /** A hedge opens no connection while its peer may only be slow: all clients would do so. */
@@ -167,11 +152,11 @@ final class ReplicaCall {
     }
     return openAttempts.size() == 1
         && hasProxyCredit(nowNanos)
-        && trySendTo(selector.chooseProxy(queue.groupId, triedPeers, nowNanos), true, nowNanos);
+        && trySendTo(selector.chooseProxy(queue, triedPeers, nowNanos), true, nowNanos);
   }
 
   private boolean trySendTo(@Nullable PeerState peer, boolean isProxy, long nowNanos) {
-    if (peer == null || !peer.window.hasCredit(nowNanos) || nowNanos >= deadlineNanos) {
+    if (peer == null || !queue.getWindow(peer).hasCredit(nowNanos) || nowNanos >= deadlineNanos) {
       return false;
     }
     send(peer, isProxy, nowNanos);
@@ -182,12 +167,8 @@ final class ReplicaCall {
     Message request =
         requestFactory.createRequest(
             target == ReadTarget.RANDOM_NODE ? 1 : queue.takeDemandCount(),
-            peer.window.isLastCredit());
-    var attempt = new Attempt(peer, isProxy, nowNanos);
-    if (isProxy) {
-      queue.proxyWindow.acquireCredit();
-    }
-    peer.window.acquireCredit();
+            queue.getWindow(peer).isLastCredit());
+    var attempt = new ReadAttempt(caller, queue, peer, isProxy, nowNanos);
     triedPeers.add(peer);
     openAttempts.add(attempt);
     setTimer(caller.hedgePolicy.getDelayNanos(), this::checkAttempts);
@@ -205,24 +186,8 @@ final class ReplicaCall {
       finish(caller.createTimeoutError(queue.groupId, false), null);
       return;
     }
-    for (Attempt attempt : List.copyOf(openAttempts)) {
-      // Credits belong to a node's queue. This read has left it, and waits for another cell.
-      PeerState peer = attempt.peer;
-      if (attempt.holdsCredit
-          && peer.lastReceiveNanos > attempt.sentNanos
-          && !peer.isBusy(nowNanos)) {
-        releaseCredit(attempt);
-        peer.window.recordUnmarkedReply(true);
-        ReadQueue.useCredits(caller, peer);
-      }
-      if (attempt.holdsProxyCredit && nowNanos - attempt.sentNanos > PROXY_CREDIT_NANOS) {
-        releaseProxyCredit(attempt);
-        if (queue.hasRecentAnswer(nowNanos)) {
-          queue.proxyWindow.recordUnmarkedReply(true);
-        }
-      }
-    }
-    Attempt last = openAttempts.getLast();
+    List.copyOf(openAttempts).forEach(attempt -> attempt.releaseIdleCredits(nowNanos));
+    ReadAttempt last = openAttempts.getLast();
     boolean isLate =
         nowNanos - last.sentNanos >= ATTEMPT_TIMEOUT_NANOS && target != ReadTarget.RANDOM_NODE;
     boolean isPeerLost = isLate || last.peer.isUnresponsive(nowNanos);
@@ -244,42 +209,17 @@ final class ReplicaCall {
     }
   }
 
-  private static void releaseCredit(Attempt attempt) {
-    if (attempt.holdsCredit) {
-      attempt.holdsCredit = false;
-      attempt.peer.window.releaseCredit();
-    }
-  }
-
-  private void releaseProxyCredit(Attempt attempt) {
-    if (attempt.holdsProxyCredit) {
-      attempt.holdsProxyCredit = false;
-      queue.proxyWindow.releaseCredit();
-    }
-  }
-
-  private void handleReply(Attempt attempt, Message reply) {
+  private void handleReply(ReadAttempt attempt, Message reply) {
     long nowNanos = caller.scheduler.nanoTime();
-    PeerState peer = attempt.peer;
     openAttempts.remove(attempt);
-    releaseCredit(attempt);
-    updateWindow(peer.window, peer, reply, nowNanos);
-    ReadQueue.useCredits(caller, peer);
-    if (attempt.isProxy) {
-      releaseProxyCredit(attempt);
-      updateWindow(queue.proxyWindow, peer, reply, nowNanos);
-      if (reply instanceof SearchReply search && search.pauseMicros() == 0) {
-        caller.selector.dialReplica(queue, nowNanos);
-      }
-      queue.dispatchWaiters(nowNanos);
-    }
+    attempt.finish(reply, nowNanos);
     if (isDone) {
       return;
     }
     if (reply instanceof BusyReply) {
       retryAfterRefusal(nowNanos);
     } else if (!shouldRetry(attempt, reply, nowNanos)) {
-      finish(reply, peer.address);
+      finish(reply, attempt.peer.address);
     } else if (openAttempts.isEmpty()) {
       sendOrWait(nowNanos);
     } else {
@@ -287,29 +227,7 @@ final class ReplicaCall {
     }
   }
 
-  private void updateWindow(CreditWindow window, PeerState peer, Message reply, long nowNanos) {
-    RandomGenerator random = caller.scheduler.getRandom();
-    switch (reply) {
-      case BusyReply busy ->
-          window.recordMarkedReply(
-              Math.max(MICROSECONDS.toNanos(busy.pauseMicros()), window.increaseBackoff(random)),
-              nowNanos);
-      // As in TCP, a loss is a sign of congestion.
-      case NoReply _ when !peer.isDisconnected ->
-          window.recordMarkedReply(random.nextLong(2 * CreditWindow.MAX_BACKOFF_NANOS), nowNanos);
-      case NoReply _, ErrorReply _ -> {}
-      case SearchReply search when search.pauseMicros() > 0 -> {
-        window.resetBackoff();
-        window.recordMarkedReply(MICROSECONDS.toNanos(search.pauseMicros()), nowNanos);
-      }
-      default -> {
-        window.resetBackoff();
-        window.recordUnmarkedReply(!peer.isBusy(nowNanos));
-      }
-    }
-  }
-
-  private boolean shouldRetry(Attempt attempt, Message reply, long nowNanos) {
+  private boolean shouldRetry(ReadAttempt attempt, Message reply, long nowNanos) {
     return switch (reply) {
       case NoReply _ -> {
         noReplyCount++;
@@ -327,7 +245,7 @@ final class ReplicaCall {
         yield true;
       }
       default -> {
-        queue.recordAnswer(attempt.peer, nowNanos);
+        queue.recordAnswer(nowNanos);
         if (target != ReadTarget.RANDOM_NODE) {
           caller.hedgePolicy.recordAnswer(nowNanos - attempt.sentNanos);
         }
@@ -343,8 +261,8 @@ final class ReplicaCall {
     if (!openAttempts.isEmpty()) {
       return;
     }
-    if (queue.isOverloadedFor(this, nowNanos) || getAgeNanos(nowNanos) > getMaxWaitNanos()) {
-      failAsOverloaded();
+    if (queue.isOverloadedFor(this, nowNanos) || nowNanos > getExpiryNanos()) {
+      failAfterWait(/* isCongested= */ true);
     } else if (refusalCount == 1) {
       sendOrWait(nowNanos);
     } else {
@@ -352,24 +270,11 @@ final class ReplicaCall {
     }
   }
 
-  /** Ends a read that got no credit in time, and returns whether congestion was the cause. */
-  boolean failAfterWait(long nowNanos) {
-    PeerState replica = caller.selector.chooseReplica(queue, List.of(), false, nowNanos);
-    boolean isCongested =
-        replica == null
-            ? queue.isOverloaded(nowNanos)
-            : replica.window.isCongested(nowNanos) || queue.hasRecentAnswer(nowNanos);
-    if (isCongested) {
-      failAsOverloaded();
-    } else {
-      finish(caller.createTimeoutError(queue.groupId, true), null);
-    }
-    return isCongested;
-  }
-
-  private void failAsOverloaded() {
-    String reason = " has more queries than it can serve; retry later";
-    finish(new ErrorReply(ErrorCode.OVERLOADED, Ids.formatGroup(queue.groupId) + reason), null);
+  /** Ends a read that got no credit in time. */
+  void failAfterWait(boolean isCongested) {
+    finish(
+        isCongested ? queue.getOverloadError() : caller.createTimeoutError(queue.groupId, true),
+        null);
   }
 
   private void startNextRound() {
@@ -407,7 +312,6 @@ final class ReplicaCall {
 
   private void finish(Message reply, @Nullable String address) {
     isDone = true;
-    caller.demandTrend.recordEnd();
     cancelTimer();
     onDone.accept(
         partialOutcome != null

@@ -97,10 +97,10 @@ public final class ReplicaSelector {
     if (placement == null) {
       return null;
     }
-    collectPeers(placement.learnerNodeIds(), triedPeers, nowNanos);
+    collectPeers(queue, placement.learnerNodeIds(), triedPeers, nowNanos);
     int connectedLearnerCount = connected.size();
     int unconnectedLearnerCount = unconnected.size();
-    collectPeers(placement.voterNodeIds(), triedPeers, nowNanos);
+    collectPeers(queue, placement.voterNodeIds(), triedPeers, nowNanos);
     boolean isHot = placement.learnerNodeIds().length > 0;
     PeerState best = chooseCandidate(isHot ? 0 : queue.groupId, nowNanos);
     if (unconnected.isEmpty() || !mayConnect) {
@@ -153,15 +153,16 @@ public final class ReplicaSelector {
   }
 
   /** Lets {@code queue} wait for {@code peer} and the other replicas of the last choice. */
-  void awaitCredit(GroupCaller caller, ReadQueue queue, PeerState peer) {
+  void awaitCredit(ReadQueue queue, PeerState peer, long nowNanos) {
     for (PeerState awaited : connected.isEmpty() ? List.of(peer) : List.copyOf(connected)) {
-      if (awaited.waitingQueues.add(queue)) {
-        ReadQueue.useCredits(caller, awaited);
+      if (queue.getWindow(awaited).waitingQueues.add(queue)) {
+        queue.useCredits(awaited, nowNanos);
       }
     }
   }
 
-  private void collectPeers(long[] nodeIds, List<PeerState> triedPeers, long nowNanos) {
+  private void collectPeers(
+      ReadQueue queue, long[] nodeIds, List<PeerState> triedPeers, long nowNanos) {
     for (long nodeId : nodeIds) {
       PeerState peer = findResponsivePeer(nodeId, nowNanos);
       if (peer == null || triedPeers.contains(peer)) {
@@ -172,7 +173,7 @@ public final class ReplicaSelector {
         continue;
       }
       connected.add(peer);
-      if (peer.window.hasCredit(nowNanos)) {
+      if (queue.getWindow(peer).hasCredit(nowNanos)) {
         candidates.add(peer);
       }
     }
@@ -228,12 +229,13 @@ public final class ReplicaSelector {
    * Chooses among the connected peers by rendezvous hashing. Clients then tend to share the proxies
    * of a group, which therefore have connections to its replicas.
    */
-  @Nullable PeerState chooseProxy(long groupId, List<PeerState> triedPeers, long nowNanos) {
+  @Nullable PeerState chooseProxy(ReadQueue queue, List<PeerState> triedPeers, long nowNanos) {
+    long groupId = queue.groupId;
     PeerState best = null;
     for (PeerState peer : rpc.getConnectedPeers()) {
       if ((best == null || computeRank(groupId, peer) > computeRank(groupId, best))
           && peer.hasOpenConnection(nowNanos)
-          && peer.window.hasCredit(nowNanos)
+          && queue.getWindow(peer).hasCredit(nowNanos)
           && peer.getUnansweredNanos(nowNanos) < HedgePolicy.MIN_DELAY_NANOS
           && !triedPeers.contains(peer)) {
         best = peer;

@@ -1,31 +1,36 @@
 package dev.coppice.server.query;
 
+import static dev.coppice.protocol.message.Limits.MAX_PAUSE_NANOS;
+import static dev.coppice.protocol.message.Limits.MAX_SCAN_DELAY_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Turns a node's queueing delay into its reported load, the marks that govern clients' credits, and
- * refusals (journal/admission.md).
+ * Turns a node's queueing delay into its reported load, the feedback that governs clients' credits,
+ * and refusals (journal/admission.md).
  */
 public final class Admission {
-  /** Replies are marked above this delay. A query's two rounds then still take under 25 ms. */
-  static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  /** The queueing delay of a query on saturated nodes. A longer one makes larger batches. */
+  static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(14);
 
   /** New queries are refused above this delay, which only a burst from many clients reaches. */
   static final long MAX_QUERY_DELAY_NANOS = MILLISECONDS.toNanos(25);
 
-  /** Refusing a later scan wastes the query's earlier work, so it only bounds the queue. */
-  private static final long MAX_SCAN_DELAY_NANOS = MILLISECONDS.toNanos(250);
+  /**
+   * The share of the capacity that paused clients fill when they resume. The others fill the rest,
+   * so the estimate of the capacity need not be exact.
+   */
+  private static final double RESUMED_SHARE = 0.25;
 
-  /** Clients learn within this time that a congestion has ended. */
-  private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(1);
-
-  /** The smoothing of the reported load, which most clients see only now and then. */
-  private static final double LOAD_SMOOTHING_NANOS = MILLISECONDS.toNanos(200);
+  /** What a reply tells the client's credit window; see {@code SearchReply}. */
+  record Feedback(int pauseMicros, float congestion, boolean isOverloaded, int costClass) {}
 
   /** The delays of a node, by cost class. */
   public interface Delays {
@@ -47,7 +52,12 @@ public final class Admission {
   /** For each cost class, when the last credit that was issued becomes valid. */
   private final long[] scheduleEndNanos = new long[CostClass.COUNT];
 
-  private double meanDelayNanos;
+  private final List<DemandMeter> demandMeters =
+      Stream.generate(DemandMeter::new).limit(CostClass.COUNT).toList();
+
+  /** Most clients see the load only now and then, so it must outlast any one queue. */
+  private final MovingAverage meanWaitNanos = new MovingAverage(0, (double) MAX_SCAN_DELAY_NANOS);
+
   private long lastSampleNanos;
 
   public Admission(Scheduler scheduler, Delays delays) {
@@ -62,11 +72,17 @@ public final class Admission {
     // Expensive queries barely delay cheap ones, but callers must see that the node is saturated.
     delayNanos =
         Math.max(delayNanos, Math.min(TARGET_DELAY_NANOS, delays.getQueueDelayNanos(1, nowNanos)));
-    long elapsedNanos = nowNanos - lastSampleNanos;
+    meanWaitNanos.addSample((double) delayNanos, (double) (nowNanos - lastSampleNanos));
     lastSampleNanos = nowNanos;
-    meanDelayNanos +=
-        (delayNanos - meanDelayNanos) * elapsedNanos / (elapsedNanos + LOAD_SMOOTHING_NANOS);
-    return (int) ((delayNanos + meanDelayNanos) / 2e3);
+    return (int) ((delayNanos + meanWaitNanos.getMean()) / 2e3);
+  }
+
+  void recordDemand(SearchRequest request, long nowNanos) {
+    getDemandMeter(request).recordRequest(request.demandCount(), nowNanos);
+  }
+
+  private DemandMeter getDemandMeter(SearchRequest request) {
+    return demandMeters.get(CostClass.classify(0, request));
   }
 
   /** A refusal costs as much input as an answer, so only the queue counts. */
@@ -78,28 +94,40 @@ public final class Admission {
     return delays.getQueueDelayNanos(scan.costClass(), nowNanos) > MAX_SCAN_DELAY_NANOS;
   }
 
-  /** Returns whether a query that met {@code scanDelayNanos} at its scans gets a marked reply. */
-  boolean isCongested(long scanDelayNanos, long nowNanos) {
-    return Math.max(scanDelayNanos, delays.getDelayNanos(0, nowNanos)) > TARGET_DELAY_NANOS;
+  /**
+   * Returns the feedback for a query of this cost that met {@code scanDelayNanos} in all rounds.
+   */
+  Feedback createFeedback(
+      SearchRequest request,
+      long queryNanos,
+      long scanDelayNanos,
+      boolean isRefused,
+      long nowNanos) {
+    long delayNanos = Math.max(scanDelayNanos, delays.getDelayNanos(0, nowNanos));
+    float congestion = (float) delayNanos / TARGET_DELAY_NANOS;
+    // As many clients pause as resume at the target delay, and none below half of it.
+    double pauseProbability = RESUMED_SHARE * (2 * congestion - 1);
+    boolean isPaused =
+        isRefused
+            || (pauseProbability > 0 && scheduler.getRandom().nextDouble() < pauseProbability);
+    return new Feedback(
+        isPaused ? issueCredit(queryNanos, delayNanos, request.isLastCredit(), nowNanos) : 0,
+        congestion,
+        getDemandMeter(request).isOverloaded(),
+        CostClass.classify(queryNanos));
   }
 
-  /**
-   * Returns the positive pause of a marked reply. A client that has no other credit gets the next
-   * free time. These times fill at most half of the capacity, and less while the delay is above its
-   * target, which corrects an underestimated cost. Clients with unmarked replies fill the rest.
-   */
-  int issueCredit(long queryNanos, long scanDelayNanos, boolean isLastCredit, long nowNanos) {
+  /** Returns a positive pause. A client that has no other credit gets the next free time. */
+  int issueCredit(long queryNanos, long delayNanos, boolean isLastCredit, long nowNanos) {
     int costClass = CostClass.classify(queryNanos);
     // No credit is valid before the queue that the query met has had time to drain.
-    long drainNanos = Math.clamp(scanDelayNanos - TARGET_DELAY_NANOS, 0, MAX_SCAN_DELAY_NANOS);
+    long drainNanos = Math.clamp(delayNanos - TARGET_DELAY_NANOS, 0, MAX_SCAN_DELAY_NANOS);
     long pauseNanos = Math.max(drainNanos, scheduleEndNanos[costClass] - nowNanos);
     if (pauseNanos > MAX_PAUSE_NANOS) {
       pauseNanos = scheduler.getRandom().nextLong(MAX_PAUSE_NANOS / 2, MAX_PAUSE_NANOS * 3 / 2);
     } else if (isLastCredit) {
-      long delayNanos = Math.max(scanDelayNanos, delays.getDelayNanos(0, nowNanos));
-      double spacingFactor = 2 * Math.clamp((double) delayNanos / TARGET_DELAY_NANOS, 1, 8);
       long costNanos = Math.max(queryNanos, delays.getServiceIntervalNanos());
-      scheduleEndNanos[costClass] = nowNanos + pauseNanos + (long) (spacingFactor * costNanos);
+      scheduleEndNanos[costClass] = nowNanos + pauseNanos + (long) (costNanos / RESUMED_SHARE);
     }
     return 1 + (int) NANOSECONDS.toMicros(pauseNanos);
   }

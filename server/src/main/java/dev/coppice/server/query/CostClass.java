@@ -2,6 +2,8 @@ package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+
 /**
  * Classifies queries by their estimated CPU time. Each class has its own queue on a node, so cheap
  * queries do not wait behind expensive ones, whichever client sends them.
@@ -18,6 +20,9 @@ final class CostClass {
   private static final long SCAN_NANOS = 30_000;
   private static final long NEIGHBOR_NANOS = 1000;
 
+  /** The CPU time of a request and its reply, on both nodes. */
+  static final long MESSAGE_NANOS = 100_000;
+
   private CostClass() {}
 
   static long estimateFirstScanNanos(int k) {
@@ -26,6 +31,16 @@ final class CostClass {
 
   static boolean isMostExpensive(int costClass) {
     return costClass == COUNT - 1;
+  }
+
+  /**
+   * Returns the class in which a query's scans wait. That is the class of the credit that it has
+   * spent, so that its later scans do not wait behind new queries, unless it is far more expensive.
+   */
+  static int classify(long queryNanos, SearchRequest request) {
+    return isMostExpensive(classify(queryNanos))
+        ? COUNT - 1
+        : Math.clamp(request.costClass(), classify(estimateFirstScanNanos(request.k())), COUNT - 1);
   }
 
   static int classify(long queryNanos) {

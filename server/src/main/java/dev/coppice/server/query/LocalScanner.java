@@ -18,16 +18,6 @@ public interface LocalScanner {
 
   Readiness getReadiness(long label, long nowNanos);
 
-  /** Returns whether no local replica has recently been waiting for a copy. */
-  default boolean areAllServing(long nowNanos) {
-    return true;
-  }
-
-  /** Returns whether the node has a replica of the cell that does not wait for a copy. */
-  default boolean isServing(long label) {
-    return true;
-  }
-
   /** Counts queries that were refused before their home scan, so that the planner sees them. */
   void recordDemand(long label, int demandCount);
 

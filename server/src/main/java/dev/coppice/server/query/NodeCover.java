@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * with queueing delay as a price (journal/admission.md).
  */
 final class NodeCover {
-  /** The CPU time of a request and its reply, on both nodes. */
-  private static final double MESSAGE_MICROS = 100;
-
   /** A microsecond of CPU time is worth this much waiting. */
   private static final double WAIT_PER_CPU = 32;
 
@@ -153,7 +150,9 @@ final class NodeCover {
     for (Assignment host : hosts) {
       double costMicros =
           (host.waitMicros + host.reads.size() * scanMicros) / WAIT_PER_CPU
-              + (host.isLocal || !host.reads.isEmpty() ? 0 : MESSAGE_MICROS / host.hostedCount)
+              + (host.isLocal || !host.reads.isEmpty()
+                  ? 0
+                  : CostClass.MESSAGE_NANOS / 1e3 / host.hostedCount)
               - (host.equals(affine) ? AFFINITY_SAVING * scanMicros : 0);
       host.hostedCount--;
       if (costMicros < bestMicros) {

@@ -62,12 +62,7 @@ public final class PublishedScanner implements LocalScanner {
     if (findLeasedCell(label, nowNanos) != null) {
       return Readiness.LEASED;
     }
-    return isServing(label) ? Readiness.NEEDS_BARRIER : Readiness.NOT_READY;
-  }
-
-  @Override
-  public boolean isServing(long label) {
-    return publisher.isServing(label);
+    return publisher.isServing(label) ? Readiness.NEEDS_BARRIER : Readiness.NOT_READY;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.coppice.server.query;
 
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
@@ -8,7 +7,6 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Admits queries and measures their latency. */
 public final class QueryCoordinator {
@@ -37,42 +35,30 @@ public final class QueryCoordinator {
     context.counters().increment(Counter.QUERIES);
     context.counters().add(Counter.QUERIES_OFFERED, message.demandCount());
     long nowNanos = context.nanoTime();
+    admission.recordDemand(message, nowNanos);
     var query = new ActiveQuery(message, request, nowNanos);
     long scanNanos = CostClass.estimateFirstScanNanos(message.k());
     activeBytes += query.byteCount;
     if (activeBytes > maxActiveBytes
-        || (!localScanner.areAllServing(nowNanos) && isAwaitingCopy(message))
-        || admission.shouldRefuseQuery(CostClass.classify(scanNanos), nowNanos)) {
+        || admission.shouldRefuseQuery(CostClass.classify(scanNanos, message), nowNanos)) {
       localScanner.recordDemand(
           context.map().getTree().findLikelyLeaf(message.vector()).owner(), message.demandCount());
-      query.onReply(new BusyReply(query.getPauseMicros(scanNanos, 0, true)));
+      query.onReply(new BusyReply(query.createFeedback(scanNanos, 0, true).pauseMicros()));
     } else {
       QueryExecution.start(context, localScanner, message, query, nowNanos);
     }
   }
 
-  /**
-   * Returns whether this node is listed as a read replica of the query's home cell, but has no copy
-   * yet. Forwarding such queries would flood the voters that are sending the copy.
-   */
-  private boolean isAwaitingCopy(SearchRequest message) {
-    long label = context.map().getTree().findLikelyLeaf(message.vector()).owner();
-    Placement placement = context.map().getPlacement(label);
-    return placement != null
-        && LongArrayList.wrap(placement.learnerNodeIds()).contains(context.nodeId())
-        && !localScanner.isServing(label);
-  }
-
   private final class ActiveQuery implements QueryExecution.Listener {
     final long byteCount;
     private final Request request;
-    private final boolean isLastCredit;
+    private final SearchRequest message;
     private final long startNanos;
 
     ActiveQuery(SearchRequest message, Request request, long startNanos) {
       this.request = request;
       this.startNanos = startNanos;
-      isLastCredit = message.isLastCredit();
+      this.message = message;
       byteCount =
           QUERY_BYTES
               + (long) message.k() * NEIGHBOR_BYTES
@@ -80,11 +66,9 @@ public final class QueryCoordinator {
     }
 
     @Override
-    public int getPauseMicros(long queryNanos, long delayNanos, boolean isRefused) {
-      long nowNanos = context.nanoTime();
-      return isRefused || admission.isCongested(delayNanos, nowNanos)
-          ? admission.issueCredit(queryNanos, delayNanos, isLastCredit, nowNanos)
-          : 0;
+    public Admission.Feedback createFeedback(long queryNanos, long delayNanos, boolean isRefused) {
+      return admission.createFeedback(
+          message, queryNanos, delayNanos, isRefused, context.nanoTime());
     }
 
     @Override
@@ -96,7 +80,7 @@ public final class QueryCoordinator {
         context.counters().getQueryLatency().recordDuration(context.nanoTime() - startNanos);
       }
       if (reply instanceof BusyReply
-          || (reply instanceof SearchReply answer && answer.pauseMicros() > 0)) {
+          || (reply instanceof SearchReply answer && 2 * answer.congestion() > 1)) {
         context.counters().increment(Counter.QUERIES_CONGESTED);
       }
       request.reply(reply);

@@ -69,8 +69,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   /** Receives the end of a query. */
   interface Listener {
-    /** Returns the pause for the reply to a query with this cost and highest queueing delay. */
-    int getPauseMicros(long queryNanos, long delayNanos, boolean isRefused);
+    /** Returns the feedback for the reply to a query with this cost and queueing delay. */
+    Admission.Feedback createFeedback(long queryNanos, long delayNanos, boolean isRefused);
 
     void onReply(Message reply);
   }
@@ -97,7 +97,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
   /** The estimated CPU time of the scans that have been started. */
   private long queryNanos;
 
+  // The queueing delay of the home scan, and the longest of the other scans.
+  private long homeDelayNanos;
   private long maxDelayNanos;
+
   private boolean hasDepartureGap;
   private boolean hasProbed;
 
@@ -156,12 +159,26 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private void scanHomeCell() {
     homeLabel = context.map().getTree().findLeaf(message.vector()).owner();
     queryNanos = getScanNanos();
-    if (coverage.getRead(homeLabel) == null) {
+    if (isUnreadyReadReplica(homeLabel)) {
+      localScanner.recordDemand(homeLabel, demandCount);
+      refuse();
+    } else if (coverage.getRead(homeLabel) == null) {
       dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), startNanos);
     } else {
       advance();
     }
     demandCount = Math.min(demandCount, MAX_SECONDARY_DEMAND_COUNT);
+  }
+
+  /**
+   * Returns whether this node is a read replica of the cell, but waits for its copy or a lease.
+   * Forwarding its queries would flood the voters, for which it waits.
+   */
+  private boolean isUnreadyReadReplica(long label) {
+    Placement placement = context.map().getPlacement(label);
+    return placement != null
+        && LongArrayList.wrap(placement.learnerNodeIds()).contains(context.nodeId())
+        && localScanner.getReadiness(label, startNanos) == LocalScanner.Readiness.NOT_READY;
   }
 
   @Override
@@ -174,7 +191,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   @Override
   public ScanRequest createRequest(
       long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos) {
-    int costClass = CostClass.classify(queryNanos);
+    int costClass = CostClass.classify(queryNanos, message);
     return new ScanRequest(
         labels,
         lowerBounds,
@@ -196,7 +213,11 @@ final class QueryExecution implements ScanDispatcher.Owner {
     neighbors.addNeighbors(reply.ids(), reply.squaredDistances());
     vectorsScanned += reply.vectorsScanned();
     scanNanos += reply.scanNanos();
-    maxDelayNanos = Math.max(maxDelayNanos, reply.delayNanos());
+    if (coverage.getScanCount() == 1) {
+      homeDelayNanos = reply.delayNanos();
+    } else {
+      maxDelayNanos = Math.max(maxDelayNanos, reply.delayNanos());
+    }
     scannedCellCount += reply.cells().size();
     reply.departures().forEach(coverage::recordDeparture);
   }
@@ -256,7 +277,11 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   private void replyAsBusy() {
-    listener.onReply(new BusyReply(listener.getPauseMicros(queryNanos, maxDelayNanos, true)));
+    listener.onReply(new BusyReply(createFeedback(/* isRefused= */ true).pauseMicros()));
+  }
+
+  private Admission.Feedback createFeedback(boolean isRefused) {
+    return listener.createFeedback(queryNanos, homeDelayNanos + maxDelayNanos, isRefused);
   }
 
   /** Only a cell that is nearer than a failed one can shrink the ball enough to exclude that. */
@@ -287,7 +312,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
       }
       reads.add(coverage.startRead(label, lowerBounds.get(label)));
     }
-    queryNanos = getScanNanos() * coverage.getScanCount();
+    queryNanos =
+        Math.max(getScanNanos(), CostClass.estimateFirstScanNanos(message.k()))
+            * coverage.getScanCount();
     if (CostClass.isMostExpensive(CostClass.classify(queryNanos))) {
       demandCount = Math.min(demandCount, 1);
     }
@@ -295,6 +322,20 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (!dispatcher.startReads(reads, maxNodeCount, nowNanos)) {
       close();
       listener.onReply(new WideQueryReply());
+    } else if (!isProbe && count >= MAX_ROUND_CELL_COUNT) {
+      context.scheduler().schedule(MILLISECONDS.toNanos(1), this::startFurtherRound);
+    }
+  }
+
+  /** Does not wait for the previous round, which would take as long as its slowest node. */
+  private void startFurtherRound() {
+    long nowNanos = context.nanoTime();
+    if (isDone || isWaiting || nowNanos >= deadlineNanos || coverage.hasFailedRead()) {
+      return;
+    }
+    Long2DoubleMap cells = coverage.findFurtherCells(neighbors, MAX_ROUND_CELL_COUNT);
+    if (!cells.isEmpty()) {
+      startRound(new LongArrayList(cells.keySet()), cells, nowNanos);
     }
   }
 
@@ -409,6 +450,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
       exactWithinDistance = Math.min(exactWithinDistance, lowerBound);
     }
     Placement homePlacement = context.map().getPlacement(homeLabel);
+    queryNanos += Math.max(0, addresses.size() - 1) * CostClass.MESSAGE_NANOS;
+    Admission.Feedback feedback = createFeedback(/* isRefused= */ false);
     listener.onReply(
         new SearchReply(
             neighbors.getIds(),
@@ -421,7 +464,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
             context.map().getVersion(),
             homeLabel,
             homePlacement == null ? 0 : homePlacement.version(),
-            listener.getPauseMicros(queryNanos, maxDelayNanos, false)));
+            feedback.pauseMicros(),
+            feedback.congestion(),
+            feedback.isOverloaded(),
+            feedback.costClass()));
   }
 
   private void fail(ErrorReply error) {

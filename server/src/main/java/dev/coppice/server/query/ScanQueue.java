@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.protocol.runtime.MovingAverage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,10 +24,11 @@ final class ScanQueue<C> {
   private final LinkedHashMap<C, Deque<QueuedScan>> scansByCell = new LinkedHashMap<>();
   private int scanCount;
   private int lastTaskQueueLength;
-  private double meanScanNanos = 100_000;
+  private final MovingAverage scanNanos = new MovingAverage(100_000, SMOOTHING_SCAN_COUNT);
 
   /** The time per scan by the clock, which includes the messages and the other threads. */
-  private double meanServiceNanos = meanScanNanos;
+  private final MovingAverage serviceNanos =
+      new MovingAverage(scanNanos.getMean(), SMOOTHING_SCAN_COUNT);
 
   /** The weighted service that the class has received. */
   long virtualTimeNanos;
@@ -45,16 +47,16 @@ final class ScanQueue<C> {
   }
 
   double getMeanServiceNanos() {
-    return meanServiceNanos;
+    return serviceNanos.getMean();
   }
 
   /** Returns the CPU time of the waiting scans, now or when the latest task was taken. */
   double getRecentBacklogNanos() {
-    return Math.max(scanCount, lastTaskQueueLength) * meanScanNanos;
+    return Math.max(scanCount, lastTaskQueueLength) * scanNanos.getMean();
   }
 
   double getBacklogNanos() {
-    return scanCount * meanScanNanos;
+    return scanCount * scanNanos.getMean();
   }
 
   /** Returns the wait of the oldest scan, or the predicted wait of a new one if that is longer. */
@@ -64,18 +66,12 @@ final class ScanQueue<C> {
     }
     QueuedScan oldest = requireNonNull(scansByCell.firstEntry()).getValue().element();
     return Math.max(
-        nowNanos - oldest.queuedNanos(), (long) (scanCount * meanServiceNanos / parallelism));
+        nowNanos - oldest.queuedNanos(), (long) (scanCount * serviceNanos.getMean() / parallelism));
   }
 
-  void recordTask(int taskScanCount, long scanNanos, long serviceNanos) {
-    double weight = taskScanCount / (taskScanCount + SMOOTHING_SCAN_COUNT);
-    meanScanNanos = updateMean(meanScanNanos, (double) scanNanos / taskScanCount, weight);
-    meanServiceNanos = updateMean(meanServiceNanos, (double) serviceNanos / taskScanCount, weight);
-  }
-
-  /** Limits the sample, which may include a pause of the process. */
-  private static double updateMean(double mean, double sample, double weight) {
-    return mean + weight * (Math.min(sample, 8 * mean + 1000) - mean);
+  void recordTask(int taskScanCount, long taskScanNanos, long taskServiceNanos) {
+    scanNanos.addLimitedSample((double) taskScanNanos / taskScanCount, taskScanCount);
+    serviceNanos.addLimitedSample((double) taskServiceNanos / taskScanCount, taskScanCount);
   }
 
   /**
@@ -84,7 +80,7 @@ final class ScanQueue<C> {
    */
   void takeBatches(
       double budgetNanos, double maxBatchNanos, BiConsumer<C, List<QueuedScan>> onBatch) {
-    int batchLimit = Math.clamp((long) (maxBatchNanos / meanScanNanos), 1, maxBatchSize);
+    int batchLimit = Math.clamp((long) (maxBatchNanos / scanNanos.getMean()), 1, maxBatchSize);
     lastTaskQueueLength = scanCount;
     double takenNanos = 0;
     do {
@@ -99,7 +95,7 @@ final class ScanQueue<C> {
         scansByCell.put(entry.getKey(), scans);
       }
       scanCount -= batchSize;
-      takenNanos += batchSize * meanScanNanos;
+      takenNanos += batchSize * scanNanos.getMean();
       onBatch.accept(entry.getKey(), batch);
     } while (scanCount > 0 && takenNanos < budgetNanos);
   }

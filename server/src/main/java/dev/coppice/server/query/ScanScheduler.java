@@ -80,7 +80,12 @@ public final class ScanScheduler implements Admission.Delays {
   @Override
   public long getDelayNanos(int costClass, long nowNanos) {
     ScanQueue<ScanTarget> queue = queues.get(costClass);
-    long delayNanos = context.rpc().getLastTurnNanos() + queue.getDelayNanos(parallelism, nowNanos);
+    // A query waits for the messages of three turns: in its socket, and before its scan and reply.
+    long turnNanos = context.rpc().getLastTurnNanos();
+    long delayNanos =
+        turnNanos
+            + 2 * Math.max(0, turnNanos - TASK_NANOS)
+            + queue.getDelayNanos(parallelism, nowNanos);
     return context.rpc().getInputDelayNanos() + limitToBacklog(delayNanos, queue);
   }
 

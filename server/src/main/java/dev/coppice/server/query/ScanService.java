@@ -51,9 +51,6 @@ public final class ScanService implements LocalScanner {
     }
   }
 
-  private long nextServingCheckNanos;
-  private boolean areAllServing;
-
   public ScanService(
       NodeContext context, ReplicaSet replicas, ScanScheduler scheduler, Admission admission) {
     this.context = context;
@@ -77,21 +74,6 @@ public final class ScanService implements LocalScanner {
       return Readiness.LEASED;
     }
     return isStalled(replica, nowNanos) ? Readiness.NOT_READY : Readiness.NEEDS_BARRIER;
-  }
-
-  /** The result may be as old as {@link #STALL_NANOS}. */
-  @Override
-  public boolean areAllServing(long nowNanos) {
-    if (nowNanos >= nextServingCheckNanos) {
-      nextServingCheckNanos = nowNanos + STALL_NANOS;
-      areAllServing = replicas.getAll().stream().allMatch(Replica::isServing);
-    }
-    return areAllServing;
-  }
-
-  @Override
-  public boolean isServing(long label) {
-    return replicas.getServing(label) != null;
   }
 
   @Override

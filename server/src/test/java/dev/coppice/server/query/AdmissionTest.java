@@ -1,7 +1,9 @@
 package dev.coppice.server.query;
 
+import static dev.coppice.server.query.Admission.TARGET_DELAY_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.server.replica.ManualScheduler;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,37 +17,55 @@ class AdmissionTest implements Admission.Delays {
   private long inputDelayNanos;
 
   @Test
-  void marksRepliesBeforeItRefusesQueries() {
-    queueDelayNanos[0] = 5 * MILLISECOND;
-    assertThat(admission.isCongested(0, 1)).isFalse();
-    queueDelayNanos[0] = 15 * MILLISECOND;
-    assertThat(admission.isCongested(0, 1)).isTrue();
+  void pausesMoreClientsAsTheDelayGrowsBeforeItRefusesQueries() {
+    queueDelayNanos[0] = TARGET_DELAY_NANOS / 2;
+    assertThat(countPausesOfThousandReplies()).isZero();
+    queueDelayNanos[0] = TARGET_DELAY_NANOS;
+    assertThat(countPausesOfThousandReplies()).isBetween(200L, 300L);
+    queueDelayNanos[0] = TARGET_DELAY_NANOS * 3 / 2;
+    assertThat(countPausesOfThousandReplies()).isBetween(450L, 550L);
     assertThat(admission.shouldRefuseQuery(0, 1)).isFalse();
-    queueDelayNanos[0] = 30 * MILLISECOND;
+    queueDelayNanos[0] = 2 * TARGET_DELAY_NANOS;
     assertThat(admission.shouldRefuseQuery(0, 1)).isTrue();
   }
 
   @Test
-  void marksRepliesForASlowEventLoopOrASlowRemoteScan() {
-    assertThat(admission.isCongested(15 * MILLISECOND, 1)).isTrue();
-    inputDelayNanos = 100 * MILLISECOND;
-    assertThat(admission.isCongested(0, 1)).isTrue();
+  void reportsTheCongestionOfASlowEventLoopOrASlowRemoteScan() {
+    assertThat(createFeedback(2 * TARGET_DELAY_NANOS).congestion()).isEqualTo(2);
+    inputDelayNanos = 5 * TARGET_DELAY_NANOS;
+    assertThat(createFeedback(0).congestion()).isEqualTo(5);
     assertThat(admission.shouldRefuseQuery(0, 1)).isFalse();
   }
 
   @Test
   void admitsCheapQueriesWhileExpensiveOnesQueue() {
     queueDelayNanos[2] = 200 * MILLISECOND;
-    assertThat(admission.isCongested(0, 1)).isFalse();
+    assertThat(createFeedback(0).congestion()).isZero();
     assertThat(admission.shouldRefuseQuery(0, 1)).isFalse();
     assertThat(admission.shouldRefuseQuery(2, 1)).isTrue();
+  }
+
+  @Test
+  void reportsAnOverloadForALastingExcessOfOneClassAndNotForABurst() {
+    sendRequests(/* demandCount= */ 1, /* costClass= */ 0, /* millis= */ 500);
+    sendRequests(10_000, 0, 1);
+    for (int millis = 0; millis < 100; millis++) {
+      sendRequests(1, 0, 1);
+      assertThat(createFeedback(0).isOverloaded()).isFalse();
+    }
+    sendRequests(10, 1, 100);
+    assertThat(createFeedback(0).isOverloaded()).isFalse();
+    sendRequests(2, 0, 60);
+    assertThat(createFeedback(0).isOverloaded()).isTrue();
+    sendRequests(1, 0, 200);
+    assertThat(createFeedback(0).isOverloaded()).isFalse();
   }
 
   @Test
   void spacesTheLastCreditsOfManyClients() {
     int[] pauseMicros =
         IntStream.range(0, 4).map(_ -> admission.issueCredit(1, 0, true, 1)).toArray();
-    assertThat(pauseMicros).containsExactly(1, 201, 401, 601);
+    assertThat(pauseMicros).containsExactly(1, 401, 801, 1201);
     assertThat(admission.issueCredit(100 * MILLISECOND, 0, true, 1)).isEqualTo(1);
     assertThat(
             IntStream.range(0, 20_000)
@@ -63,6 +83,25 @@ class AdmissionTest implements Admission.Delays {
     queueDelayNanos[0] = 0;
     scheduler.advanceMillis(10);
     assertThat(admission.getLoad()).isBetween(3500, 4000);
+  }
+
+  private static SearchRequest createRequest(int demandCount, int costClass) {
+    return new SearchRequest(new float[1], 1, false, 1, false, demandCount, true, 1, costClass);
+  }
+
+  private void sendRequests(int demandCount, int costClass, int millis) {
+    for (int index = 0; index < millis; index++) {
+      scheduler.advanceMillis(1);
+      admission.recordDemand(createRequest(demandCount, costClass), scheduler.nanoTime());
+    }
+  }
+
+  private Admission.Feedback createFeedback(long scanDelayNanos) {
+    return admission.createFeedback(createRequest(1, 0), 1, scanDelayNanos, false, 1);
+  }
+
+  private long countPausesOfThousandReplies() {
+    return IntStream.range(0, 1000).filter(_ -> createFeedback(0).pauseMicros() > 0).count();
   }
 
   @Override

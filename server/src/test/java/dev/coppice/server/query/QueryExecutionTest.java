@@ -213,12 +213,13 @@ class QueryExecutionTest {
     var reply = new CompletableFuture<Message>();
     var request =
         new SearchRequest(
-            new float[1], 1, allowPartial, timeoutMillis, isWide, 1, false, maxDistance);
+            new float[1], 1, allowPartial, timeoutMillis, isWide, 1, false, maxDistance, 0);
     var listener =
         new QueryExecution.Listener() {
           @Override
-          public int getPauseMicros(long queryNanos, long delayNanos, boolean isRefused) {
-            return isRefused ? 1 : 0;
+          public Admission.Feedback createFeedback(
+              long queryNanos, long delayNanos, boolean isRefused) {
+            return new Admission.Feedback(isRefused ? 1 : 0, 0, false, 0);
           }
 
           @Override

@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.SearchResult;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
 import java.util.ArrayList;
@@ -122,6 +123,22 @@ class QueryRoutingTest {
       assertThat(results).noneMatch(CompletableFuture::isCompletedExceptionally);
       results.replaceAll(result -> result.isDone() ? cluster.search(0) : result);
     }
+  }
+
+  @Test
+  void keepsItsCreditsForCheapQueriesWhileExpensiveOnesHaveNone() {
+    var cluster = new ScriptedCluster(1);
+    var expensive = new ArrayList<CompletableFuture<SearchResult>>();
+    for (int index = 0; index < 100; index++) {
+      cluster.nodes.forEach(node -> node.pauseMicros = expensive.isEmpty() ? 0 : 900_000);
+      expensive.add(cluster.search(0, /* k= */ 1000));
+      cluster.scheduler.advanceMillis(20);
+    }
+
+    cluster.nodes.forEach(node -> node.pauseMicros = 0);
+    var cheap = cluster.searchRepeatedly(0, 10);
+    assertThat(cheap).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+    assertThat(expensive).filteredOn(CompletableFuture::isDone).hasSizeLessThan(30);
   }
 
   @Test

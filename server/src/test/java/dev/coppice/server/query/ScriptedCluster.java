@@ -88,7 +88,12 @@ final class ScriptedCluster implements Transport {
   }
 
   CompletableFuture<SearchResult> search(int cell) {
-    return client.search(Query.create(new float[] {cell}, 1));
+    return search(cell, 1);
+  }
+
+  /** The nodes report a query with {@code k} above 1 as expensive. */
+  CompletableFuture<SearchResult> search(int cell, int k) {
+    return client.search(Query.create(new float[] {cell}, k));
   }
 
   /** Sends {@code count} queries to {@code cell}, one per millisecond. */
@@ -205,7 +210,10 @@ final class ScriptedCluster implements Transport {
           map.getVersion(),
           label,
           placementVersion,
-          pauseMicros);
+          pauseMicros,
+          pauseMicros > 0 ? 2 : 0,
+          pauseMicros > 0,
+          search.k() > 1 ? 1 : 0);
     }
 
     @Override

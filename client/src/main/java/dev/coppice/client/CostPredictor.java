@@ -1,0 +1,51 @@
+package dev.coppice.client;
+
+import dev.coppice.protocol.runtime.MovingAverage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
+/**
+ * Predicts a query's cost class from the answers to earlier queries with a similar {@code k} and
+ * norm. Each class has its own credits, so large results and far vectors do not delay the client's
+ * other queries.
+ */
+final class CostPredictor {
+  private static final double SMOOTHING_ANSWER_COUNT = 64;
+
+  /** Batches lower the cost under load, and each change divides the waiting queries in two. */
+  private static final double HYSTERESIS = 0.65;
+
+  private static final class Prediction {
+    final MovingAverage classes;
+    int costClass;
+
+    Prediction(int firstClass) {
+      classes = new MovingAverage(firstClass, SMOOTHING_ANSWER_COUNT);
+    }
+  }
+
+  private final Int2ObjectMap<Prediction> predictionsByKey = new Int2ObjectOpenHashMap<>();
+
+  /** Returns the binary exponents of {@code k} and of the norm, which have few combinations. */
+  static int computeKey(Query query) {
+    double squaredNorm = 0;
+    for (float component : query.vector()) {
+      squaredNorm += (double) component * component;
+    }
+    return (Math.getExponent(squaredNorm) >> 1) * Integer.SIZE
+        + Integer.numberOfLeadingZeros(query.k());
+  }
+
+  int predictClass(int key) {
+    Prediction prediction = predictionsByKey.get(key);
+    return prediction == null ? 0 : prediction.costClass;
+  }
+
+  void recordClass(int key, int costClass) {
+    Prediction prediction = predictionsByKey.computeIfAbsent(key, _ -> new Prediction(costClass));
+    prediction.classes.addSample(costClass, 1);
+    if (Math.abs(prediction.classes.getMean() - prediction.costClass) > HYSTERESIS) {
+      prediction.costClass = (int) Math.round(prediction.classes.getMean());
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import dev.coppice.protocol.message.ClientMessage.BusyReply;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.Message;
+import java.util.random.RandomGenerator;
+
+/** One request of a {@link ReplicaCall}, and the credits that it holds. */
+final class ReadAttempt {
+  final PeerState peer;
+  final long sentNanos;
+
+  private final GroupCaller caller;
+  private final ReadQueue queue;
+  private final CreditWindow window;
+  private final boolean isProxy;
+  private boolean holdsCredit = true;
+  private boolean holdsProxyCredit;
+
+  ReadAttempt(
+      GroupCaller caller, ReadQueue queue, PeerState peer, boolean isProxy, long sentNanos) {
+    this.caller = caller;
+    this.queue = queue;
+    this.peer = peer;
+    this.isProxy = isProxy;
+    this.sentNanos = sentNanos;
+    window = queue.getWindow(peer);
+    window.acquireCredit();
+    holdsProxyCredit = isProxy;
+    if (isProxy) {
+      queue.proxyWindow.acquireCredit();
+    }
+  }
+
+  /** Credits belong to a node's queue, so a read that waits for another cell returns them. */
+  void releaseIdleCredits(long nowNanos) {
+    if (holdsCredit
+        && peer.lastReceiveNanos > sentNanos
+        && !peer.isBusy(nowNanos)
+        && !window.isCongested(nowNanos)) {
+      releaseCredit();
+      window.adjustSize(0);
+      queue.useCredits(peer, nowNanos);
+    }
+    if (holdsProxyCredit && nowNanos - sentNanos > Limits.MAX_SCAN_DELAY_NANOS) {
+      releaseProxyCredit();
+      if (queue.hasRecentAnswer(nowNanos)) {
+        queue.proxyWindow.adjustSize(0);
+      }
+    }
+  }
+
+  /** Returns the credits, adjusts their windows to {@code reply}, and sends waiting reads. */
+  void finish(Message reply, long nowNanos) {
+    releaseCredit();
+    updateWindow(window, reply, nowNanos);
+    queue.useCredits(peer, nowNanos);
+    if (isProxy) {
+      releaseProxyCredit();
+      updateWindow(queue.proxyWindow, reply, nowNanos);
+      if (reply instanceof SearchReply search && search.pauseMicros() == 0) {
+        caller.selector.dialReplica(queue, nowNanos);
+      }
+      queue.dispatchWaiters(nowNanos);
+    }
+  }
+
+  private void releaseCredit() {
+    if (holdsCredit) {
+      holdsCredit = false;
+      window.releaseCredit();
+    }
+  }
+
+  private void releaseProxyCredit() {
+    if (holdsProxyCredit) {
+      holdsProxyCredit = false;
+      queue.proxyWindow.releaseCredit();
+    }
+  }
+
+  private void updateWindow(CreditWindow updated, Message reply, long nowNanos) {
+    RandomGenerator random = caller.scheduler.getRandom();
+    switch (reply) {
+      case SearchReply search -> updated.recordAnswer(search, nowNanos);
+      case BusyReply busy ->
+          updated.recordRefusal(MICROSECONDS.toNanos(busy.pauseMicros()), random, nowNanos);
+      // As in TCP, a loss is a sign of congestion.
+      case NoReply _ when !peer.isDisconnected ->
+          updated.recordRefusal(random.nextLong(2 * Limits.MAX_PAUSE_NANOS), random, nowNanos);
+      case NoReply _, ErrorReply _ -> {}
+      default -> updated.adjustSize(peer.isBusy(nowNanos) ? 1 : 0);
+    }
+  }
+}

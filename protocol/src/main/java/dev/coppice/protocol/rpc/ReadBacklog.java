@@ -1,0 +1,52 @@
+package dev.coppice.protocol.rpc;
+
+import dev.coppice.protocol.message.Limits;
+
+/**
+ * Tells whether one client's unserved reads of one class are increasing. Those of a light client,
+ * of a batch and of a fixed number of callers are not, so they stay in order on a node that others
+ * overload.
+ */
+final class ReadBacklog {
+  private int waiterCount;
+  private long firstStartNanos;
+  private long lastStartNanos;
+  private boolean isIncreasing;
+
+  // The reads that have started in the current interval, and the increase of the unserved ones.
+  private long intervalStartNanos;
+  private int startCount;
+  private int excessCount;
+
+  void recordStart(long nowNanos) {
+    lastStartNanos = nowNanos;
+    if (waiterCount == 0) {
+      firstStartNanos = nowNanos;
+    }
+    boolean isBurst = nowNanos - firstStartNanos < HedgePolicy.MIN_DELAY_NANOS;
+    boolean isIntervalOver = nowNanos - intervalStartNanos > Limits.MAX_PAUSE_NANOS;
+    if (isBurst || isIntervalOver || nowNanos - firstStartNanos < Limits.MAX_PAUSE_NANOS) {
+      isIncreasing = !isBurst && excessCount >= Limits.MIN_EXCESS_RATIO * startCount;
+    }
+    if (isBurst || isIntervalOver) {
+      intervalStartNanos = nowNanos;
+      startCount = 0;
+      excessCount = 0;
+    }
+    startCount++;
+  }
+
+  void changeWaiterCount(int change) {
+    waiterCount += change;
+    excessCount += change;
+  }
+
+  void recordShedRead() {
+    excessCount++;
+  }
+
+  boolean isIncreasing(long nowNanos) {
+    long maxGapNanos = Math.min(lastStartNanos - firstStartNanos, Limits.MAX_SCAN_DELAY_NANOS);
+    return isIncreasing && nowNanos - lastStartNanos <= maxGapNanos;
+  }
+}
