@@ -12,6 +12,7 @@ import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.raft.ClockDrift;
 import dev.coppice.server.message.NodeMessage.ScanReply;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -42,7 +43,6 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private static final long WIDE_SLACK_NANOS = SECONDS.toNanos(1);
 
   private static final long MAX_STALE_DELAY_NANOS = MILLISECONDS.toNanos(50);
-  private static final double MAX_CLOCK_RATE_RATIO = 1.05;
 
   /**
    * A result that will be partial anyway stops growing after this many scans. Otherwise every query
@@ -198,7 +198,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
         message.vector(),
         message.k(),
         neighbors.getSquaredRadius(),
-        (long) ((nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO)
+        ClockDrift.computeMaxNanos(nowNanos - startNanos)
             + (CostClass.isMostExpensive(costClass)
                 ? Math.max(slackNanos, WIDE_SLACK_NANOS)
                 : slackNanos),
@@ -224,7 +224,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   @Override
   public void checkDepartures(ScanReply reply, long nowNanos) {
-    hasDepartureGap |= (nowNanos - startNanos) * MAX_CLOCK_RATE_RATIO > reply.coveredNanos();
+    hasDepartureGap |= ClockDrift.computeMaxNanos(nowNanos - startNanos) > reply.coveredNanos();
   }
 
   @Override

@@ -27,9 +27,9 @@ final class DepartureLogTest {
 
     recipient.acquire(donor.createHistory(3000), /* hadLeaves= */ false, 50_000);
 
-    assertThat(recipient.getHorizonNanos()).isEqualTo(50_000 - 1900);
-    assertThat(findIds(recipient, 50_000 - 950)).containsExactly(1L);
-    assertThat(findIds(recipient, 50_000 - 949)).isEmpty();
+    assertThat(recipient.getHorizonNanos()).isEqualTo(50_000 - 1875);
+    assertThat(findIds(recipient, 50_000 - 938)).containsExactly(1L);
+    assertThat(findIds(recipient, 50_000 - 937)).isEmpty();
   }
 
   @Test
