@@ -261,7 +261,7 @@ final class Election {
     }
     isPingUnanswered = true;
     lastPingNanos = nowNanos;
-    pingDeadlineNanos = nowNanos + replica.getRetryIntervalNanos();
+    pingDeadlineNanos = nowNanos + replica.getRequestIntervalNanos();
   }
 
   private boolean hasActiveLeader(long nowNanos) {
@@ -276,17 +276,21 @@ final class Election {
   }
 
   private long getEarliestPingNanos(long nowNanos) {
-    return Math.max(nowNanos, lastPingNanos + replica.getRetryIntervalNanos());
+    return Math.max(nowNanos, lastPingNanos + replica.getRequestIntervalNanos());
   }
 
   private long drawTimeoutNanos() {
-    return random.nextLong(
+    long extraNanos = 2 * (replica.getRequestIntervalNanos() - replica.getRetryIntervalNanos());
+    return extraNanos + random.nextLong(
         replica.options.minElectionTimeoutNanos(), replica.options.maxElectionTimeoutNanos());
   }
 
   private void restartTimer(long nowNanos) {
     timeoutDeadlineNanos = nowNanos + drawTimeoutNanos();
-    pingDeadlineNanos = nowNanos + replica.getRetryIntervalNanos();
+    // The first pings of many learners are spread, so that one reveals a failure early.
+    long retryNanos = replica.getRetryIntervalNanos();
+    long spreadNanos = replica.getRequestIntervalNanos() - retryNanos;
+    pingDeadlineNanos = nowNanos + retryNanos + (spreadNanos == 0 ? 0 : random.nextLong(spreadNanos));
   }
 
   private void stopTimer() {

@@ -91,7 +91,12 @@ final class ReadTracker {
       lastRequestNanos = Long.MIN_VALUE;
       lastLeaseRequestNanos = Long.MIN_VALUE;
     }
-    long retryNanos = replica.getRetryIntervalNanos();
+    // A lease must still be renewed long before it expires.
+    long retryNanos =
+        Math.clamp(
+            replica.options.leaseDurationNanos() / RENEWALS_PER_LEASE,
+            replica.getRetryIntervalNanos(),
+            replica.getRequestIntervalNanos());
     boolean hasLeaseDemand = nowNanos < leaseDemandExpiryNanos;
     boolean isLeaseDue = hasLeaseDemand && nowNanos >= lastLeaseRequestNanos + retryNanos;
     boolean isRetryDue =

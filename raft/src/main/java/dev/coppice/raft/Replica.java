@@ -8,6 +8,8 @@ import java.util.stream.LongStream;
 
 /** The state that all roles of one member share. */
 final class Replica {
+  private static final int LEARNERS_PER_RETRY_INTERVAL = 12;
+
   /** The deadline of a timer that is not running. */
   static final long NO_DEADLINE = Long.MAX_VALUE;
 
@@ -144,6 +146,22 @@ final class Replica {
   /** Returns the interval between pings, and between attempts of an unanswered request. */
   long getRetryIntervalNanos() {
     return options.minElectionTimeoutNanos() / 3;
+  }
+
+  /**
+   * Returns the interval at which this member repeats an unanswered request. That of a learner
+   * grows with their number, or they would keep slow voters from answering and from electing a
+   * leader. A member without a configuration may be one of many.
+   */
+  long getRequestIntervalNanos() {
+    Configuration configuration = getConfiguration();
+    if (configuration.voters().length == 0) {
+      return options.minElectionTimeoutNanos();
+    }
+    int learnerCount = configuration.learners().length;
+    return learnerCount > LEARNERS_PER_RETRY_INTERVAL && isLearner()
+        ? getRetryIntervalNanos() * learnerCount / LEARNERS_PER_RETRY_INTERVAL
+        : getRetryIntervalNanos();
   }
 
   void advanceTerm(long newTerm) {

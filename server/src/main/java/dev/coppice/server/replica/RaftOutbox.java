@@ -1,5 +1,10 @@
 package dev.coppice.server.replica;
 
+import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.protocol.net.NettyTransport;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.raft.Entry;
@@ -27,6 +32,12 @@ final class RaftOutbox {
   /** Four deferred hops, as in a lease renewal, must take less than the retry interval of Raft. */
   private static final long TICK_PERIOD_MILLIS = 24;
 
+  /**
+   * A first message costs a handshake. The leader of a hundred new read replicas would otherwise
+   * spend an election timeout in one turn, and so would its successor.
+   */
+  private static final int MAX_FIRST_MESSAGE_COUNT_PER_TURN = NettyTransport.MAX_ACCEPT_COUNT_PER_TURN;
+
   private final Scheduler scheduler;
   private final ClockTick tick;
   private final Sender sender;
@@ -35,6 +46,9 @@ final class RaftOutbox {
 
   /** The nodes whose packets leave at the end of this turn. */
   private final LongLinkedOpenHashSet dueNodeIds = new LongLinkedOpenHashSet();
+
+  /** For each node: when its connection closes unless another message is sent. */
+  private final Long2LongMap closeNanosByNodeId = new Long2LongOpenHashMap();
 
   private boolean isTickScheduled;
 
@@ -67,8 +81,17 @@ final class RaftOutbox {
   }
 
   private void sendDuePackets() {
+    long nowNanos = scheduler.nanoTime();
+    int firstMessageCount = 0;
+    var postponedNodeIds = new LongArrayList(0);
     while (!dueNodeIds.isEmpty()) {
       long nodeId = dueNodeIds.removeFirstLong();
+      if (nowNanos >= closeNanosByNodeId.getOrDefault(nodeId, Long.MIN_VALUE)
+          && ++firstMessageCount > MAX_FIRST_MESSAGE_COUNT_PER_TURN) {
+        postponedNodeIds.add(nodeId);
+        continue;
+      }
+      closeNanosByNodeId.put(nodeId, nowNanos + Transport.IDLE_TIMEOUT.toNanos());
       List<RaftPacket> packets = packetsByNodeId.remove(nodeId);
       int start = 0;
       long byteCount = 0;
@@ -80,6 +103,12 @@ final class RaftOutbox {
           byteCount = 0;
         }
       }
+    }
+    if (!postponedNodeIds.isEmpty()) {
+      scheduler.schedule(
+          0,
+          () ->
+              postponedNodeIds.longStream().filter(packetsByNodeId::containsKey).forEach(this::markDue));
     }
   }
 
