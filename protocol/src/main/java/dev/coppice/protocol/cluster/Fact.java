@@ -71,6 +71,14 @@ public sealed interface Fact {
       return new Placement(groupId, Long.MAX_VALUE, new long[0], new long[0]);
     }
 
+    /**
+     * Returns whether the cell has so many read replicas that callers should not use its voters.
+     * Those then have time for the copies, leases and writes on which all others depend.
+     */
+    public boolean hasIdleVoters() {
+      return learnerNodeIds.length >= 8;
+    }
+
     public boolean hasNode(long nodeId) {
       return LongArrayList.wrap(voterNodeIds).contains(nodeId)
           || LongArrayList.wrap(learnerNodeIds).contains(nodeId);

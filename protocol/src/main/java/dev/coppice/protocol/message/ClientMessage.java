@@ -97,8 +97,17 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Refuses a query because a queue is too long. {@code pauseMicros} is as in a marked reply. */
-  record BusyReply(int pauseMicros) implements ClientMessage {}
+  /**
+   * Refuses a query because a queue is too long. {@code pauseMicros} is as in a marked reply.
+   *
+   * @param isReplicaUnready the reason is instead that the node's read replica of the home cell
+   *     waits for its copy or a lease
+   */
+  record BusyReply(int pauseMicros, @Added boolean isReplicaUnready) implements ClientMessage {
+    public BusyReply(int pauseMicros) {
+      this(pauseMicros, false);
+    }
+  }
 
   /** The query needs many cells. The client should have a random node coordinate it. */
   record WideQueryReply() implements ClientMessage {}

@@ -156,7 +156,9 @@ final class ReplicaCall {
   }
 
   private boolean trySendTo(@Nullable PeerState peer, boolean isProxy, long nowNanos) {
-    if (peer == null || !queue.getWindow(peer).hasCredit(nowNanos) || nowNanos >= deadlineNanos) {
+    if (peer == null
+        || !(isProxy || queue.readiness.isUsable(peer, nowNanos))
+        || !queue.getWindow(peer).hasCredit(nowNanos) || nowNanos >= deadlineNanos) {
       return false;
     }
     send(peer, isProxy, nowNanos);
@@ -216,7 +218,7 @@ final class ReplicaCall {
     if (isDone) {
       return;
     }
-    if (reply instanceof BusyReply) {
+    if (reply instanceof BusyReply busy && !busy.isReplicaUnready()) {
       retryAfterRefusal(nowNanos);
     } else if (!shouldRetry(attempt, reply, nowNanos)) {
       finish(reply, attempt.peer.address);
@@ -233,6 +235,10 @@ final class ReplicaCall {
         noReplyCount++;
         yield true;
       }
+      case BusyReply _ -> {
+        triedPeers.remove(attempt.peer);
+        yield true;
+      }
       case RedirectReply redirect -> {
         caller.learnRedirect(redirect, attempt.peer.address);
         yield !isRetired();
@@ -245,7 +251,7 @@ final class ReplicaCall {
         yield true;
       }
       default -> {
-        queue.recordAnswer(nowNanos);
+        queue.recordAnswer(attempt.peer, nowNanos);
         if (target != ReadTarget.RANDOM_NODE) {
           caller.hedgePolicy.recordAnswer(nowNanos - attempt.sentNanos);
         }

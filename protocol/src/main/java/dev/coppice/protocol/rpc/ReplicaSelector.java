@@ -100,7 +100,10 @@ public final class ReplicaSelector {
     collectPeers(queue, placement.learnerNodeIds(), triedPeers, nowNanos);
     int connectedLearnerCount = connected.size();
     int unconnectedLearnerCount = unconnected.size();
-    collectPeers(queue, placement.voterNodeIds(), triedPeers, nowNanos);
+    if (connectedLearnerCount + unconnectedLearnerCount == 0
+        || !queue.readiness.shouldSkipVoters(placement, nowNanos)) {
+      collectPeers(queue, placement.voterNodeIds(), triedPeers, nowNanos);
+    }
     boolean isHot = placement.learnerNodeIds().length > 0;
     PeerState best = chooseCandidate(isHot ? 0 : queue.groupId, nowNanos);
     if (unconnected.isEmpty() || !mayConnect) {
@@ -136,11 +139,18 @@ public final class ReplicaSelector {
     return placement != null && placement.learnerNodeIds().length > 0;
   }
 
-  boolean hasReplica(PeerState peer, long groupId) {
+  boolean hasReadReplica(PeerState peer, long groupId) {
     Placement placement = map.getPlacement(groupId);
+    return placement != null && containsPeer(placement.learnerNodeIds(), peer);
+  }
+
+  /** Returns whether {@code peer} has a replica that the reads of {@code queue} should use. */
+  boolean isReadFrom(ReadQueue queue, PeerState peer, long nowNanos) {
+    Placement placement = map.getPlacement(queue.groupId);
     return placement != null
         && (containsPeer(placement.voterNodeIds(), peer)
-            || containsPeer(placement.learnerNodeIds(), peer));
+            ? !queue.readiness.shouldSkipVoters(placement, nowNanos)
+            : containsPeer(placement.learnerNodeIds(), peer));
   }
 
   private boolean containsPeer(long[] nodeIds, PeerState peer) {
@@ -173,7 +183,7 @@ public final class ReplicaSelector {
         continue;
       }
       connected.add(peer);
-      if (queue.getWindow(peer).hasCredit(nowNanos)) {
+      if (queue.getWindow(peer).hasCredit(nowNanos) && queue.readiness.isUsable(peer, nowNanos)) {
         candidates.add(peer);
       }
     }

@@ -161,7 +161,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
     queryNanos = getScanNanos();
     if (isUnreadyReadReplica(homeLabel)) {
       localScanner.recordDemand(homeLabel, demandCount);
-      refuse();
+      close();
+      listener.onReply(new BusyReply(/* pauseMicros= */ 0, /* isReplicaUnready= */ true));
     } else if (coverage.getRead(homeLabel) == null) {
       dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), startNanos);
     } else {

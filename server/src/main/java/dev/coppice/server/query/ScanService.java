@@ -78,9 +78,9 @@ public final class ScanService implements LocalScanner {
 
   @Override
   public void recordDemand(long label, int demandCount) {
-    Replica replica = replicas.getServing(label);
-    if (replica != null) {
-      getCell(replica).getLoad().recordOfferedScans(demandCount);
+    Replica replica = replicas.find(label);
+    if (replica != null && replica.getMachine() instanceof Cell cell) {
+      cell.getLoad().recordOfferedScans(demandCount);
     }
   }
 

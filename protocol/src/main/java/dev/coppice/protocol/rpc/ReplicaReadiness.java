@@ -1,0 +1,69 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * What one client knows of the read replicas of one cell, which the map lists while they are still
+ * being copied. Once one has refused a read for that reason, replicas that have not answered since
+ * get only probes: one per interval, and two more for each that succeeds (journal/scale-out.md).
+ */
+final class ReplicaReadiness {
+  private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** The voters take reads again if no read replica has answered for this long. */
+  private static final long COPY_TIMEOUT_NANOS = 30 * PROBE_INTERVAL_NANOS;
+
+  private final Set<PeerState> readyPeers = new HashSet<>();
+  private boolean isProbing;
+  private int probeCreditCount;
+  private long nextProbeNanos;
+  private long copyDeadlineNanos;
+
+  /** Returns whether {@code peer} may get a read now. */
+  boolean isUsable(PeerState peer, long nowNanos) {
+    return !isProbing
+        || probeCreditCount > 0
+        || nowNanos >= nextProbeNanos
+        || readyPeers.contains(peer);
+  }
+
+  /** See {@link Placement#hasIdleVoters}. */
+  boolean shouldSkipVoters(Placement placement, long nowNanos) {
+    return placement.hasIdleVoters() && (!isProbing || nowNanos < copyDeadlineNanos);
+  }
+
+  void recordSend(PeerState peer, long nowNanos) {
+    if (isProbing && !readyPeers.contains(peer)) {
+      probeCreditCount = Math.max(0, probeCreditCount - 1);
+      nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    }
+  }
+
+  void recordUnready(PeerState peer, long nowNanos) {
+    if (!isProbing || copyDeadlineNanos == Long.MAX_VALUE) {
+      copyDeadlineNanos = nowNanos + COPY_TIMEOUT_NANOS;
+    }
+    isProbing = true;
+    probeCreditCount = 0;
+    nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    readyPeers.remove(peer);
+  }
+
+  /** Returns whether answers matter, which they do only after a refusal. */
+  boolean isProbing() {
+    return isProbing;
+  }
+
+  void recordAnswer(PeerState peer, boolean isReadReplica) {
+    if (readyPeers.add(peer)) {
+      probeCreditCount += 2;
+    }
+    if (isReadReplica) {
+      copyDeadlineNanos = Long.MAX_VALUE;
+    }
+  }
+}
