@@ -281,8 +281,9 @@ final class Election {
 
   private long drawTimeoutNanos() {
     long extraNanos = 2 * (replica.getRequestIntervalNanos() - replica.getRetryIntervalNanos());
-    return extraNanos + random.nextLong(
-        replica.options.minElectionTimeoutNanos(), replica.options.maxElectionTimeoutNanos());
+    return extraNanos
+        + random.nextLong(
+            replica.options.minElectionTimeoutNanos(), replica.options.maxElectionTimeoutNanos());
   }
 
   private void restartTimer(long nowNanos) {
@@ -290,7 +291,8 @@ final class Election {
     // The first pings of many learners are spread, so that one reveals a failure early.
     long retryNanos = replica.getRetryIntervalNanos();
     long spreadNanos = replica.getRequestIntervalNanos() - retryNanos;
-    pingDeadlineNanos = nowNanos + retryNanos + (spreadNanos == 0 ? 0 : random.nextLong(spreadNanos));
+    pingDeadlineNanos =
+        nowNanos + retryNanos + (spreadNanos == 0 ? 0 : random.nextLong(spreadNanos));
   }
 
   private void stopTimer() {

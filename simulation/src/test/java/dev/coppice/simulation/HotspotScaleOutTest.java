@@ -5,10 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.simulation.MeteredCluster.Second;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HotspotScaleOutTest {
+  @Test
+  void servesACellThatIsOfferedTenTimesItsCapacity() {
+    var simulation =
+        new HotspotSimulation(/* serverCount= */ 128, /* costFactor= */ 10, /* seed= */ 1);
+    simulation.startHotQueries();
+
+    List<Second> seconds = Stream.generate(simulation::runSecond).limit(15).toList();
+
+    assertThat(seconds.getLast().readReplicaCount()).isGreaterThanOrEqualTo(24);
+    assertThat(seconds.subList(12, 15)).allMatch(second -> second.failedQueryCount() == 0);
+  }
+
   /** Everything takes ten times as long as on the machines whose costs are modelled. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

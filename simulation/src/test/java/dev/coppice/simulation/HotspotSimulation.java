@@ -14,19 +14,21 @@ import java.util.stream.IntStream;
  */
 final class HotspotSimulation {
   private static final int FULL_SERVER_COUNT = 128;
+  private static final int FULL_CLUSTER_COUNT = 40;
   private static final int FULL_CLIENT_COUNT = 2000;
   private static final double HOT_QUERIES_PER_CLIENT = 50;
   private static final double HOT_WRITES_PER_CLIENT = 2.5;
   private static final double UNIFORM_QUERIES_PER_CLIENT = 10;
 
-  private final MeteredCluster cluster;
+  final MeteredCluster cluster;
 
   /** Forms and fills the cluster, and starts the uniform load. */
   HotspotSimulation(int serverCount, int costFactor, long seed) {
     int clientCount = FULL_CLIENT_COUNT * serverCount / FULL_SERVER_COUNT / costFactor;
-    cluster = new MeteredCluster(serverCount, clientCount, serverCount / 3, true, seed);
+    int clusterCount = FULL_CLUSTER_COUNT * serverCount / FULL_SERVER_COUNT;
+    cluster = new MeteredCluster(serverCount, clientCount, clusterCount, true, seed);
     cluster.repeat(UNIFORM_QUERIES_PER_CLIENT, () -> cluster.search(cluster.chooseCluster()));
-    cluster.events.runFor(SECONDS.toNanos(4));
+    cluster.events.runFor(SECONDS.toNanos(12));
     cluster.setCostFactor(costFactor);
     cluster.runSecond();
   }

@@ -89,7 +89,8 @@ final class ReadAttempt {
     RandomGenerator random = caller.scheduler.getRandom();
     switch (reply) {
       case SearchReply search -> updated.recordAnswer(search, nowNanos);
-      case BusyReply busy when busy.isReplicaUnready() -> queue.readiness.recordUnready(peer, nowNanos);
+      case BusyReply busy when busy.isReplicaUnready() ->
+          queue.readiness.recordUnready(peer, nowNanos);
       case BusyReply busy ->
           updated.recordRefusal(MICROSECONDS.toNanos(busy.pauseMicros()), random, nowNanos);
       // As in TCP, a loss is a sign of congestion.

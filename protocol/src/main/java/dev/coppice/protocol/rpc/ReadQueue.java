@@ -158,7 +158,9 @@ final class ReadQueue {
 
   /** Returns null if no read is for {@code peer}, which may have lost its replica of the group. */
   private @Nullable ReplicaCall pollWaiter(PeerState peer, long nowNanos) {
-    if (waiters.isEmpty() || !readiness.isUsable(peer, nowNanos) || !caller.selector.isReadFrom(this, peer, nowNanos)) {
+    if (waiters.isEmpty()
+        || !readiness.isUsable(peer, nowNanos)
+        || !caller.selector.isReadFrom(this, peer, nowNanos)) {
       return null;
     }
     boolean maySendOldest = maySend(waiters.getFirst(), peer, nowNanos);

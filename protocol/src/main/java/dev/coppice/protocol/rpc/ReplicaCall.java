@@ -158,7 +158,8 @@ final class ReplicaCall {
   private boolean trySendTo(@Nullable PeerState peer, boolean isProxy, long nowNanos) {
     if (peer == null
         || !(isProxy || queue.readiness.isUsable(peer, nowNanos))
-        || !queue.getWindow(peer).hasCredit(nowNanos) || nowNanos >= deadlineNanos) {
+        || !queue.getWindow(peer).hasCredit(nowNanos)
+        || nowNanos >= deadlineNanos) {
       return false;
     }
     send(peer, isProxy, nowNanos);

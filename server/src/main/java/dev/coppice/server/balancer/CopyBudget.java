@@ -1,5 +1,10 @@
 package dev.coppice.server.balancer;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * Limits the copies in flight per destination, and the rate of optimizations. Sources limit
  * themselves. The counts are rebuilt in every round from the pending operations.
@@ -9,6 +14,7 @@ final class CopyBudget {
   private static final int NODES_PER_OPTIONAL_COPY = 4;
 
   private final ClusterModel model;
+  private final Map<Integer, Set<GroupModel>> inboundGroupsByMachineIndex = new HashMap<>();
   private double totalCopyCount;
   private long nextOptimizationNanos;
 
@@ -18,6 +24,7 @@ final class CopyBudget {
 
   void clear() {
     totalCopyCount = 0;
+    inboundGroupsByMachineIndex.clear();
     model.nodes.forEach(node -> node.inboundCopyCounts.clear());
   }
 
@@ -29,10 +36,18 @@ final class CopyBudget {
             ClusterModel.MIN_CELL_WEIGHT,
             1);
     totalCopyCount += cost;
+    inboundGroupsByMachineIndex
+        .computeIfAbsent(destination.machineIndex, _ -> new HashSet<>())
+        .add(group);
     destination.inboundCopyCounts.merge(priority, cost, Double::sum);
     if (priority != Priority.OPTIONAL) {
       destination.inboundCopyCounts.merge(Priority.OPTIONAL, cost, Double::sum);
     }
+  }
+
+  /** Returns the groups that some node of a machine is receiving. */
+  Set<GroupModel> getInboundGroups(int machineIndex) {
+    return inboundGroupsByMachineIndex.getOrDefault(machineIndex, Set.of());
   }
 
   boolean canReceive(Priority priority, NodeModel node) {

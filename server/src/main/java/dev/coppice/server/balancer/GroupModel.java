@@ -83,9 +83,6 @@ final class GroupModel {
   final TreePolicy.History treeHistory = new TreePolicy.History();
   @Nullable PlanPosition planPosition;
 
-  /** When the planner began to add the read replicas that are being copied. */
-  long scaleOutStartNanos;
-
   /** The demand that the read replicas were added for, or the highest since. */
   double provisionedCores;
 
@@ -187,6 +184,7 @@ final class GroupModel {
     leaderWriteCores = 0;
     servingCount = 0;
     ReplicaReport sizeReport = null;
+    double minCoresPerScan = Double.MAX_VALUE;
     for (int index = 0; index < members.getSize(); index++) {
       ReplicaModel member = members.getMember(index);
       member.markMember(round, nowNanos);
@@ -197,6 +195,9 @@ final class GroupModel {
       servingCount++;
       scanRate += report.scanRate();
       scanCores += report.scanCores();
+      if (report.scanCores() >= ClusterModel.MIN_USEFUL_CORES) {
+        minCoresPerScan = Math.min(minCoresPerScan, report.scanCores() / report.scanRate());
+      }
       member.node.offeredCores += report.scanCores() + report.writeCores();
       // A new replica has no rates yet.
       if (report.writeCores() > 0 && (writeCores == 0 || report.writeCores() < writeCores)) {
@@ -215,6 +216,10 @@ final class GroupModel {
           && (sizeReport == null || report.pointCount() > sizeReport.pointCount())) {
         sizeReport = report;
       }
+    }
+    // A voter that is cold or busy with other work needs no read replicas: callers avoid it.
+    if (members.learners().isEmpty() && scanRate > 0) {
+      scanCores = Math.min(scanCores, 2 * minCoresPerScan * scanRate);
     }
     if (!isIdle()) {
       target.streamMembers().forEach(member -> member.markMember(round, nowNanos));

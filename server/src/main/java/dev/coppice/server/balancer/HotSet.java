@@ -114,16 +114,14 @@ final class HotSet {
     return addedCells;
   }
 
-  /**
-   * Returns whether {@code factor} times the demand fits on the nodes below {@code utilization}.
-   */
-  boolean fits(double utilization, double factor) {
-    return Arrays.stream(sumShares(utilization, factor)).allMatch(share -> share >= 1);
+  /** Returns whether the demand fits on the nodes below {@code utilization}. */
+  boolean fits(double utilization) {
+    return Arrays.stream(sumShares(utilization)).allMatch(share -> share >= 1);
   }
 
   /** Returns the set's scans to the nodes' planned load, in proportion to what each can take. */
   void assignDemand(double utilization) {
-    double[] sums = sumShares(utilization, 1);
+    double[] sums = sumShares(utilization);
     cellIndexesByNode.forEach(
         (node, indexes) ->
             node.plannedCores +=
@@ -131,17 +129,17 @@ final class HotSet {
                     .mapToDouble(
                         index ->
                             cells.get(index).scanCores
-                                * computeShare(node, index, utilization, 1)
+                                * computeShare(node, index, utilization)
                                 / sums[index])
                     .sum());
   }
 
-  private double[] sumShares(double utilization, double factor) {
+  private double[] sumShares(double utilization) {
     double[] sums = new double[cells.size()];
     cellIndexesByNode.forEach(
         (node, indexes) ->
             indexes.stream()
-                .forEach(index -> sums[index] += computeShare(node, index, utilization, factor)));
+                .forEach(index -> sums[index] += computeShare(node, index, utilization)));
     return sums;
   }
 
@@ -150,10 +148,10 @@ final class HotSet {
    * divide its room by their demand. Callers compare two random replicas, so none gets more than
    * twice an even share.
    */
-  private double computeShare(NodeModel node, int cellIndex, double utilization, double factor) {
+  private double computeShare(NodeModel node, int cellIndex, double utilization) {
     double roomCores =
         Math.max(Float.MIN_NORMAL, utilization * node.getCores() - node.plannedCores);
-    double demandCores = factor * streamCells(node).mapToDouble(cell -> cell.scanCores).sum();
+    double demandCores = streamCells(node).mapToDouble(cell -> cell.scanCores).sum();
     return Math.min(roomCores / demandCores, 2.0 / nodeCounts[cellIndex]);
   }
 

@@ -18,12 +18,6 @@ import java.util.Set;
  */
 final class ReadReplicaPolicy {
   /**
-   * Saturated replicas serve large batches, so the same queries cost this much more once they are
-   * spread. A second step would come a copy time later (journal/balancer.md).
-   */
-  private static final double BATCHING_FACTOR = 1.5;
-
-  /**
    * A replica serves this many times what it spends on repeating the writes. Beyond that count it
    * is cheaper to let callers move the nodes' other queries away.
    */
@@ -47,9 +41,18 @@ final class ReadReplicaPolicy {
   void planAdditions() {
     for (NodeModel node : model.nodes) {
       node.plannedCores = node.offeredCores;
+      // Near saturation callers make a load oscillate, so that only its mean stays too high.
+      node.meanExcess +=
+          (Math.min(
+                      node.offeredCores / node.getCores() - model.getLimitUtilization(),
+                      4 * model.loadMargin)
+                  - node.meanExcess)
+              * model.elapsedNanos
+              / (model.elapsedNanos + model.options.settleTimeNanos() + 1.0);
       node.isOverloadSustained =
           node.overloadTimer.update(
-              isOverloaded(node), model.nowNanos, 2 * model.options.retryIntervalNanos());
+                  isOverloaded(node), model.nowNanos, 2 * model.options.retryIntervalNanos())
+              || node.meanExcess > 0;
     }
     totalScanCores = model.cells.stream().mapToDouble(cell -> cell.scanCores).sum();
     totalSteadyCores = model.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
@@ -68,9 +71,10 @@ final class ReadReplicaPolicy {
       if (!examinedCells.contains(cell)) {
         var set =
             new HotSet(model, cell, other -> isExpandable(other) && !examinedCells.contains(other));
-        if (cell.isAddingReadReplicas() || isDue(set)) {
+        boolean isDue = isHotspot(set) || isSustained(set);
+        if (cell.isAddingReadReplicas() || isDue) {
           examinedCells.addAll(set.cells);
-          expand(set);
+          expand(set, isDue);
         }
       }
     }
@@ -108,56 +112,42 @@ final class ReadReplicaPolicy {
   }
 
   /**
-   * An overload of twice the limit is a hotspot, and so is one that a set dominates whose share of
-   * all demand has doubled. Any other excess can be noise, uneven placement or the cost of copies.
-   * It has to last, and gets few copies at a time, because they would add to it.
+   * A hotspot is a set whose share of all demand has doubled, on an overloaded node that it
+   * dominates or that is at twice the limit. Any other excess can be noise, uneven placement or the
+   * cost of copies. It has to last, and gets few copies at a time, because they would add to it.
    */
-  private boolean isDue(HotSet set) {
-    boolean hasSurged =
-        set.getDemandCores() * totalSteadyCores > 2 * set.getSteadyCores() * totalScanCores;
-    return set.cells
-        .getFirst()
-        .members
-        .streamMembers()
-        .map(member -> member.node)
-        .anyMatch(
-            node ->
-                isOverloaded(node)
-                    && ((node.isOverloadSustained && budget.isNearlyUnused())
-                        || (hasSurged && isDominatedBy(node, set))
-                        || node.offeredCores > 2 * model.getLimitUtilization() * node.getCores()));
-  }
-
-  private static boolean isDominatedBy(NodeModel node, HotSet set) {
-    return 2 * set.getOfferedCores(node) >= node.offeredCores;
-  }
-
-  private void expand(HotSet set) {
+  private boolean isHotspot(HotSet set) {
     GroupModel first = set.cells.getFirst();
-    // The reports of the other replicas follow the first within this time, and add to its step.
-    boolean isRevised =
-        first.isAddingReadReplicas()
-            && model.nowNanos - first.scaleOutStartNanos <= model.options.retryIntervalNanos() / 2;
-    boolean isBatched =
-        (isRevised || !first.isAddingReadReplicas())
-            && first.members.learners().stream().noneMatch(ReplicaModel::isServing)
-            && first.members.voters().stream().anyMatch(voter -> isDominatedBy(voter.node, set));
-    double factor = isBatched ? BATCHING_FACTOR : 1;
+    return set.getDemandCores() * totalSteadyCores > 2 * set.getSteadyCores() * totalScanCores
+        && (first.isAddingReadReplicas()
+            || first.members.streamMembers().anyMatch(member -> isHotNode(member.node, set)));
+  }
+
+  private boolean isHotNode(NodeModel node, HotSet set) {
+    return isOverloaded(node)
+        && (2 * set.getOfferedCores(node) >= node.offeredCores
+            || node.offeredCores > 2 * model.getLimitUtilization() * node.getCores());
+  }
+
+  private boolean isSustained(HotSet set) {
+    GroupModel first = set.cells.getFirst();
+    return budget.isNearlyUnused()
+        && !first.isAddingReadReplicas()
+        && first.members.streamMembers().anyMatch(member -> member.node.isOverloadSustained);
+  }
+
+  private void expand(HotSet set, boolean mayAdd) {
+    GroupModel first = set.cells.getFirst();
     set.withdrawDemand();
     double utilization = model.getTargetUtilization();
-    // Until a new replica serves, retries inflate the demand, and more copies would slow the first.
-    boolean isWaiting =
-        first.isAddingReadReplicas()
-            && !isRevised
-            && first.members.learners().stream().noneMatch(ReplicaModel::isServing);
-    if (!isWaiting
-        && !(isRevised
-            ? set.fits(utilization, factor)
-            : set.fits(model.getLimitUtilization(), 1))) {
+    // Waiting clients reveal their demand gradually, and further replicas join the running copy.
+    // An overload that lasts shows that callers cannot use all the room below the limit.
+    boolean needsMargin = first.isAddingReadReplicas() || isSustained(set);
+    if (mayAdd && !set.fits(needsMargin ? utilization : model.getLimitUtilization())) {
       double maxNodeCount = set.getDemandCores() / (MIN_SCAN_TO_WRITE_RATIO * set.getWriteCores());
       Map<GroupModel, Membership> targets = new LinkedHashMap<>();
-      for (NodeModel node : rankDestinations(set, utilization)) {
-        if (set.fits(utilization, factor) || set.getNodeCount() >= maxNodeCount) {
+      for (NodeModel node : ReadReplicaDestinations.rankNodes(model, budget, set, utilization)) {
+        if (set.fits(utilization) || set.getNodeCount() >= maxNodeCount) {
           break;
         }
         for (GroupModel cell : set.addNode(node)) {
@@ -170,28 +160,9 @@ final class ReadReplicaPolicy {
     set.assignDemand(utilization);
   }
 
-  private List<NodeModel> rankDestinations(HotSet set, double utilization) {
-    record Destination(NodeModel node, double roomCores) {}
-    return model.eligibleNodes.stream()
-        .filter(node -> budget.canReceive(Priority.SCALE_OUT, node) && !set.isHeldBy(node))
-        .map(node -> new Destination(node, set.computeRoomAfterAdding(node, utilization)))
-        .filter(
-            destination ->
-                destination.roomCores() + set.getWriteCores() >= ClusterModel.MIN_USEFUL_CORES)
-        .sorted(
-            Comparator.<Destination, Boolean>comparing(
-                    destination -> model.nowNanos < destination.node().suspectUntilNanos)
-                .thenComparingDouble(destination -> -destination.roomCores()))
-        .map(Destination::node)
-        .toList();
-  }
-
   private void addReplicas(HotSet set, GroupModel cell, Membership target) {
     cell.provisionedCores = Math.max(cell.provisionedCores, cell.getServableCores());
     cell.surplusTimer.reset();
-    if (!cell.isAddingReadReplicas()) {
-      cell.scaleOutStartNanos = model.nowNanos;
-    }
     String reason =
         String.format(
             Locale.ROOT,

@@ -18,6 +18,9 @@ final class ReplicaModel {
   /** Whether the group has taken this voter out of its quorum because it is absent. */
   boolean isDemoted;
 
+  /** This replica's part of the {@link HiddenDemand} in the current round. */
+  double hiddenScanCores;
+
   private long lastByteCount;
 
   ReplicaModel(NodeModel node) {
@@ -29,7 +32,12 @@ final class ReplicaModel {
   }
 
   double getScanCores() {
-    return report != null && isServing() ? report.scanCores() : 0;
+    return report != null && isServing() ? report.scanCores() + hiddenScanCores : 0;
+  }
+
+  /** Returns the scans that are offered to a replica that has no copy yet. */
+  double getRefusedScanRate() {
+    return report != null && node.isLive && !report.isServing() ? report.scanRate() : 0;
   }
 
   void recordReport(ReplicaReport newReport, long nowNanos) {
@@ -46,6 +54,7 @@ final class ReplicaModel {
       lastHealthyNanos = nowNanos;
     }
     hasServed = isServing() || (hasServed && lastMemberRound >= round - 1);
+    hiddenScanCores = lastMemberRound == round ? hiddenScanCores : 0;
     lastMemberRound = round;
   }
 }

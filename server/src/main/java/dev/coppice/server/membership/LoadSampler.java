@@ -42,6 +42,12 @@ final class LoadSampler {
   /** Bounds the work that is attributed to the few scans of a node that does something else. */
   private static final double MAX_MESSAGE_NANOS = 1_000_000;
 
+  /**
+   * A saturated node serves large batches, so the same queries cost this much more once they are
+   * spread over enough replicas (journal/balancer.md).
+   */
+  private static final double BATCHING_FACTOR = 1.5;
+
   /** A scan rate of this many times the last sample's is a surge. */
   private static final double SURGE_RATIO = 1.5;
 
@@ -68,7 +74,7 @@ final class LoadSampler {
   private double scanRate;
   private double messageNanos;
   private double queryLoopMessageNanos;
-  private boolean isSaturated;
+  private double scanCores;
   private long lastSampleNanos;
   private long lastCheckNanos;
   private long scanCountAtCheck;
@@ -120,7 +126,7 @@ final class LoadSampler {
         scanCount - scanCountAtCheck > SURGE_RATIO * expectedCount + MIN_SURGE_SCAN_COUNT;
     scanCountAtCheck = scanCount;
     lastCheckNanos = context.nanoTime();
-    return isSurge && !isSaturated;
+    return isSurge && scanCores <= capacityCores;
   }
 
   /** Ends the interval. The planner needs the co-visits of a surge with its first report. */
@@ -133,8 +139,7 @@ final class LoadSampler {
         .forEach(replica -> ratesByGroupId.put(replica.getGroupId(), measure(replica)));
     scanRate = ratesByGroupId.values().stream().mapToDouble(Rates::scanRate).sum();
     measureMessageCost();
-    isSaturated =
-        ratesByGroupId.values().stream().mapToDouble(this::computeScanCores).sum() > capacityCores;
+    scanCores = ratesByGroupId.values().stream().mapToDouble(this::computeScanCores).sum();
     if (isSurge) {
       streamCells()
           .sorted(Comparator.comparingDouble(cell -> -getRates(cell.getLabel()).scanRate()))
@@ -211,7 +216,11 @@ final class LoadSampler {
     double otherNanos =
         loopNanos - writeNanos - (context.workers().getCoreCount() == 1 ? scanNanos : 0);
     double scansPerSecond = Math.max(1, measureRate(Counter.SCANS));
-    double measuredNanos = Math.clamp(otherNanos / scansPerSecond, 0, MAX_MESSAGE_NANOS);
+    // Replies are marked only while queries form a backlog, so their demand is at least that time.
+    boolean isCongested = 2 * measureRate(Counter.QUERIES_CONGESTED) > scansPerSecond;
+    double maxNanos =
+        Math.max(MAX_MESSAGE_NANOS, isCongested ? otherNanos / Math.max(1, scanRate) : 0);
+    double measuredNanos = Math.clamp(otherNanos / scansPerSecond, 0, maxNanos);
     double measuredQueryLoopNanos =
         Math.min(measureRate(Counter.QUERY_LOOP_MESSAGE_NANOS) / scansPerSecond, MAX_MESSAGE_NANOS);
     // The cost of a copy must not count as demand, which would cause more copies.
@@ -250,7 +259,7 @@ final class LoadSampler {
         stores.isEmpty() ? 0 : stores.getFirst().getRowCount(),
         stores.stream().mapToLong(PointStore::getByteCount).sum() + replica.getFetchedBytes(),
         measured.scanRate(),
-        computeScanCores(measured),
+        computeScanCores(measured) * Math.clamp(scanCores / capacityCores, 1, BATCHING_FACTOR),
         measured.writeRate(),
         measured.writeCores(),
         replica.isServing(),

@@ -1,17 +1,17 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.protocol.runtime.Transport;
-import dev.coppice.protocol.net.NettyTransport;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,8 @@ final class RaftOutbox {
    * A first message costs a handshake. The leader of a hundred new read replicas would otherwise
    * spend an election timeout in one turn, and so would its successor.
    */
-  private static final int MAX_FIRST_MESSAGE_COUNT_PER_TURN = NettyTransport.MAX_ACCEPT_COUNT_PER_TURN;
+  private static final int MAX_FIRST_MESSAGE_COUNT_PER_TURN =
+      NettyTransport.MAX_ACCEPT_COUNT_PER_TURN;
 
   private final Scheduler scheduler;
   private final ClockTick tick;
@@ -108,7 +109,10 @@ final class RaftOutbox {
       scheduler.schedule(
           0,
           () ->
-              postponedNodeIds.longStream().filter(packetsByNodeId::containsKey).forEach(this::markDue));
+              postponedNodeIds
+                  .longStream()
+                  .filter(packetsByNodeId::containsKey)
+                  .forEach(this::markDue));
     }
   }
 

@@ -25,7 +25,7 @@ final class QueryLoadTest {
     cluster.setHotspot(10, hotCellCount, 0.4);
     cluster.runFor(6);
     assertThat(cluster.runFor(30)).isLessThan(1.3 * MEAN_UTILIZATION);
-    assertThat(cluster.countReadReplicas()).isBetween(1, 12 * (1 + hotCellCount));
+    assertThat(cluster.countReadReplicas()).isBetween(1, 20);
 
     cluster.clearHistory();
     cluster.runFor(330);
@@ -136,7 +136,7 @@ final class QueryLoadTest {
       cluster.runFor(1);
     }
     cluster.runFor(10);
-    assertThat(cluster.runFor(90)).isLessThan(0.75);
+    assertThat(cluster.runFor(90)).isLessThan(0.7);
 
     cluster.clearHistory();
     cluster.runFor(330);
@@ -243,6 +243,16 @@ final class QueryLoadTest {
     cluster.nodes.values().forEach(node -> node.speed = 1);
     cluster.runFor(20);
     assertThat(cluster.events).isEmpty();
+  }
+
+  @Test
+  void addsNoReplicasForOneSlowNode() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(18, 6, 24);
+    cluster.demandCores = 3.6;
+    cluster.runFor(30);
+    cluster.nodes.get(2L).speed = 0.1;
+    cluster.runFor(15);
+    assertThat(cluster.countEvents(EventKind.ADD_READ_REPLICA)).isZero();
   }
 
   @Test
