@@ -221,10 +221,11 @@ public final class PointStore {
 
   /** Returns the number of rows without codes, which are slow to scan. */
   public long getUnindexedRowCount() {
-    return members.stream()
-        .filter(member -> !member.hasCodes())
-        .mapToLong(StoreMember::getLiveRowCount)
-        .sum();
+    long unindexedCount = 0;
+    for (StoreMember member : members) {
+      unindexedCount += member.hasCodes() ? 0 : member.getLiveRowCount();
+    }
+    return unindexedCount;
   }
 
   /** Returns whether a task is outstanding that {@link #setDefersLargeRewrites} calls large. */

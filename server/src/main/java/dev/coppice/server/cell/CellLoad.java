@@ -29,6 +29,7 @@ public final class CellLoad {
   private double intervalScanNanos;
   private int intervalScanCount;
   private int unexaminedQueryCount;
+  private int emptyScanCount;
   private long offeredScanCount;
   private long writeCount;
   private long reportedTerm;
@@ -47,11 +48,16 @@ public final class CellLoad {
     if ((querySample.size() < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
         && Double.isFinite(squaredRadius)) {
       if (querySample.size() == SAMPLE_CAPACITY) {
-        querySample.remove();
+        emptyScanCount -= querySample.remove().isUseful() ? 0 : 1;
       }
-      querySample.add(new QueryBall(query, Math.sqrt(squaredRadius), isUseful));
+      addToSample(new QueryBall(query, Math.sqrt(squaredRadius), isUseful));
       unexaminedQueryCount++;
     }
+  }
+
+  private void addToSample(QueryBall query) {
+    querySample.add(query);
+    emptyScanCount += query.isUseful() ? 0 : 1;
   }
 
   synchronized void recordWrites(int changeCount) {
@@ -61,6 +67,7 @@ public final class CellLoad {
   /** Forgets the sampled queries, which say nothing about a cell whose leaves have changed. */
   synchronized void clearSample() {
     querySample.clear();
+    emptyScanCount = 0;
     unexaminedQueryCount = 0;
     reportedTerm = 0;
   }
@@ -80,7 +87,7 @@ public final class CellLoad {
 
   /** Fills the sample with the queries of another replica. */
   public synchronized void completeSample(List<QueryBall> queries) {
-    queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).forEach(querySample::add);
+    queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).forEach(this::addToSample);
   }
 
   public synchronized double getMeanScanNanos() {
@@ -121,8 +128,6 @@ public final class CellLoad {
 
   /** Returns the share of the sampled scans that found no neighbor; 0 until the sample is full. */
   public synchronized double getEmptyScanRatio() {
-    return querySample.size() < SAMPLE_CAPACITY
-        ? 0
-        : querySample.stream().filter(ball -> !ball.isUseful()).count() / (double) SAMPLE_CAPACITY;
+    return querySample.size() < SAMPLE_CAPACITY ? 0 : emptyScanCount / (double) SAMPLE_CAPACITY;
   }
 }
