@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 
 ACTIONS = ("pause", "resume", "kill", "start", "restart")
 DEFAULT_SCHEDULE = "pause:10,resume:17,kill:30,start:42,restart:70"
+DEFAULT_SCHEDULE_SECONDS = 100
 
 
 class Fault(NamedTuple):
@@ -74,13 +75,10 @@ def parse_schedule(text: str) -> list[Fault]:
     return faults
 
 
-def inject_faults(pid: int, start_seconds: float, schedule: list[Fault]) -> int:
-    """Returns the pid of the node after the last fault."""
-    node = NodeProcess(pid)
+def inject_faults(node: NodeProcess, start_seconds: float, schedule: list[Fault]) -> None:
     for fault in schedule:
         time.sleep(max(0, start_seconds + fault.second - time.time()))
         node.apply_fault(fault.action)
-    return node.pid
 
 
 def summarize_faults(phases: list[dict[str, Any]], schedule: list[Fault]) -> Iterator[dict[str, Any]]:
@@ -121,7 +119,9 @@ def main() -> None:
     commands.add_parser("report", help="print one JSON line per fault").add_argument("report_file", type=Path)
     arguments = parser.parse_args()
     if arguments.command == "inject":
-        print(inject_faults(arguments.pid, arguments.start_at / 1000, arguments.schedule))
+        node = NodeProcess(arguments.pid)
+        inject_faults(node, arguments.start_at / 1000, arguments.schedule)
+        print(node.pid)
         return
     phases = json.loads(arguments.report_file.read_text())["phases"]
     for row in summarize_faults(phases, arguments.schedule):

@@ -7,9 +7,9 @@ JSON line per phase. Linux only. docs/performance.md explains the steps.
 
 import argparse
 import json
+import math
 import os
 import shlex
-import signal
 import subprocess
 import sys
 import time
@@ -19,14 +19,21 @@ from pathlib import Path
 from typing import Any
 
 from local_cluster import LAUNCHER, LocalCluster
+from node_faults import (
+    DEFAULT_SCHEDULE,
+    DEFAULT_SCHEDULE_SECONDS,
+    Fault,
+    NodeProcess,
+    inject_faults,
+    parse_schedule,
+    summarize_faults,
+)
 
 PEAK_LOAD = 0.7
 INTERFERENCE_LOAD = 0.3
 SATURATION_LOADS = (1, 1.15, 1.3, 1.6, 2, 3)
 HOT_WRITE_RATE = 5000
 FLOOD_WRITE_RATE = 40_000
-PAUSE_SECONDS = 4
-FAULT_DELAY_SECONDS = 5
 GENERATOR_START_SECONDS = 20
 IDLE_SECONDS = 3
 IDLE_UTILIZATION = 0.15
@@ -158,18 +165,24 @@ class QueryBenchmark:
         flood = self.start_load("uniform", INTERFERENCE_LOAD, f"--write-rate={FLOOD_WRITE_RATE}")
         self.report_run("write-flood", flood)
 
-    def run_faults(self) -> None:
-        self.run_with_fault("pause", pause_process)
-        self.run_with_fault("kill", lambda pid: os.kill(pid, signal.SIGKILL))
-        self.run_with_fault("restart", lambda _: self.start_nodes())
-
-    def run_with_fault(self, step: str, inject_fault: Callable[[int], None]) -> None:
-        """Passes the pid of the last node to `inject_fault` during the phase."""
+    def run_faults(self, scenario: str, phase_index: int) -> None:
+        """Applies the default schedule of node_faults.py to the last node, during one phase of `scenario`."""
+        phase_count = math.ceil(DEFAULT_SCHEDULE_SECONDS / self.arguments.duration)
+        offset_seconds = phase_index * phase_count * self.arguments.duration
+        schedule = [Fault(action, offset_seconds + second) for action, second in parse_schedule(DEFAULT_SCHEDULE)]
         start_seconds = time.time() + GENERATOR_START_SECONDS
-        run = self.start_load("uniform", PEAK_LOAD, f"--start-at={round(1000 * start_seconds)}")
-        time.sleep(GENERATOR_START_SECONDS + FAULT_DELAY_SECONDS)
-        inject_fault(self.cluster.get_nodes()[-1]["pid"])
-        self.report_run(step, run)
+        options = ("--skip-load", "--warm-up=8", "--check-count=300", f"--start-at={round(1000 * start_seconds)}")
+        rates = (f"--query-rate={round(PEAK_LOAD * self.max_rate)}", f"--hot-write-rate={HOT_WRITE_RATE}")
+        run = self.start_bench(scenario, *options, *rates, phase_count=phase_count)
+        node = NodeProcess(self.cluster.get_nodes()[-1]["pid"])
+        try:
+            inject_faults(node, start_seconds, schedule)
+            phases = self.report_run(f"faults-{scenario}", run)
+        finally:
+            node.apply_fault("kill")  # `coppice cluster` does not know the restarted process.
+        self.start_nodes()
+        for row in summarize_faults(phases[: phase_index + 1], schedule):
+            print(json.dumps({"step": f"faults-{scenario}", **row}), flush=True)
 
 
 STEPS: dict[str, Callable[[QueryBenchmark], None]] = {
@@ -182,7 +195,8 @@ STEPS: dict[str, Callable[[QueryBenchmark], None]] = {
     "overload": lambda benchmark: benchmark.run_overloads("uniform", benchmark.max_rate),
     "far-overload": QueryBenchmark.run_far_overloads,
     "interference": QueryBenchmark.run_interference,
-    "faults": QueryBenchmark.run_faults,
+    "faults": lambda benchmark: benchmark.run_faults("uniform", phase_index=0),
+    "faults-hotspot": lambda benchmark: benchmark.run_faults("hotspot", phase_index=1),
 }
 
 
@@ -190,14 +204,6 @@ def read_cpu_seconds(pid: int) -> float:
     fields_after_name = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     user_ticks, system_ticks = fields_after_name[11:13]
     return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
-
-
-def pause_process(pid: int) -> None:
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        time.sleep(PAUSE_SECONDS)
-    finally:
-        os.kill(pid, signal.SIGCONT)
 
 
 def main() -> None:
