@@ -40,12 +40,9 @@ record RunParameters(
   /** Two clocks then differ by at most 4%, within the 5% that the guarantees allow. */
   private static final double MAX_CLOCK_DRIFT = 0.02;
 
-  /** In one of this many seeds the nodes have several cores. */
-  private static final int MULTI_CORE_SEED_PERIOD = 3;
-
   private static final int QUERY_LOOP_COUNT = 3;
 
-  static RunParameters draw(Scenario scenario, long seed, RandomGenerator random) {
+  static RunParameters draw(Scenario scenario, boolean isMultiCore, RandomGenerator random) {
     int nodeCount;
     do {
       nodeCount = NODE_COUNTS.get(random.nextInt(NODE_COUNTS.size()));
@@ -77,7 +74,7 @@ record RunParameters(
         drawTuning(scenario, random),
         PlannerOptions.createAccelerated()
             .withChurnInterval(hasChurn ? CHURN_INTERVAL.drawNanos(random) : 0),
-        seed % MULTI_CORE_SEED_PERIOD == 1 ? QUERY_LOOP_COUNT : 0);
+        isMultiCore ? QUERY_LOOP_COUNT : 0);
   }
 
   /** Keeps the production timeouts, and shrinks the sizes so that a short run exceeds them. */

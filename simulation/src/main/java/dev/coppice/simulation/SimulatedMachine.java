@@ -7,12 +7,10 @@ import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.Node;
 import dev.coppice.server.NodeConfig;
 import dev.coppice.server.loop.QueryLoops;
-import dev.coppice.server.loop.QueryThread;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -174,7 +172,7 @@ final class SimulatedMachine {
     usedDisk.setOperationListener(() -> handleDiskOperation(usedDisk));
     workers = new SimulatedWorkers(environment, newProcess);
     var sockets = environment.network().createTransport(getAddress(), newProcess, Role.NODE);
-    QueryLoops queryLoops = startQueryLoops(sockets);
+    QueryLoops queryLoops = environment.startQueryLoops(getAddress(), newProcess, sockets);
     Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();
     newProcess.setTurnListener(this::reportSteps);
     newProcess.execute(
@@ -197,19 +195,6 @@ final class SimulatedMachine {
             resetDisk("corrupt_logs_detected");
           }
         });
-  }
-
-  private @Nullable QueryLoops startQueryLoops(Transport ownerSockets) {
-    var threads = new ArrayList<QueryThread>();
-    while (threads.size() < environment.parameters().queryLoopCount()) {
-      SimulatedProcess loop = process.startSibling();
-      threads.add(
-          new QueryThread(
-              loop,
-              environment.network().createSibling(getAddress(), loop),
-              new SimulatedWorkers(environment, loop)));
-    }
-    return threads.isEmpty() ? null : new QueryLoops(process, ownerSockets, threads);
   }
 
   private void reportSteps() {

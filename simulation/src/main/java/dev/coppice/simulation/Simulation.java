@@ -23,6 +23,9 @@ final class Simulation {
   /** In one of this many seeds the nodes prefetch, as if their files exceeded the page cache. */
   private static final int UNCACHED_SEED_PERIOD = 8;
 
+  /** In one of this many seeds the nodes have several cores, and therefore query loops. */
+  private static final int MULTI_CORE_SEED_PERIOD = 3;
+
   final Environment environment;
   final EventQueue events;
   final SimulatedCluster cluster;
@@ -34,7 +37,8 @@ final class Simulation {
   /** Forms the cluster and connects the clients. */
   Simulation(Scenario scenario, long seed, Consumer<String> traceOutput) {
     events = new EventQueue(seed);
-    RunParameters parameters = RunParameters.draw(scenario, seed, events.getRandom());
+    RunParameters parameters =
+        RunParameters.draw(scenario, seed % MULTI_CORE_SEED_PERIOD == 1, events.getRandom());
     environment =
         new Environment(
             parameters, events, new SimulatedNetwork(events), new Coverage(), traceOutput);

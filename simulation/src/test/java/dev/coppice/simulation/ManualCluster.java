@@ -12,6 +12,7 @@ import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.Node;
 import dev.coppice.server.NodeConfig;
 import dev.coppice.server.balancer.PlannerOptions;
+import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
@@ -62,9 +63,14 @@ final class ManualCluster {
   }
 
   ManualCluster(long seed) {
+    this(seed, /* isMultiCore= */ false);
+  }
+
+  ManualCluster(long seed, boolean isMultiCore) {
     events = new EventQueue(seed);
     network = new SimulatedNetwork(events);
-    RunParameters parameters = RunParameters.draw(Scenario.STEADY_STATE, 0, events.getRandom());
+    RunParameters parameters =
+        RunParameters.draw(Scenario.STEADY_STATE, isMultiCore, events.getRandom());
     environment = new Environment(parameters, events, network, new Coverage(), _ -> {});
     clientProcess = new SimulatedProcess(environment);
   }
@@ -106,12 +112,15 @@ final class ManualCluster {
             PlannerOptions.createDefault(),
             1,
             machineId);
-    Transport transport = network.createTransport(address, server.process, Role.NODE);
+    Transport sockets = network.createTransport(address, server.process, Role.NODE);
+    QueryLoops queryLoops = environment.startQueryLoops(address, server.process, sockets);
+    Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();
     var workers = new SimulatedWorkers(environment, server.process);
     server.process.execute(
         () ->
             server.node =
-                new Node(config, server.process, transport, workers, disk, server::evict));
+                new Node(
+                    config, server.process, transport, workers, disk, server::evict, queryLoops));
     waitUntil(() -> server.node != null);
     return server;
   }

@@ -16,24 +16,37 @@ import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that leads neither the cell nor the ID shard is paused while a point is overwritten. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class PauseTest {
   private static final List<String> SEEDS = List.of("server0:1", "server1:1", "server2:1");
   private static final long POINT_ID = 7;
   private static final long PAUSE_NANOS = SECONDS.toNanos(6);
 
-  private final ManualCluster cluster = new ManualCluster(1);
-  private final List<Server> servers = cluster.found(SEEDS, SEEDS.size());
-  private final Server leader = findLeader(Ids.getShardGroupId(0));
-  private final Server follower =
-      servers.stream()
-          .filter(server -> server != leader && server != findLeader(Ids.FIRST_LABEL))
-          .findFirst()
-          .orElseThrow();
-  private final ClientCore client = cluster.connect(SEEDS);
+  private final boolean isMultiCore;
+  private final ManualCluster cluster;
+  private final List<Server> servers;
+  private final Server leader;
+  private final Server follower;
+  private final ClientCore client;
+
+  PauseTest(boolean isMultiCore) {
+    this.isMultiCore = isMultiCore;
+    cluster = new ManualCluster(1, isMultiCore);
+    servers = cluster.found(SEEDS, SEEDS.size());
+    leader = findLeader(Ids.getShardGroupId(0));
+    follower =
+        servers.stream()
+            .filter(server -> server != leader && server != findLeader(Ids.FIRST_LABEL))
+            .findFirst()
+            .orElseThrow();
+    client = cluster.connect(SEEDS);
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -85,7 +98,8 @@ final class PauseTest {
       readFromFollower();
       cluster.events.runFor(MILLISECONDS.toNanos(20));
     }
-    assertThat(follower.node.getContext().counters().get(Counter.LEASE_READS)).isPositive();
+    Counter counter = isMultiCore ? Counter.QUERY_LOOP_SCANS : Counter.LEASE_READS;
+    assertThat(follower.node.getContext().counters().get(counter)).isPositive();
   }
 
   private Message readFromFollower() {
