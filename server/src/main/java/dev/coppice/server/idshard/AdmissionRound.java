@@ -46,10 +46,8 @@ final class AdmissionRound {
   final Long2ObjectMap<TreeNode> newLeaves = new Long2ObjectOpenHashMap<>();
 
   private final NodeContext context;
-  private final ShardLeader leader;
-  private final IdShard shard;
+  private final ShardView view;
 
-  /** Routing and applying half a chunk stalls the event loops for a few milliseconds. */
   private int maxRowCount;
 
   private final long deadlineNanos;
@@ -60,16 +58,19 @@ final class AdmissionRound {
   private final Set<RequestKey> requestKeys = new HashSet<>();
   private int rowCount;
 
-  AdmissionRound(NodeContext context, ShardLeader leader) {
+  AdmissionRound(NodeContext context, ShardView view) {
     this.context = context;
-    this.leader = leader;
-    shard = leader.getShard();
+    this.view = view;
     deadlineNanos = context.nanoTime() + MAX_DURATION_NANOS;
-    maxRowCount =
-        Math.max(
-            MIN_SLICE_ROW_COUNT,
-            PointChanges.getMaxCount(
-                context.tuning().chunkBytes() / 2, context.getSettings().dimension()));
+    maxRowCount = getMaxRowCount(context);
+  }
+
+  /** Routing and applying half a chunk stalls the event loops for a few milliseconds. */
+  static int getMaxRowCount(NodeContext context) {
+    return Math.max(
+        MIN_SLICE_ROW_COUNT,
+        PointChanges.getMaxCount(
+            context.tuning().chunkBytes() / 2, context.getSettings().dimension()));
   }
 
   boolean isFull() {
@@ -89,15 +90,14 @@ final class AdmissionRound {
 
   /** Admits or refuses rows of {@code write}. Returns false if some must wait for a later round. */
   boolean offer(PendingWrite write) {
-    write.dropOutdatedRoutes(context.map());
-    write.probedLabels.removeIf((long label) -> checkCell(write, label) != Health.UNDECIDED);
-    boolean isPartialAdmissionDue = write.pollPartialAdmission(context.nanoTime());
+    boolean isProbing = write.pollProbes();
+    boolean isPartialAdmissionDue = write.pollPartialAdmission();
     WriteRequest message = write.message;
-    if ((!write.probedLabels.isEmpty() && !isPartialAdmissionDue)
+    if ((isProbing && !isPartialAdmissionDue)
         || !requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
     }
-    return leader.resolveEarlierAttempts(write) || admitRows(write, isPartialAdmissionDue);
+    return write.resolveEarlierAttempts() || admitRows(write, isPartialAdmissionDue);
   }
 
   private boolean admitRows(PendingWrite write, boolean isPartialAdmissionDue) {
@@ -126,7 +126,7 @@ final class AdmissionRound {
       if (rows.isEmpty() || (!isPartialAdmissionDue && rows.size() < maxRowCount)) {
         return false;
       }
-      write.availableLabels.clear();
+      write.startPartialAdmission();
     } else {
       context.counters().add(Counter.POINTS_REFUSED, remainingIds.size());
     }
@@ -146,49 +146,30 @@ final class AdmissionRound {
   private Health checkRow(PendingWrite write, int row) {
     WriteRequest message = write.message;
     long id = message.ids()[row];
-    IntentTask openTask = leader.getOpenTask(id);
+    IntentTask openTask = view.getOpenTask(id);
     if (openTask != null) {
       return checkOpenTask(write, openTask);
     }
     if (message.vectors().length > 0) {
-      TreeNode leaf = write.findNewLeaf(context.map(), row);
+      TreeNode leaf = write.findNewLeaf(row);
       newLeaves.put(id, leaf);
-      Health health = checkOwner(write, leaf);
+      Health health = write.requireCell(leaf.owner());
       if (health != Health.AVAILABLE) {
         return health;
       }
     }
-    Row old = shard.getRows().find(id);
+    Row old = view.getShard().getRows().find(id);
     return old == null
         ? Health.AVAILABLE
-        : checkOwner(write, context.map().getTree().findLeaf(old.vector()));
+        : write.requireCell(context.map().getTree().findLeaf(old.vector()).owner());
   }
 
   /** A row waits for the id's open intent, however slow, unless that one needs a lost cell. */
   private Health checkOpenTask(PendingWrite write, IntentTask task) {
     boolean isDelayed = context.nanoTime() - task.startNanos > CellMonitor.AVAILABLE_NANOS;
-    return isDelayed && leader.checkCell(write, task.label) == Health.UNAVAILABLE
+    return isDelayed && write.checkCell(task.label) == Health.UNAVAILABLE
         ? Health.UNAVAILABLE
         : Health.UNDECIDED;
-  }
-
-  private Health checkOwner(PendingWrite write, TreeNode leaf) {
-    Health health = checkCell(write, leaf.owner());
-    if (health == Health.UNDECIDED) {
-      write.probedLabels.add(leaf.owner());
-    }
-    return health;
-  }
-
-  private Health checkCell(PendingWrite write, long label) {
-    if (write.availableLabels.contains(label)) {
-      return Health.AVAILABLE;
-    }
-    Health health = leader.checkCell(write, label);
-    if (health == Health.AVAILABLE) {
-      write.availableLabels.add(label);
-    }
-    return health;
   }
 
   private static ShardBatch.Admission createAdmission(

@@ -69,7 +69,7 @@ public final class CellWriter {
 
   /** Queues the task's current step. */
   void submit(IntentTask task) {
-    if (task.leader.isClosed()) {
+    if (task.owner.isClosed()) {
       return;
     }
     long label = task.route(context.map().getTree());
@@ -97,14 +97,14 @@ public final class CellWriter {
     destination.isSendScheduled = false;
     var tasks = new ArrayList<IntentTask>();
     PointChanges changes = PointChanges.createMutable();
-    var maxRemovedVersions = new LinkedHashMap<IdShard, Long>();
+    var maxRemovedVersions = new LinkedHashMap<IntentTask.Owner, Long>();
     while (tasks.size() < maxChangeCount && !destination.tasks.isEmpty()) {
       IntentTask task = destination.tasks.remove();
-      if (!task.leader.isClosed()) {
+      if (!task.owner.isClosed()) {
         tasks.add(task);
         task.addCurrentStep(changes);
         if (task.isRemovalDue()) {
-          maxRemovedVersions.merge(task.leader.getShard(), task.intent.oldVersion(), Math::max);
+          maxRemovedVersions.merge(task.owner, task.intent.oldVersion(), Math::max);
         }
       }
     }
@@ -113,7 +113,7 @@ public final class CellWriter {
       return;
     }
     var watermarks = new ArrayList<Watermark>();
-    maxRemovedVersions.forEach((shard, version) -> watermarks.add(shard.createWatermark(version)));
+    maxRemovedVersions.forEach((owner, version) -> watermarks.add(owner.createWatermark(version)));
     var request = new CellWrite(label, watermarks, changes, context.map().getRecovery().version());
     destination.callCount++;
     monitor.recordWriteSent(label);
@@ -143,7 +143,7 @@ public final class CellWriter {
         } else if (task.advance()) {
           submit(task);
         } else {
-          task.leader.onTaskDone(task);
+          task.complete();
         }
       }
     }

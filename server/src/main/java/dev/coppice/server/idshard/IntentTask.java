@@ -6,6 +6,7 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.Watermark;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,22 @@ import org.jspecify.annotations.Nullable;
  * concern one leaf, they are one step, because a cell accepts or rejects a leaf as a whole.
  */
 final class IntentTask {
-  final ShardLeader leader;
+  /** The term of leadership in which a task runs. */
+  interface Owner {
+    /** Returns whether the term has ended, which cancels its tasks. */
+    boolean isClosed();
+
+    /** See {@link IdShard#createWatermark}. */
+    Watermark createWatermark(long version);
+
+    void onTaskDone(IntentTask task);
+  }
+
+  final Owner owner;
   final Intent intent;
   final long startNanos;
 
-  /** The requests to answer when the task is done. */
-  final List<PendingWrite> waiters = new ArrayList<>(1);
+  private final List<Runnable> listeners = new ArrayList<>(1);
 
   /** The leaf of the vector that the current step concerns; null if it must be routed again. */
   @Nullable TreeNode leaf;
@@ -36,11 +47,24 @@ final class IntentTask {
   /** Whether the current step is the insertion and the removal together. */
   private boolean isCombined;
 
-  IntentTask(ShardLeader leader, Intent intent, long startNanos) {
-    this.leader = leader;
+  IntentTask(Owner owner, Intent intent, long startNanos) {
+    this.owner = owner;
     this.intent = intent;
     this.startNanos = startNanos;
     isInsertionDue = intent.newVector() != null;
+  }
+
+  /** Runs {@code listener} when the cells have applied the intent. */
+  void whenDone(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Ends the task after its last step. */
+  void complete() {
+    if (!owner.isClosed()) {
+      owner.onTaskDone(this);
+      listeners.forEach(Runnable::run);
+    }
   }
 
   /** Routes the current step unless its leaf is known, and returns the label of its cell. */

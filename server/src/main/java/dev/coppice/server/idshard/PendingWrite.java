@@ -6,19 +6,23 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.idshard.CellMonitor.Health;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write request at a shard's leader, from its arrival until its reply. Its rows may be admitted
- * in several batches. A row that is not admitted when the reply goes out is refused.
+ * The whole state of a write request at a shard's leader, from its arrival until its reply. Its
+ * rows may be admitted in several batches. A row that is not admitted when the reply goes out is
+ * refused.
  */
 final class PendingWrite {
   /** The reply goes out at this share of the client's timeout, so that it arrives in time. */
@@ -33,18 +37,18 @@ final class PendingWrite {
    * The cells whose probes the request waits for. Its rows are not examined again until they end,
    * or a partial admission is due.
    */
-  final LongSet probedLabels = new LongOpenHashSet(2);
+  private final LongSet probedLabels = new LongOpenHashSet(2);
 
   /** The cells that have shown a majority since the last partial admission. */
-  final LongSet availableLabels = new LongOpenHashSet(2);
+  private final LongSet availableLabels = new LongOpenHashSet(2);
 
-  String refusalReason = "";
+  private String refusalReason = "";
 
   /** The leader has started to rule out that it is the one that is cut off. */
-  boolean isConfirmingOutage;
+  private boolean isConfirmingOutage;
 
   /** The leader has ruled that out, so rows that need an unavailable cell are refused. */
-  boolean isOutageConfirmed;
+  private boolean isOutageConfirmed;
 
   /** The rows whose intents are committed. */
   private final BitSet admittedRows = new BitSet();
@@ -57,6 +61,8 @@ final class PendingWrite {
    */
   private final @Nullable TreeNode[] newLeaves;
 
+  private final NodeContext context;
+  private final ShardView view;
   private final Request request;
   private final Scheduler.Timer timer;
   private long treeChangeCount;
@@ -64,20 +70,29 @@ final class PendingWrite {
   private boolean isAdmissionFinished;
   private boolean isAnswered;
 
-  /** Creates a write. {@code onTimeout} runs if it has no reply shortly before its deadline. */
+  /**
+   * Creates a write, which replies shortly before its deadline at the latest.
+   *
+   * @param getProposedIds returns the ids of a request that are in an uncommitted entry
+   */
   PendingWrite(
-      Scheduler scheduler,
+      NodeContext context,
+      ShardView view,
       WriteRequest message,
       Request request,
-      Consumer<PendingWrite> onTimeout) {
+      Function<WriteRequest, long[]> getProposedIds) {
+    this.context = context;
+    this.view = view;
     this.message = message;
     this.request = request;
     newLeaves = new @Nullable TreeNode[message.ids().length];
-    partialAdmissionNanos = scheduler.nanoTime() + PARTIAL_ADMISSION_DELAY_NANOS;
+    partialAdmissionNanos = context.nanoTime() + PARTIAL_ADMISSION_DELAY_NANOS;
     timer =
-        scheduler.schedule(
-            (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis())),
-            () -> onTimeout.accept(this));
+        context
+            .scheduler()
+            .schedule(
+                (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis())),
+                () -> expire(getProposedIds.apply(message)));
   }
 
   boolean isAnswered() {
@@ -88,16 +103,13 @@ final class PendingWrite {
     return admittedRows.get(row);
   }
 
-  boolean isFullyAdmitted() {
-    return admittedRows.cardinality() == message.ids().length;
-  }
-
   boolean hasAdmittedRows() {
     return !admittedRows.isEmpty();
   }
 
   /** Returns whether the rows that are ready should now go ahead alone, and restarts the delay. */
-  boolean pollPartialAdmission(long nowNanos) {
+  boolean pollPartialAdmission() {
+    long nowNanos = context.nanoTime();
     if (nowNanos < partialAdmissionNanos) {
       return false;
     }
@@ -105,29 +117,109 @@ final class PendingWrite {
     return true;
   }
 
-  void dropOutdatedRoutes(ClusterMap map) {
-    if (treeChangeCount != map.getTreeChangeCount()) {
-      treeChangeCount = map.getTreeChangeCount();
+  /** Forgets the routes of an earlier tree, and returns whether a cell's probe is still running. */
+  boolean pollProbes() {
+    if (treeChangeCount != context.map().getTreeChangeCount()) {
+      treeChangeCount = context.map().getTreeChangeCount();
       Arrays.fill(newLeaves, null);
       probedLabels.clear();
     }
+    probedLabels.removeIf((long label) -> checkCellOnce(label) != Health.UNDECIDED);
+    return !probedLabels.isEmpty();
   }
 
-  TreeNode findNewLeaf(ClusterMap map, int row) {
+  TreeNode findNewLeaf(int row) {
     TreeNode leaf = newLeaves[row];
     if (leaf == null) {
-      leaf = map.getTree().findLeaf(message.vectors(), row * map.getSettings().dimension());
+      leaf =
+          context
+              .map()
+              .getTree()
+              .findLeaf(message.vectors(), row * context.getSettings().dimension());
       newLeaves[row] = leaf;
     }
     return leaf;
   }
 
-  /** Records that the row is committed, and that its reply waits for {@code openTask}, if any. */
-  void markAdmitted(int row, @Nullable IntentTask openTask) {
+  /** Returns the health of a cell that a row needs. While it is undecided, the request waits. */
+  Health requireCell(long label) {
+    Health health = checkCellOnce(label);
+    if (health == Health.UNDECIDED) {
+      probedLabels.add(label);
+    }
+    return health;
+  }
+
+  /**
+   * Returns the cell's health. From a node that is cut off, every cell looks unavailable, so that
+   * verdict also needs this shard's quorum, confirmed after the write arrived.
+   */
+  Health checkCell(long label) {
+    Health health = view.checkCellHealth(label);
+    if (health != Health.UNAVAILABLE) {
+      return health;
+    }
+    if (!isOutageConfirmed) {
+      confirmOutage();
+      return Health.UNDECIDED;
+    }
+    if (refusalReason.isEmpty()) {
+      refusalReason = Outages.createUnavailableError(context.map(), context.rpc(), label).message();
+    }
+    return health;
+  }
+
+  /** Records that some rows go ahead alone, so that the others check their cells again. */
+  void startPartialAdmission() {
+    availableLabels.clear();
+  }
+
+  /**
+   * Takes over the rows that any attempt of the request has committed. Returns true if no other row
+   * may be admitted, in which case the write is answered or waits only for the cells.
+   */
+  boolean resolveEarlierAttempts() {
+    IdShard shard = view.getShard();
+    long[] remainingIds = shard.getSessions().getRefusedIds(message.clientId(), message.sequence());
+    boolean isAbandoned = shard.getSessions().isAbandoned(message.clientId(), message.sequence());
+    if (remainingIds == null) {
+      if (isAbandoned) {
+        context.counters().increment(Counter.WRITES_ABANDONED);
+        String reason =
+            "sequence=%d is older than a later write of its client".formatted(message.sequence());
+        reply(new WriteReply(new long[0], message.ids(), reason));
+      }
+      return isAbandoned;
+    }
+    var remaining = new LongOpenHashSet(remainingIds);
+    for (int row = 0; row < message.ids().length; row++) {
+      if (!isAdmitted(row) && !remaining.contains(message.ids()[row])) {
+        markAdmitted(row);
+      }
+    }
+    if (!remaining.isEmpty() && !isAbandoned) {
+      return false;
+    }
+    context.counters().increment(Counter.WRITES_DEDUPLICATED);
+    if (!remaining.isEmpty()) {
+      refusalReason = "the client sent a later write before these ids were admitted";
+    }
+    finishAdmission();
+    return true;
+  }
+
+  /** Records that the row is committed. The reply waits for the id's open task, if any. */
+  void markAdmitted(int row) {
     admittedRows.set(row);
+    long id = message.ids()[row];
+    IntentTask openTask = view.getOpenTask(id);
     if (openTask != null) {
-      openIds.add(openTask.intent.id());
-      openTask.waiters.add(this);
+      openIds.add(id);
+      openTask.whenDone(
+          () -> {
+            openIds.remove(id);
+            replyIfDone();
+          });
     }
   }
 
@@ -137,13 +229,41 @@ final class PendingWrite {
     replyIfDone();
   }
 
-  void onTaskDone(IntentTask task) {
-    openIds.remove(task.intent.id());
-    replyIfDone();
+  void reply(Message reply) {
+    if (!isAnswered) {
+      isAnswered = true;
+      timer.cancel();
+      request.reply(reply);
+    }
+  }
+
+  private Health checkCellOnce(long label) {
+    if (availableLabels.contains(label)) {
+      return Health.AVAILABLE;
+    }
+    Health health = checkCell(label);
+    if (health == Health.AVAILABLE) {
+      availableLabels.add(label);
+    }
+    return health;
+  }
+
+  private void confirmOutage() {
+    if (!isConfirmingOutage) {
+      isConfirmingOutage = true;
+      view.confirmQuorum(
+          hasQuorum -> {
+            isConfirmingOutage = false;
+            isOutageConfirmed = hasQuorum;
+          });
+    }
   }
 
   /** Replies at the deadline. The rows in {@code proposedIds} are in an uncommitted entry. */
-  void replyIncomplete(long[] proposedIds) {
+  private void expire(long[] proposedIds) {
+    if (admittedRows.cardinality() < message.ids().length) {
+      resolveEarlierAttempts();
+    }
     var unknownIds = new LongOpenHashSet(proposedIds);
     unknownIds.addAll(openIds);
     reply(
@@ -153,14 +273,6 @@ final class PendingWrite {
             refusalReason.isEmpty()
                 ? "a cell or the ID shard did not answer before the deadline"
                 : refusalReason));
-  }
-
-  void reply(Message reply) {
-    if (!isAnswered) {
-      isAnswered = true;
-      timer.cancel();
-      request.reply(reply);
-    }
   }
 
   private void replyIfDone() {

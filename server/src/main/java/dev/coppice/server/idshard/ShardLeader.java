@@ -6,13 +6,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
-import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.CellMonitor.Health;
+import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -20,23 +19,20 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader role of an ID shard. It commits a batch of intents, has the cells apply them, and then
  * acknowledges. A new leader first resumes the intents that are open.
  */
-public final class ShardLeader implements LeaderRole {
+public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owner {
   /** Completions wait this long for a batch that would be proposed anyway. */
   private static final long COMPLETION_DELAY_NANOS = MILLISECONDS.toNanos(500);
-
-  /** This many completions do not wait, because every replica holds their vectors on the heap. */
-  private static final int PROMPT_COMPLETION_COUNT = 512;
 
   /** After its own outage, a node needs this long to reach the cells that were up all along. */
   private static final long RECONNECT_NANOS = MILLISECONDS.toNanos(300);
@@ -82,7 +78,7 @@ public final class ShardLeader implements LeaderRole {
           "an ID shard does not handle " + request.getMessage().getClass().getSimpleName());
       return;
     }
-    waitingWrites.add(new PendingWrite(context.scheduler(), message, request, this::expire));
+    waitingWrites.add(new PendingWrite(context, this, message, request, this::getProposedIds));
     scheduleAdmission();
   }
 
@@ -103,22 +99,48 @@ public final class ShardLeader implements LeaderRole {
     var unknown = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the ID shard's leader changed");
     admittedWrites.forEach(write -> write.reply(unknown));
     for (PendingWrite write : waitingWrites) {
-      boolean mayHaveEffect = write.hasAdmittedRows() || getProposedIds(write).length > 0;
+      boolean mayHaveEffect = write.hasAdmittedRows() || getProposedIds(write.message).length > 0;
       write.reply(mayHaveEffect ? unknown : new RedirectReply(0, null));
     }
   }
 
-  boolean isClosed() {
+  @Override
+  public boolean isClosed() {
     return isClosed;
   }
 
-  IdShard getShard() {
+  @Override
+  public Watermark createWatermark(long version) {
+    return shard.createWatermark(version);
+  }
+
+  @Override
+  public IdShard getShard() {
     return shard;
   }
 
-  /** Returns the id's task unless the cells have applied it, even if that is not logged yet. */
-  @Nullable IntentTask getOpenTask(long id) {
+  @Override
+  public @Nullable IntentTask getOpenTask(long id) {
     return openTasks.get(id);
+  }
+
+  @Override
+  public Health checkCellHealth(long label) {
+    return cellWriter.getMonitor().checkHealth(label, admissionTrigger);
+  }
+
+  @Override
+  public void confirmQuorum(Consumer<Boolean> onDone) {
+    replica.read(
+        hasQuorum ->
+            context
+                .scheduler()
+                .schedule(
+                    RECONNECT_NANOS,
+                    () -> {
+                      onDone.accept(hasQuorum);
+                      scheduleAdmission();
+                    }));
   }
 
   private void scheduleAdmission() {
@@ -128,67 +150,10 @@ public final class ShardLeader implements LeaderRole {
     }
   }
 
-  /**
-   * Returns the cell's health for {@code write}. From a node that is cut off, every cell looks
-   * unavailable, so that verdict also needs this shard's quorum, confirmed after the write arrived.
-   */
-  Health checkCell(PendingWrite write, long label) {
-    Health health = cellWriter.getMonitor().checkHealth(label, admissionTrigger);
-    if (health != Health.UNAVAILABLE) {
-      return health;
-    }
-    if (!write.isOutageConfirmed) {
-      confirmOutage(write);
-      return Health.UNDECIDED;
-    }
-    if (write.refusalReason.isEmpty()) {
-      write.refusalReason =
-          Outages.createUnavailableError(context.map(), context.rpc(), label).message();
-    }
-    return health;
-  }
-
-  /**
-   * Takes over the rows that any attempt of the request has committed. Returns true if no other row
-   * may be admitted, in which case {@code write} is answered or waits only for the cells.
-   */
-  boolean resolveEarlierAttempts(PendingWrite write) {
-    WriteRequest message = write.message;
-    long[] remainingIds = shard.getSessions().getRefusedIds(message.clientId(), message.sequence());
-    boolean isAbandoned = shard.getSessions().isAbandoned(message.clientId(), message.sequence());
-    if (remainingIds == null) {
-      if (isAbandoned) {
-        context.counters().increment(Counter.WRITES_ABANDONED);
-        String reason =
-            "sequence=%d is older than a later write of its client".formatted(message.sequence());
-        write.reply(new WriteReply(new long[0], message.ids(), reason));
-      }
-      return isAbandoned;
-    }
-    var remaining = new LongOpenHashSet(remainingIds);
-    for (int row = 0; row < message.ids().length; row++) {
-      if (!write.isAdmitted(row) && !remaining.contains(message.ids()[row])) {
-        markAdmitted(write, row);
-      }
-    }
-    if (!remaining.isEmpty() && !isAbandoned) {
-      return false;
-    }
-    context.counters().increment(Counter.WRITES_DEDUPLICATED);
-    if (!remaining.isEmpty()) {
-      write.refusalReason = "the client sent a later write before these ids were admitted";
-    }
-    write.finishAdmission();
-    return true;
-  }
-
-  void onTaskDone(IntentTask task) {
-    if (isClosed) {
-      return;
-    }
+  @Override
+  public void onTaskDone(IntentTask task) {
     openTasks.remove(task.intent.id());
     context.counters().increment(Counter.POINTS_WRITTEN);
-    task.waiters.forEach(write -> write.onTaskDone(task));
     if (completedVersions.isEmpty()) {
       completionTimer =
           context
@@ -201,42 +166,17 @@ public final class ShardLeader implements LeaderRole {
                   });
     }
     completedVersions.add(task.intent.version());
-    isCompletionDue |= openTasks.isEmpty() && completedVersions.size() >= PROMPT_COMPLETION_COUNT;
+    // The completions of a large batch do not wait, because every replica holds their vectors.
+    isCompletionDue |=
+        openTasks.isEmpty()
+            && 2 * completedVersions.size() >= AdmissionRound.getMaxRowCount(context);
     if (isCompletionDue || !waitingWrites.isEmpty()) {
       scheduleAdmission();
     }
   }
 
-  private void markAdmitted(PendingWrite write, int row) {
-    write.markAdmitted(row, openTasks.get(write.message.ids()[row]));
-  }
-
-  private void confirmOutage(PendingWrite write) {
-    if (!write.isConfirmingOutage) {
-      write.isConfirmingOutage = true;
-      replica.read(
-          hasQuorum ->
-              context
-                  .scheduler()
-                  .schedule(
-                      RECONNECT_NANOS,
-                      () -> {
-                        write.isConfirmingOutage = false;
-                        write.isOutageConfirmed = hasQuorum;
-                        scheduleAdmission();
-                      }));
-    }
-  }
-
-  private void expire(PendingWrite write) {
-    if (!write.isFullyAdmitted()) {
-      resolveEarlierAttempts(write);
-    }
-    write.replyIncomplete(getProposedIds(write));
-  }
-
-  private long[] getProposedIds(PendingWrite write) {
-    return roundInFlight == null ? new long[0] : roundInFlight.getAdmittedIds(write.message);
+  private long[] getProposedIds(WriteRequest message) {
+    return roundInFlight == null ? new long[0] : roundInFlight.getAdmittedIds(message);
   }
 
   private void startTask(Intent intent) {
@@ -302,7 +242,7 @@ public final class ShardLeader implements LeaderRole {
   }
 
   private void onCommitted(AdmissionRound.AdmittedRows admitted) {
-    admitted.rows().forEach((int row) -> markAdmitted(admitted.write(), row));
+    admitted.rows().forEach((int row) -> admitted.write().markAdmitted(row));
     if (admitted.isLast()) {
       admitted.write().finishAdmission();
     }

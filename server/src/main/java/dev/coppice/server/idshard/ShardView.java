@@ -1,0 +1,19 @@
+package dev.coppice.server.idshard;
+
+import dev.coppice.server.idshard.CellMonitor.Health;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the admission of a write needs to know of its shard and of the cells. */
+interface ShardView {
+  IdShard getShard();
+
+  /** Returns the id's task unless the cells have applied it, even if that is not logged yet. */
+  @Nullable IntentTask getOpenTask(long id);
+
+  /** Returns what this node knows of the cell. A new round follows the end of a probe. */
+  Health checkCellHealth(long label);
+
+  /** Passes to {@code onDone} whether the shard has its quorum, and then starts a new round. */
+  void confirmQuorum(Consumer<Boolean> onDone);
+}

@@ -1,0 +1,115 @@
+package dev.coppice.server.idshard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.server.cell.CellFixture;
+import dev.coppice.server.idshard.CellMonitor.Health;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Rounds on a shard whose cells are all available, and where a row takes {@code rowMillis}. */
+final class AdmissionRoundTest implements ShardView {
+  private final CellFixture fixture = new CellFixture();
+  private final IdShard shard = new IdShard(fixture.context, 0, new byte[0], List.of());
+  private long rowMillis;
+  private long sequence;
+
+  @Test
+  void fastRowsShareOneRound() {
+    var round = new AdmissionRound(fixture.context, this);
+    assertThat(round.offer(createWrite(0, 100))).isTrue();
+    assertThat(round.offer(createWrite(100, 200))).isTrue();
+    assertThat(round.isFull()).isFalse();
+    assertThat(round.admissions).extracting(admission -> admission.ids().length).containsOnly(100);
+  }
+
+  @Test
+  void largeRequestIsCutAtTheFirstRowAfter20Milliseconds() {
+    rowMillis = 3;
+    var round = new AdmissionRound(fixture.context, this);
+    long startMillis = fixture.scheduler.currentTimeMillis();
+
+    assertThat(round.offer(createWrite(0, 100))).isFalse();
+
+    assertThat(fixture.scheduler.currentTimeMillis() - startMillis).isEqualTo(21);
+    assertThat(round.isFull()).isTrue();
+    assertThat(round.admissions.getFirst().ids()).containsExactly(0, 1, 2, 3, 4, 5, 6);
+    assertThat(round.admissions.getFirst().refusedIds()).hasSize(93);
+    assertThat(round.admittedRows.getFirst().isLast()).isFalse();
+  }
+
+  @Test
+  void singleRowRequestsFillTheRoundAfter20Milliseconds() {
+    rowMillis = 3;
+    var round = new AdmissionRound(fixture.context, this);
+    for (int id = 0; id < 100 && !round.isFull(); id++) {
+      assertThat(round.offer(createWrite(id, id + 1))).isTrue();
+    }
+    assertThat(round.admissions).hasSize(7);
+  }
+
+  @Test
+  void rowsSlowerThanTheBoundProgressOnePerRound() {
+    rowMillis = 50;
+    PendingWrite write = createWrite(0, 3);
+    for (int row = 0; row < 3; row++) {
+      var round = new AdmissionRound(fixture.context, this);
+      assertThat(round.offer(write)).isEqualTo(row == 2);
+      assertThat(round.admissions.getFirst().ids()).containsExactly(row);
+      write.markAdmitted(row);
+    }
+  }
+
+  private PendingWrite createWrite(long firstId, long endId) {
+    long[] ids = LongStream.range(firstId, endId).toArray();
+    var message = new WriteRequest(0, "client", ++sequence, 0, ids, new float[ids.length], 10_000);
+    return new PendingWrite(
+        fixture.context, this, message, new UnansweredRequest(message), _ -> new long[0]);
+  }
+
+  @Override
+  public IdShard getShard() {
+    return shard;
+  }
+
+  /** A round calls this once for each row that it examines. */
+  @Override
+  public @Nullable IntentTask getOpenTask(long id) {
+    fixture.scheduler.advanceMillis(rowMillis);
+    return null;
+  }
+
+  @Override
+  public Health checkCellHealth(long label) {
+    return Health.AVAILABLE;
+  }
+
+  @Override
+  public void confirmQuorum(Consumer<Boolean> onDone) {
+    throw new AssertionError("no cell is unavailable");
+  }
+
+  private record UnansweredRequest(Message getMessage) implements Request {
+    @Override
+    public Role getRole() {
+      return Role.READ_WRITE;
+    }
+
+    @Override
+    public boolean isLocal() {
+      return false;
+    }
+
+    @Override
+    public void reply(Message reply) {
+      throw new AssertionError("unexpected reply=" + reply);
+    }
+  }
+}
