@@ -260,6 +260,12 @@ public final class Cell implements StateMachine {
     return getMovingPoints() != null || !stagger.isInSlot();
   }
 
+  /** Returns whether this is a new cell that has yet to activate its first leaves. */
+  @Override
+  public boolean isStaging() {
+    return getIncoming() != null && regions.leafIds().length == 0;
+  }
+
   @Override
   public void close() {
     handoffs.releaseMovingPoints();

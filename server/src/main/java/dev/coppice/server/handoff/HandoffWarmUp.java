@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  * leader. The donor's replicas are asked last: each holds a lease, so the seal waits for the
  * slowest.
  *
- * <p>It affects only latency, so it ends after a timeout whatever state the replicas are in.
+ * <p>It affects only latency, so each of its two stages has a timeout.
  */
 public final class HandoffWarmUp {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   /** A donor of this many times the maximum size needs its split more than a low latency. */
-  private static final double MAX_DONOR_SIZE = 1.75;
+  private static final double MAX_DONOR_SIZE = 2.5;
 
   private final NodeContext context;
   private final Cell donor;
@@ -85,6 +85,7 @@ public final class HandoffWarmUp {
     var probe = new HandoffReadiness(recipient.groupId(), minChunkCount);
     if (!areLearnersOrdered && (isOver || recipientPoll.advance(probe))) {
       areLearnersOrdered = true;
+      deadlineNanos = isOver ? deadlineNanos : context.nanoTime() + TIMEOUT_NANOS;
       orderLearners();
     }
     return isOver || (areLearnersOrdered && recipientPoll.advance(probe) && isDonorReady());

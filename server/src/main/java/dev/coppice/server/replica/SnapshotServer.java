@@ -1,4 +1,5 @@
 package dev.coppice.server.replica;
+import java.util.function.DoubleSupplier;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -39,6 +40,12 @@ public final class SnapshotServer {
   /** Sending costs 3 to 7 ns of CPU per byte with TLS, so copies take up to half of a core. */
   private static final double BYTES_PER_SECOND_PER_CORE = 100e6;
 
+  /**
+   * The copy of a splitting cell's new half takes this long. At full speed it would stall the nodes
+   * that serve the hot donor (journal/hot-writes.md).
+   */
+  private static final long STAGING_COPY_NANOS = SECONDS.toNanos(2);
+
   /** A replica that asks this long after the first of a tree starts a new one. */
   private static final long TREE_LIFETIME_NANOS = SECONDS.toNanos(4);
 
@@ -48,6 +55,11 @@ public final class SnapshotServer {
     final @Nullable SnapshotRelay relay;
     final long[] fileIds;
     long lastUseNanos;
+
+    /** The least time per byte of a pinned snapshot, besides the limit of the node. */
+    DoubleSupplier nanosPerByte = () -> 0;
+
+    long nextSendNanos;
 
     Session(@Nullable PinnedImage pinned, @Nullable SnapshotRelay relay, long[] fileIds) {
       this.pinned = pinned;
@@ -135,12 +147,11 @@ public final class SnapshotServer {
           ErrorCode.OVERLOADED, "the node already serves %d snapshots".formatted(pinnedCount));
       return;
     }
-    sendOffer(
-        new Session(pinned, null, fileIds),
-        replica.getRaft().getPersistentState().snapshot(),
-        pinned.getImage(),
-        Arrays.stream(fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray(),
-        request);
+    long[] fileSizes = Arrays.stream(fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray();
+    var session = new Session(pinned, null, fileIds);
+    double stagingNanosPerByte = (double) STAGING_COPY_NANOS / Arrays.stream(fileSizes).sum();
+    session.nanosPerByte = () -> replica.getMachine().isStaging() ? stagingNanosPerByte : 0;
+    sendOffer(session, replica.getRaft().getPersistentState().snapshot(), pinned.getImage(), fileSizes, request);
   }
 
   private void offerRelay(@Nullable SnapshotRelay relay, SnapshotRequest message, Request request) {
@@ -190,13 +201,16 @@ public final class SnapshotServer {
       return;
     }
     long nowNanos = context.nanoTime();
-    long delayNanos = Math.max(0, nextSendNanos - nowNanos);
+    long byteCount = sliceChunk(message).byteSize();
     double bytesPerNano = BYTES_PER_SECOND_PER_CORE * context.workers().getCoreCount() / 1e9;
-    nextSendNanos = nowNanos + delayNanos + (long) (sliceChunk(message).byteSize() / bytesPerNano);
+    long slotNanos = Math.max(nowNanos, nextSendNanos);
+    nextSendNanos = slotNanos + (long) (byteCount / bytesPerNano);
+    long sendNanos = Math.max(slotNanos, session.nextSendNanos);
+    session.nextSendNanos = sendNanos + (long) (byteCount * session.nanosPerByte.getAsDouble());
     context
         .scheduler()
         .schedule(
-            delayNanos,
+            sendNanos - nowNanos,
             () -> {
               if (findSession(message, request) != null) {
                 sendChunk(session, sliceChunk(message).toArray(ValueLayout.JAVA_BYTE), request);

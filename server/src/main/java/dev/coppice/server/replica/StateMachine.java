@@ -29,6 +29,11 @@ public interface StateMachine {
     return false;
   }
 
+  /** Returns whether no request needs this state yet, so that a copy of it is not urgent. */
+  default boolean isStaging() {
+    return false;
+  }
+
   /** Returns the ids that {@code command} looks up in the first store, if that may be uncached. */
   default long[] findLookupIds(byte[] command) {
     return new long[0];

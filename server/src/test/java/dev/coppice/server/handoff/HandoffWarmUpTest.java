@@ -84,7 +84,7 @@ final class HandoffWarmUpTest {
 
   @Test
   void ordersReadReplicasWithoutWaitingIfDonorIsFarOversized() {
-    fixture.insertPoints(1, 2 * CellFixture.MAX_CELL_SIZE);
+    fixture.insertPoints(1, 3 * CellFixture.MAX_CELL_SIZE);
 
     assertThat(createWarmUp(7).advance(0)).isTrue();
     assertThat(orders).isNotEmpty();
