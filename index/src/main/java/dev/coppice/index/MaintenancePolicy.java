@@ -106,7 +106,9 @@ final class MaintenancePolicy {
     }
     for (StoreMember member : members) {
       boolean isWasteful =
-          member.deletions.getCount() >= mode.maxDeletedFraction * member.source.getRowCount()
+          member.deletions.getCount()
+                  >= Math.max(
+                      getMinFlushRowCount(), mode.maxDeletedFraction * member.source.getRowCount())
               && (canRewriteLarge || !isLarge(member.getLiveRowCount()));
       if (!member.isBuffer() && (isWasteful || (isSearchable && !member.hasCodes()))) {
         return new Plan(List.of(member), isSearchable);
@@ -134,11 +136,16 @@ final class MaintenancePolicy {
         : mode.mergeRatio;
   }
 
+  /** Returns the fewest buffered or deleted rows that justify writing a file. */
+  private int getMinFlushRowCount() {
+    return Math.ceilDiv(options.flushRowCount(), EARLY_FLUSH_DIVISOR);
+  }
+
   private boolean isFlushDue(long bufferedRowCount, Mode mode) {
     if (bufferedRowCount >= options.flushRowCount()) {
       return true;
     }
-    if (bufferedRowCount < Math.ceilDiv(options.flushRowCount(), EARLY_FLUSH_DIVISOR)) {
+    if (bufferedRowCount < getMinFlushRowCount()) {
       return false;
     }
     return switch (mode) {

@@ -1,5 +1,4 @@
 package dev.coppice.server.replica;
-import java.util.function.DoubleSupplier;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -28,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves snapshots to new and lagging replicas: from this node's files, or as it receives them. */
@@ -151,7 +151,12 @@ public final class SnapshotServer {
     var session = new Session(pinned, null, fileIds);
     double stagingNanosPerByte = (double) STAGING_COPY_NANOS / Arrays.stream(fileSizes).sum();
     session.nanosPerByte = () -> replica.getMachine().isStaging() ? stagingNanosPerByte : 0;
-    sendOffer(session, replica.getRaft().getPersistentState().snapshot(), pinned.getImage(), fileSizes, request);
+    sendOffer(
+        session,
+        replica.getRaft().getPersistentState().snapshot(),
+        pinned.getImage(),
+        fileSizes,
+        request);
   }
 
   private void offerRelay(@Nullable SnapshotRelay relay, SnapshotRequest message, Request request) {
