@@ -12,16 +12,13 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 final class CostPredictor {
   private static final double SMOOTHING_ANSWER_COUNT = 64;
 
-  /** Batches lower the cost under load, and each change divides the waiting queries in two. */
+  /** Each change of a prediction divides the waiting queries in two. */
   private static final double HYSTERESIS = 0.65;
 
   private static final class Prediction {
-    final MovingAverage classes;
+    final MovingAverage classes = new MovingAverage(0, SMOOTHING_ANSWER_COUNT);
+    long answerCount;
     int costClass;
-
-    Prediction(int firstClass) {
-      classes = new MovingAverage(firstClass, SMOOTHING_ANSWER_COUNT);
-    }
   }
 
   private final Int2ObjectMap<Prediction> predictionsByKey = new Int2ObjectOpenHashMap<>();
@@ -41,9 +38,13 @@ final class CostPredictor {
     return prediction == null ? 0 : prediction.costClass;
   }
 
-  void recordClass(int key, int costClass) {
-    Prediction prediction = predictionsByKey.computeIfAbsent(key, _ -> new Prediction(costClass));
-    prediction.classes.addSample(costClass, 1);
+  /** The batches of a congested node lower the cost, so its answers can only raise a prediction. */
+  void recordClass(int key, int costClass, boolean isCongested) {
+    Prediction prediction = predictionsByKey.computeIfAbsent(key, _ -> new Prediction());
+    // The first answers get the weights of a plain mean.
+    double weight = Math.max(1, SMOOTHING_ANSWER_COUNT / ++prediction.answerCount);
+    prediction.classes.addSample(
+        isCongested ? Math.max(costClass, prediction.costClass) : costClass, weight);
     if (Math.abs(prediction.classes.getMean() - prediction.costClass) > HYSTERESIS) {
       prediction.costClass = (int) Math.round(prediction.classes.getMean());
     }

@@ -93,7 +93,7 @@ final class SearchSender {
 
     private void handleOutcome(GroupCaller.Outcome outcome) {
       if (outcome.reply() instanceof SearchReply reply) {
-        costPredictor.recordClass(costKey, reply.costClass());
+        costPredictor.recordClass(costKey, reply.costClass(), reply.isCongested());
         updateMap(homeLabel, reply, outcome.address());
         future.complete(createResult(reply));
       } else if (outcome.reply() instanceof WideQueryReply && !isWide) {

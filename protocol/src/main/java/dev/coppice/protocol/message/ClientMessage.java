@@ -139,7 +139,12 @@ public sealed interface ClientMessage extends Message {
       @Added float congestion,
       @Added boolean isOverloaded,
       @Added int costClass)
-      implements ClientMessage {}
+      implements ClientMessage {
+    /** Returns whether the query met more than half of the target delay. */
+    public boolean isCongested() {
+      return congestion > 0.5;
+    }
+  }
 
   /**
    * Upserts distinct ids of one ID shard, or deletes them if {@code vectors} is empty.

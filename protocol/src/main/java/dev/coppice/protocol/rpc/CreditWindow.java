@@ -84,7 +84,7 @@ final class CreditWindow {
     if (pauseNanos > 0 && size < INITIAL_SIZE) {
       validFromNanos = nowNanos + pauseNanos;
     }
-    recordState(2 * reply.congestion() > 1, reply.isOverloaded() || isLongPause, nowNanos);
+    recordState(reply.isCongested(), reply.isOverloaded() || isLongPause, nowNanos);
   }
 
   private void recordState(boolean isCongested, boolean isOverloaded, long nowNanos) {

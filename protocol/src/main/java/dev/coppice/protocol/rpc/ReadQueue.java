@@ -229,6 +229,7 @@ final class ReadQueue {
             || (replica != null
                 && (getWindow(replica).isCongested(nowNanos) || hasRecentAnswer(nowNanos)));
     boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);
+    var bypassingCalls = new ArrayList<ReplicaCall>();
     var failedCalls = new ArrayList<ReplicaCall>();
     nextExpiryNanos = Long.MAX_VALUE;
     for (int remainingCount = waiters.size(); remainingCount > 0; remainingCount--) {
@@ -240,12 +241,19 @@ final class ReadQueue {
         if (isCongested) {
           recordShedRead(call, nowNanos);
         }
-      } else if (!(lacksProxyCredit && call.tryBypassProxyWindow(nowNanos))) {
+      } else if (lacksProxyCredit && call.mayBypassProxyWindow(nowNanos)) {
+        bypassingCalls.add(call);
+      } else {
         addWaiter(call, /* isNewest= */ true);
         nextExpiryNanos = Math.min(nextExpiryNanos, call.getExpiryNanos());
       }
     }
-    // A caller may start another read when its previous one fails.
+    // Only now, because sending a read or ending one can change the queue.
+    for (ReplicaCall call : bypassingCalls.reversed()) {
+      if (!call.tryLeaveQueue(nowNanos)) {
+        addWaiter(call, nowNanos);
+      }
+    }
     failedCalls.forEach(call -> call.failAfterWait(isCongested));
   }
 

@@ -129,13 +129,9 @@ final class ReplicaCall {
   }
 
   /** A long wait shows an outage, for which any node may have a partial result. */
-  private boolean mayBypassProxyWindow(long nowNanos) {
+  boolean mayBypassProxyWindow(long nowNanos) {
     return target == ReadTarget.REPLICA_OR_PARTIAL_RESULT
         && 2 * getAgeNanos(nowNanos) > getMaxWaitNanos();
-  }
-
-  boolean tryBypassProxyWindow(long nowNanos) {
-    return mayBypassProxyWindow(nowNanos) && tryLeaveQueue(nowNanos);
   }
 
   /** A hedge opens no connection while its peer may only be slow: all clients would do so. */

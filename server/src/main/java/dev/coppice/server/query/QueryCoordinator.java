@@ -80,7 +80,7 @@ public final class QueryCoordinator {
         context.counters().getQueryLatency().recordDuration(context.nanoTime() - startNanos);
       }
       if (reply instanceof BusyReply
-          || (reply instanceof SearchReply answer && 2 * answer.congestion() > 1)) {
+          || (reply instanceof SearchReply answer && answer.isCongested())) {
         context.counters().increment(Counter.QUERIES_CONGESTED);
       }
       request.reply(reply);
