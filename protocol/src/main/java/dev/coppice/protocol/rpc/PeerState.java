@@ -3,6 +3,7 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.protocol.runtime.Transport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -33,14 +34,19 @@ public final class PeerState {
   /** What each request that the reported load does not reflect is assumed to add to it. */
   private static final double UNREPORTED_REQUEST_MICROS = 30;
 
+  /** A node's wait rises and falls with each round over its cells. The mean spans many rounds. */
+  private static final double MEAN_LOAD_WINDOW_NANOS = MILLISECONDS.toNanos(200);
+
   final String address;
   final Long2ObjectMap<Rpc.Call> calls = new Long2ObjectLinkedOpenHashMap<>();
   private final List<CreditWindow> windowsByClass = new ArrayList<>(1);
 
-  double reportedLoad;
+  private double reportedLoad;
+  private final MovingAverage meanLoad = new MovingAverage(0, MEAN_LOAD_WINDOW_NANOS);
+  private long lastLoadNanos;
 
   /** The discounts on {@link #reportedLoad} since it arrived. */
-  double loadWeight = 1;
+  private double loadWeight = 1;
 
   /** The requests that were sent since {@link #reportedLoad} arrived. */
   int unreportedRequestCount;
@@ -82,6 +88,15 @@ public final class PeerState {
   /** Returns whether a request or a ping has been sent since the last received envelope. */
   boolean isAwaited() {
     return unansweredSinceNanos != NOT_WAITING;
+  }
+
+  /** Takes the load that the peer has reported, or that the local node has measured. */
+  public void recordLoad(int load, long nowNanos) {
+    meanLoad.addSample(load, (double) (nowNanos - lastLoadNanos));
+    lastLoadNanos = nowNanos;
+    reportedLoad = load;
+    loadWeight = 1;
+    unreportedRequestCount = 0;
   }
 
   /** Notes that another peer was preferred, so that a short burst is soon forgotten. */
@@ -138,9 +153,22 @@ public final class PeerState {
 
   /** Returns the expected wait in microseconds for a request that is sent now. */
   public double estimateWaitMicros(long nowNanos) {
-    double weight = LOAD_HALF_LIFE_NANOS / (LOAD_HALF_LIFE_NANOS + (nowNanos - lastReceiveNanos));
-    return reportedLoad * loadWeight * weight
-        + unreportedRequestCount * UNREPORTED_REQUEST_MICROS
+    return extrapolateLoad(reportedLoad, nowNanos)
         + Math.max(0, getUnansweredNanos(nowNanos) / 1e3 - LIGHT_LOAD_MICROS);
+  }
+
+  /**
+   * Returns the mean wait, unless the peer is stalled. Callers that followed each fluctuation would
+   * make every replica scan every cell (journal/shared-passes.md).
+   */
+  public double estimateSustainedWaitMicros(long nowNanos) {
+    return Math.max(
+        extrapolateLoad(meanLoad.getMean(), nowNanos),
+        estimateWaitMicros(nowNanos) - HedgePolicy.MIN_DELAY_NANOS / 1e3);
+  }
+
+  private double extrapolateLoad(double load, long nowNanos) {
+    double weight = LOAD_HALF_LIFE_NANOS / (LOAD_HALF_LIFE_NANOS + (nowNanos - lastLoadNanos));
+    return load * loadWeight * weight + unreportedRequestCount * UNREPORTED_REQUEST_MICROS;
   }
 }

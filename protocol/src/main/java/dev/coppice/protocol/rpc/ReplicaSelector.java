@@ -26,8 +26,11 @@ public final class ReplicaSelector {
   /** A TLS handshake costs a replica as much as ten reads. */
   private static final int ANSWERS_PER_DIAL = 32;
 
-  /** All clients prefer one replica, which keeps the cell in its cache, up to this load ratio. */
-  private static final double AFFINITY_LOAD_RATIO = 1.5;
+  /**
+   * All clients prefer one replica, whose passes over the cell they then share. That saves CPU,
+   * which is worth up to this multiple of the wait elsewhere: nothing while the others are idle.
+   */
+  private static final double AFFINITY_WAIT_RATIO = 3;
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -51,6 +54,14 @@ public final class ReplicaSelector {
   /** Returns the rendezvous hash of a group and a node, on which all callers agree. */
   public static long computeRank(long groupId, PeerState peer) {
     return HashCommon.murmurHash3(HashCommon.mix(groupId) + peer.address.hashCode());
+  }
+
+  /**
+   * Returns the share, from 0.3 to 1, of the gain of affinity that all callers ascribe to keeping a
+   * group away from {@code peer}. As the shares differ, a loaded node loses its groups one by one.
+   */
+  public static double computeAffinityShare(long groupId, PeerState peer) {
+    return 0.3 + 0.7 * (computeRank(groupId, peer) & 0xFF) / 0xFF;
   }
 
   /** Returns the node's state, or null if it is unknown or unresponsive. Pings a doubtful node. */
@@ -213,10 +224,24 @@ public final class ReplicaSelector {
     }
     // Without a recent load, many callers would overload that peer before any of them noticed.
     return affine.hasRecentLoad(nowNanos)
-            && affine.estimateWaitMicros(nowNanos)
-                < AFFINITY_LOAD_RATIO * Math.min(firstMicros, secondMicros)
-        ? affine
+        ? chooseByAffinity(affinityGroupId, affine, nowNanos)
         : best;
+  }
+
+  private PeerState chooseByAffinity(long groupId, PeerState affine, long nowNanos) {
+    PeerState best = affine;
+    double bestMicros = affine.estimateSustainedWaitMicros(nowNanos);
+    for (PeerState peer : candidates) {
+      double waitMicros = peer.estimateSustainedWaitMicros(nowNanos);
+      double gainMicros =
+          Math.min(AFFINITY_WAIT_RATIO * waitMicros, HedgePolicy.MIN_DELAY_NANOS / 2e3);
+      double costMicros = waitMicros + computeAffinityShare(groupId, peer) * gainMicros;
+      if (costMicros < bestMicros) {
+        best = peer;
+        bestMicros = costMicros;
+      }
+    }
+    return best;
   }
 
   /** Returns a peer that is being connected to if there is one, and otherwise a random one. */

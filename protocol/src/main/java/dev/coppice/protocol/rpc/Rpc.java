@@ -295,10 +295,8 @@ public final class Rpc implements Transport.Listener {
     if (peer != null && isForeign) {
       rejectForeignPeer(peer, connection, envelope);
     } else if (peer != null) {
-      peer.reportedLoad = envelope.load();
-      peer.loadWeight = 1;
-      peer.unreportedRequestCount = 0;
       peer.lastReceiveNanos = scheduler.nanoTime();
+      peer.recordLoad(envelope.load(), peer.lastReceiveNanos);
       peer.unansweredSinceNanos = PeerState.NOT_WAITING;
       if (!peer.isConnected) {
         peer.isConnected = true;

@@ -38,9 +38,10 @@ final class CostClass {
    * spent, so that its later scans do not wait behind new queries, unless it is far more expensive.
    */
   static int classify(long queryNanos, SearchRequest request) {
-    return isMostExpensive(classify(queryNanos))
-        ? COUNT - 1
-        : Math.clamp(request.costClass(), classify(estimateFirstScanNanos(request.k())), COUNT - 1);
+    int creditClass =
+        Math.clamp(request.costClass(), classify(estimateFirstScanNanos(request.k())), COUNT - 1);
+    // An estimate from a home scan that shared no pass is several times too high.
+    return classify(queryNanos / LIMIT_RATIO) > creditClass ? COUNT - 1 : creditClass;
   }
 
   static int classify(long queryNanos) {

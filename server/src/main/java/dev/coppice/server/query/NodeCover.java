@@ -21,8 +21,8 @@ final class NodeCover {
   /** A first message waits for a handshake. */
   private static final double HANDSHAKE_WAIT_MICROS = 8000;
 
-  /** What a scan saves on the replica that all coordinators prefer, by sharing its pass. */
-  private static final double AFFINITY_SAVING = 0.4;
+  /** The most that a scan saves on the replica that all coordinators prefer, by sharing a pass. */
+  private static final double AFFINITY_SAVING = 0.8;
 
   /**
    * After this many replicas, a round of attempts goes on with the voters alone. A cell can have
@@ -40,6 +40,7 @@ final class NodeCover {
     boolean isLeased;
 
     private double waitMicros;
+    private double sustainedWaitMicros;
     private boolean isConnected = true;
 
     /** The reads that the node could serve and that have no node yet. */
@@ -132,28 +133,37 @@ final class NodeCover {
   private Assignment createAssignment(PeerState peer, boolean isLocal) {
     var host = new Assignment(peer, isLocal);
     if (isLocal) {
-      host.waitMicros = context.rpc().getLocalLoad();
+      peer.recordLoad(context.rpc().getLocalLoad(), nowNanos);
     } else {
       host.isConnected = selector.isConnected(peer, nowNanos);
-      // The jitter keeps coordinators with equal, stale loads from choosing the same node.
-      host.waitMicros =
-          peer.estimateWaitMicros(nowNanos) * context.scheduler().getRandom().nextDouble(0.7, 1.3)
-              + (host.isConnected ? 0 : HANDSHAKE_WAIT_MICROS);
     }
+    // The jitter keeps coordinators with equal, stale loads from choosing the same node.
+    double jitter = isLocal ? 0 : context.scheduler().getRandom().nextDouble(-0.3, 0.3);
+    double handshakeMicros = host.isConnected ? 0 : HANDSHAKE_WAIT_MICROS;
+    host.waitMicros = peer.estimateWaitMicros(nowNanos) * (1 + jitter) + handshakeMicros;
+    host.sustainedWaitMicros =
+        peer.estimateSustainedWaitMicros(nowNanos) * (1 + jitter / 3) + handshakeMicros;
     return host;
   }
 
   private void assignRead(CellRead read, List<Assignment> hosts, double scanMicros) {
     Assignment affine = findAffineHost(read.label, hosts);
+    // A scan that costs less than a message gains too little from sharing to wait for it.
+    boolean isPassShared = affine != null && scanMicros > CostClass.MESSAGE_NANOS / 1e3;
     Assignment best = null;
     double bestMicros = Double.POSITIVE_INFINITY;
     for (Assignment host : hosts) {
+      double waitMicros = isPassShared ? host.sustainedWaitMicros : host.waitMicros;
       double costMicros =
-          (host.waitMicros + host.reads.size() * scanMicros) / WAIT_PER_CPU
+          (waitMicros + host.reads.size() * scanMicros) / WAIT_PER_CPU
               + (host.isLocal || !host.reads.isEmpty()
                   ? 0
                   : CostClass.MESSAGE_NANOS / 1e3 / host.hostedCount)
-              - (host.equals(affine) ? AFFINITY_SAVING * scanMicros : 0);
+              + (affine == null || host.equals(affine)
+                  ? 0
+                  : AFFINITY_SAVING
+                      * ReplicaSelector.computeAffinityShare(read.label, host.peer)
+                      * scanMicros);
       host.hostedCount--;
       if (costMicros < bestMicros) {
         best = host;

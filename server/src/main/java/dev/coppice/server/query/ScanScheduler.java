@@ -17,11 +17,15 @@ import java.util.stream.Stream;
  * classes share the workers by weighted fair queueing.
  */
 public final class ScanScheduler implements Admission.Delays {
-  /**
-   * A task takes waiting scans up to this cost. Each turn between two tasks costs system calls and
-   * evicts the caches, so short tasks lower the highest rate (journal/query-batching.md).
-   */
+  /** A pass takes waiting scans, and a task passes, up to this cost. Nothing can preempt them. */
   private static final long TASK_NANOS = MILLISECONDS.toNanos(3);
+
+  /**
+   * Tasks are short, because scans that arrive during one cannot join its passes, and its replies
+   * wait for its end. But they take this many times as long as the turn between two of them, which
+   * costs system calls, and at least this fraction of the limit (journal/shared-passes.md).
+   */
+  private static final int TASK_RATIO = 3;
 
   /** A class gets this many times the CPU of the next one while both have waiting scans. */
   private static final int WEIGHT_RATIO = 4;
@@ -52,6 +56,8 @@ public final class ScanScheduler implements Admission.Delays {
 
     /** The end of the previous task if scans were waiting then, and otherwise 0. */
     long backloggedSinceNanos;
+
+    long budgetNanos = TASK_NANOS;
   }
 
   /** {@code onCorruptFile} receives the id of a segment file that a scan has found damaged. */
@@ -145,7 +151,7 @@ public final class ScanScheduler implements Admission.Delays {
     double backlogNanos = queue.getBacklogNanos();
     virtualTimeNanos = queue.virtualTimeNanos;
     queue.takeBatches(
-        Math.min((double) TASK_NANOS, backlogNanos / idleWorkers.size()),
+        Math.min((double) idleWorkers.element().budgetNanos, backlogNanos / idleWorkers.size()),
         (double) TASK_NANOS,
         (target, scans) -> {
           scans.removeIf(scan -> scan.nodeScan().dropIfObsolete(scan, nowNanos));
@@ -186,6 +192,9 @@ public final class ScanScheduler implements Admission.Delays {
     // The limit keeps a pause of the process from costing the class its next turns.
     queue.virtualTimeNanos +=
         Math.min(nowNanos - startNanos, 4 * TASK_NANOS) * Math.powExact(WEIGHT_RATIO, costClass);
+    worker.budgetNanos =
+        Math.clamp(
+            TASK_RATIO * (nowNanos - startNanos - scanNanos), TASK_NANOS / TASK_RATIO, TASK_NANOS);
     worker.backloggedSinceNanos = findNextClass() >= 0 ? nowNanos : 0;
     for (ScanPass pass : passes) {
       pass.finish(context.counters(), onCorruptFile);

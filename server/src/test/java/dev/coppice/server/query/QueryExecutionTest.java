@@ -20,6 +20,7 @@ import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.NodeTuning;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -164,6 +165,31 @@ class QueryExecutionTest {
     assertThat(reply.cellsVisited()).isGreaterThan(10);
     assertThat(reply.nodesVisited()).isEqualTo(2);
     assertThat(cluster.nodes.getLast().scanRequestCount).isEqualTo(1);
+  }
+
+  @Test
+  void sendsEachExpensiveCellToOneReplicaWhileEqualLoadsFluctuate() {
+    replaceCluster(16);
+    cluster.scanNanos = 200_000;
+    for (long label = 2; label <= 16; label++) {
+      cluster.map.publish(List.of(new Placement(label, 2, new long[] {4, 5, 6}, new long[0])));
+    }
+    var hosts = cluster.nodes.subList(3, 6);
+    var random = new SplittableRandom(1);
+    for (int index = 0; index < 600; index++) {
+      if (index == 300) {
+        hosts.forEach(node -> node.scannedLabels.clear());
+      }
+      hosts.forEach(node -> node.loadMicros = random.nextInt(1000, 8000));
+      var _ = startQuery(false, false);
+      cluster.scheduler.advanceMillis(3);
+    }
+
+    for (long label = 2; label <= 16; label++) {
+      Long cell = label;
+      assertThat(hosts).anyMatch(node -> Collections.frequency(node.scannedLabels, cell) > 270);
+    }
+    assertThat(hosts).allMatch(node -> node.scannedLabels.size() > 300);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,18 @@ class QueryRoutingTest {
     preferred.searchCount = 0;
     cluster.searchRepeatedly(0, 1000);
     assertThat(preferred.searchCount).isBetween(1, 50);
+  }
+
+  @Test
+  void staysWithOneReplicaWhileEqualLoadsFluctuate() {
+    var cluster = new ScriptedCluster(1);
+    var random = new SplittableRandom(1);
+    var results = new ArrayList<CompletableFuture<SearchResult>>();
+    while (results.size() < 3000) {
+      cluster.nodes.forEach(node -> node.loadMicros = random.nextInt(1000, 8000));
+      results.addAll(cluster.searchRepeatedly(0, 5));
+    }
+    assertThat(findBusiestNode(cluster).searchCount).isGreaterThan(2700);
   }
 
   @Test
@@ -188,9 +201,10 @@ class QueryRoutingTest {
     cluster.searchRepeatedly(49, 500);
     assertThat(replicas).filteredOn(node -> node.searchCount > 0).hasSize(1);
 
+    long connectionCount = cluster.countConnections();
     replicas.forEach(node -> node.loadMicros = 5000);
     cluster.searchRepeatedly(49, 500);
-    assertThat(replicas).allMatch(node -> node.searchCount > 0);
+    assertThat(cluster.countConnections()).isEqualTo(connectionCount + 2);
   }
 
   @Test

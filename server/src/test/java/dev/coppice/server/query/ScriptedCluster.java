@@ -60,6 +60,9 @@ final class ScriptedCluster implements Transport {
   /** The distance of the one neighbor that each scan finds. */
   double scanSquaredDistance = 1e9;
 
+  /** The CPU time that a node reports for each scan request. */
+  long scanNanos = 1;
+
   private final ClientCore client;
   private @Nullable Listener listener;
 
@@ -189,7 +192,7 @@ final class ScriptedCluster implements Transport {
               List.of(),
               Long.MAX_VALUE,
               1,
-              1,
+              scanNanos,
               0);
         }
         default -> new OkReply();
