@@ -20,7 +20,7 @@ per node, not per group, so the only large gain is to let the writes to all grou
 | A tick for every hop (send and sync only every P ms) | Not built. A move has 12 hops, so 50 ms allows P = 3 ms, in which 1.7 writes arrive. |
 | A tick at the start only, in phase on all nodes (chosen) | The writes of one tick stay together through all hops. |
 | Replicating at once to a majority only | Not built. With ticks, each peer gets a message anyway. |
-| Preallocated WAL files | 112 instead of 165 us per sync in the C loop, and 101 us with `O_DIRECT`. Not built: with ticks that is 1% of a core per node, and recovery could no longer rely on the file's size. |
+| Preallocated WAL files | 112 instead of 165 us per sync in the C loop, and 101 us with `O_DIRECT`. Rejected at first, because that is 1% of a core per node; [built later](#padded-files-and-one-period) for its latency. |
 
 The variants were switched within one run, at 4,000 queries/s of `blobs` and 580 writes/s. Sends include about 1,000/s for
 queries. All rows already have the changes under "Fewer messages".
@@ -40,7 +40,7 @@ step of a batch broke into three or four syncs. The sync tick joins them again. 
 gained nothing, and was removed.
 
 ## When to wait
-A tick only helps where CPU time is scarce, and it slows a client that writes sequentially. A node therefore uses ticks
+A tick only helps where CPU time is scarce, and it slows a client that writes sequentially. A node therefore used ticks
 only while its scans take 5% of a core and it receives 40 writes/s. The period (12, 24 or 48 ms) is the shortest in which the
 cluster starts 32 writes, so 5,000 writes/s wait at most 12 ms. Lease reads never wait for a tick.
 
@@ -138,7 +138,7 @@ a receiver would still do, is about a third.
 
 ### The whole burst
 
-`tools/write_burst.py`, seeds 2 to 4, alternating on the same VM, whose speed varied by a third. Both builds were 82% to 89% busy.
+`tools/write_burst.py` of release 0.4.0, seeds 2 to 4, alternating on the same VM, whose speed varied by a third. Both builds were 82% to 89% busy.
 
 | Build | CPU per write (us) | Write p99 (ms) | Query p99 (ms) | Worst second (ms) |
 |---|---|---|---|---|
@@ -147,3 +147,31 @@ a receiver would still do, is about a third.
 
 The changes were not separated. The worst seconds came some seconds after the first split, and their cause was not found. In an earlier
 pair of runs 256 shards took 6.1 cores in the burst and 16 took 5.6.
+
+## Padded files and one period
+
+Timers in the nodes showed a commit at 6 to 8 ms, and `fdatasync` with a p99 of 8 to 11 ms. Every append changed the file's size, so each sync
+committed the file system's journal, which the segment files share. Judging preallocation by its CPU time alone had been the mistake. The
+WAL now writes 512 KiB of zeros ahead of small batches. Recovery needed no change: zeros are an invalid entry, like any torn tail.
+
+Variants were switched every 8 or 10 s on one running cluster of 6 one-core nodes on an 8-core VM. Each entry lists two runs.
+
+| Padding, write tick, sync tick (ms) | Write p99 at 5,000 writes/s (ms) | Cores | Write p99 at 580 writes/s (ms) | WAL threads, cores |
+|---|---|---|---|---|
+| No; 12, 2 or 48, 4 by the rate (before) | 88, 107 | 5.38, 5.64 | 84, 71 | 0.23, 0.19 |
+| Yes; the same | 46, 51 | 5.11, 5.37 | 75, 69 | 0.18, 0.15 |
+| Yes; the same; a scheduler slice of 0.1 ms for the WAL thread | 58, 52 | 5.42, 5.52 | 73, 69 | 0.17, 0.15 |
+| **Yes; 24, 2** | 60, 52 | 5.21, 5.17 | 47, 70* | 0.26, 0.35* |
+| Yes; 24, none | 60, 43 | 5.12, 5.04 | 54, 166* | 0.35, 0.42* |
+| Yes; none, none | 45, 44 | 5.79, 5.70 | 31, 58* | 0.61, 0.58* |
+
+The first load is 20,000 `drives` queries/s, the second 14,000 of `towns`. The last three rows also had shorter
+scheduler slices. An asterisk marks a period in which the host slowed down.
+
+Without a write tick the cluster needs half a core more, so a group-commit linger alone cannot replace it. One period of 24 ms serves both rates, and
+the choice among three periods is deleted, with its estimate of the cluster's write rate. A shorter slice (`sched_setattr`) lowered the p99 of a WAL
+commit from 8 to about 5 ms, but not that of a write, and was not kept.
+
+At 580 writes/s the shorter period costs about what the padding and [rarer flushes](hot-writes.md) save. On 4 nodes at 24,000 `drives` queries/s, the old
+and new settings took 3.97 and 3.96, 3.96 and 3.97, 3.87 and 3.89, 3.78 and 3.77, and 3.89 and 3.94 cores in adjacent periods. Those nodes were nearly
+saturated, which compresses any difference; the median query latency was no higher.
