@@ -78,6 +78,11 @@ final class PartQueue {
     return nearest;
   }
 
+  /** Returns the squared distance of the nearest centroid; infinite if there is no part. */
+  float getMinCentroidDistance() {
+    return minCentroidDistance;
+  }
+
   /** Returns whether a part is about as good as the nearest one for making the radius small. */
   boolean isNear(int part) {
     return centroidDistances[part] <= NEAR_FACTOR * minCentroidDistance;

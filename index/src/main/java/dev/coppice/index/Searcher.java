@@ -5,6 +5,7 @@ import dev.coppice.index.kernel.KernelWarmUp;
 import dev.coppice.index.segment.Part;
 import dev.coppice.index.segment.RowView;
 import dev.coppice.index.segment.Segment;
+import dev.coppice.index.segment.WriteBuffer;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Searcher {
   private static final int RANGE_COMPONENT_COUNT = 1 << 16;
 
   private final QueryScan[] scans = new QueryScan[MAX_QUERY_COUNT];
+  private final boolean[] startsWithBuffers = new boolean[MAX_QUERY_COUNT];
   private final QueryScan[] partScans = new QueryScan[MAX_QUERY_COUNT];
   private Reranker reranker = new Reranker(0);
   private PartPass partPass = new PartPass(0, reranker);
@@ -84,10 +86,12 @@ public final class Searcher {
     for (int count = queryCount; count > 0; count = restartIncompleteScans(count)) {
       for (int index = 0; index < count; index++) {
         scans[index].getParts().addParts(views, scans[index].getQuery());
+        startsWithBuffers[index] = isNearestToBuffer(scans[index], views);
       }
+      scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ true);
       scannedCount += scanParts(views, count, /* isSeeding= */ true);
       scannedCount += scanParts(views, count, /* isSeeding= */ false);
-      scannedCount += scanRowsWithoutCodes(views, count);
+      scannedCount += scanRowsWithoutCodes(views, count, /* isStart= */ false);
       for (int index = 0; index < count; index++) {
         scans[index].getDeferredRows().rerankRows(scans[index], views, reranker);
         reranker.offerShortlist(scans[index]);
@@ -182,7 +186,25 @@ public final class Searcher {
     return scannedCount;
   }
 
-  private long scanRowsWithoutCodes(List<RowView> views, int count) {
+  /**
+   * Returns whether the last row of a write buffer is nearer than every part's centroid. Where
+   * points are only just arriving, the parts would be scanned with the radius of a distant query.
+   */
+  private static boolean isNearestToBuffer(QueryScan scan, List<RowView> views) {
+    for (int index = 0; index < views.size() && scan.needsSeeding(); index++) {
+      RowView view = views.get(index);
+      if (view.source() instanceof WriteBuffer buffer
+          && view.rowCount() >= scan.getRank()
+          && buffer.estimateSquaredDistance(scan.getQuery(), view.rowCount() - 1)
+              < scan.getParts().getMinCentroidDistance()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Scans for the queries whose {@link #startsWithBuffers} equals {@code isStart}. */
+  private long scanRowsWithoutCodes(List<RowView> views, int count, boolean isStart) {
     // A power of two, so that each range starts a block of a write buffer's codes.
     int rangeRowCount =
         Math.max(ByteCodes.ROW_COUNT, Integer.highestOneBit(RANGE_COMPONENT_COUNT / dimension));
@@ -195,10 +217,12 @@ public final class Searcher {
       for (int from = 0; from < view.rowCount(); from += rangeRowCount) {
         int to = Math.min(view.rowCount(), from + rangeRowCount);
         for (int index = 0; index < count; index++) {
-          reranker.rerankRange(scans[index], view, viewIndex, from, to);
+          if (startsWithBuffers[index] == isStart) {
+            reranker.rerankRange(scans[index], view, viewIndex, from, to);
+            scannedCount += to - from;
+          }
         }
       }
-      scannedCount += (long) view.rowCount() * count;
     }
     return scannedCount;
   }

@@ -140,6 +140,26 @@ class SearcherTest {
   }
 
   @Test
+  void skipsDistantSegmentsWhereOnlyBufferedRowsAreNear() {
+    var store = new PointStore(16, true, catalog);
+    Supplier<float[]> sampler = VectorFamily.BLOBS.createSampler(16, 1, SEED);
+    List<Row> rows = insertRows(store, sampler, 0, 5000);
+    runMaintenance(store, true);
+    Supplier<float[]> arrivals =
+        () -> {
+          float[] vector = sampler.get();
+          vector[0] += 1000;
+          return vector;
+        };
+    rows.addAll(insertRows(store, arrivals, rows.size(), 100));
+    float[] query = arrivals.get();
+    var collector = new NeighborCollector(20);
+
+    assertThat(search(store.acquireSnapshot(), query, collector)).isEqualTo(100);
+    assertMatchesLinearScan(collector, rows, query, Double.POSITIVE_INFINITY);
+  }
+
+  @Test
   void rejectsQueryOfWrongDimension() {
     Snapshot snapshot = new PointStore(3, true, catalog).acquireSnapshot();
 
