@@ -1,0 +1,72 @@
+# A node fails at peak load
+
+Release 0.4.0 had been measured with faults on 6 nodes for 20 s each, and on 98, where the worst second had p99 272 ms and a write took 1.8 s.
+`tools/node_faults.py` now applies a longer schedule to one node: pause, resume, kill, start, orderly restart, and a kill that
+lasts until the repair. That showed failed queries, which the short runs had missed.
+
+The runs on 6 one-core nodes had 2 million points, TLS, 60 clients and 580 writes/s, at 70 to 80% CPU before the fault. Each figure is one run on
+`drives` and one on `towns`, on two virtual machines. The causes come from the CPU time of each thread per second, and from the attempts of each slow query.
+
+| Build | Failed queries | Worst second's p99 in ms: resume, kill, start, repair | Longest write |
+|---|---|---|---|
+| 0.4.0 with small changes | 37,805 and 74,721 | 54, 136, 602, timeout; 44, 181, 59, timeout | 6.5 and 4.4 s |
+| Elections per node, `drives` | 10,090 | 59, 477, timeout, 3,555 | 3.1 s |
+| Also compilers and copy threads at a low priority, `towns` | 46,040, all in the repair | 13, 58, 49, timeout | 1.7 s |
+| **Elections per node, compilers at nice 7, paced copies** | 0 and 0 | 26, 70, 84, 79; 34, 86, 39, 68 | 1.2 and 1.1 s |
+
+The wrong guess was that leases and hedges cause the slow queries. A paused node cost almost nothing: its queries were hedged, and the
+other replicas' leases outlast the election.
+
+## The repair
+
+15 s after a kill, every node sent and received copies at up to 100 MB/s, and all were saturated for 4 to 8 s.
+
+| Option | Finding |
+|---|---|
+| Copy threads at nice 10 | Still 46,040 failures: TLS and the codec run on the event loop |
+| A lower fixed rate | Not built. It would slow read replicas and the repair of an idle cluster. |
+| **The receiver takes 10 KB per queueing delay of the busier end, and at least 2 MB/s** | No failure. A cell of 28 MB takes 3 to 11 s instead of 1 to 3. |
+
+Only the leader knows whether a learner is to become a voter, so it says so when it names the source. Copies for read replicas and for lagging
+voters are not paced. The price is a longer time with two replicas in a busy cluster.
+
+## The compilers
+
+The first failure in a process's life takes branches that C2 had left out, on every node and client at once. The compilers then used 10 to 25% of each
+core over a second, and far more in bursts. At equal priority they left the event loop a third to a half of its core. The slow queries after a restart
+were on the *other* nodes.
+
+| Option | Finding |
+|---|---|
+| **Both compilers at nice 7 once the node has started** | See the table above. On a saturated node, slow code runs longer ([JIT](jit-and-gc.md)). |
+| No speculation (`PerMethodTrapLimit=0`) | Compilation after a kill fell to 5% of a core. The run's machine was saturated with and without it, so the latency is unknown. It costs 4 to 9% CPU. |
+| A slow start, or queries that warm the node up | Not built: with the lower priority, callers avoid a cold node by its reported load. |
+| The AOT cache by default | Not adopted. Of 8 s of start-up on one core, compilers take 52%, mostly for the kernels, and class loading 9%; the cache holds no compiled code. |
+
+## Writes
+
+A write waits up to 1.06 s for the lease of a killed or paused node. A closed connection does not prove that a lease holder has stopped, so
+that wait stays. Everything else had to fit beside it.
+
+| Cause | Change | Gain |
+|---|---|---|
+| A client's timeout, then an election timeout of the ID shard, then both again for the cell | An RPC timeout or a failed ping starts elections in all groups of that leader (`LeaderMonitor`). The election timeout is unchanged. | Longest write in a simulated pause, median and 90th percentile of 45: 744 and 1,101 to 465 and 817 ms when idle; 595 and 1,170 to 439 and 639 under load |
+| The planner evened out the leaders by ordering transfers to the failed node. They ran at its return, when it refuses writes or waits for leases. | An optional transfer needs an answer from every member. | At a resume, 1.1 s to 0.1 to 0.2 s |
+| A node exited with valid leases. | After SIGTERM it stops reading, and stays until they have expired. | 1.0 to 1.2 s to 0.2 to 0.3 s; stopping takes 1.1 s longer |
+| A move gave the leadership to the new voter, which must assume the worst after its snapshot. | Older voters go first. | Not measured alone |
+
+Delaying all transfers in the planner by 5 s was tried first. It also delayed the balancing of a new cluster, and six planner tests failed.
+
+A stopping node used to ignore `TimeoutNow`, which stops proposals for 600 ms. It now accepts the leadership and hands it on.
+
+## Hedges
+
+A coordinator with few calls to a paused node could not open a connection for a hedge until 400 ms had passed. It now pings at the first check,
+and treats the node as stopped if the ping is unanswered for another hedge delay. Treating one slow reply as a stop had collapsed a cluster
+([scale](scale.md)). This matters only above 32 nodes, and its gain was not measured alone.
+
+## Detectors
+
+`PeerState` is the one judge of whether a peer answers, with one timeout from which the RPC layer derives its intervals. `FailureDetector` alone
+decides that a node is down; the planner had a second limit on the age of reports. `PeerContacts` only records Raft traffic, by node id, because a
+successor at the same address must not count. `CellMonitor` judges cells, not nodes, and stays. `ClockDrift` replaces three margins.
