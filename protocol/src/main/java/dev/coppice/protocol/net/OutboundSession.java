@@ -87,10 +87,6 @@ final class OutboundSession extends Session {
       close(failure.toString());
       return;
     }
-    transport
-        .getSecurity()
-        .getClientContext()
-        .ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
     attach(channel);
     loop.awaitOperation(loop.getIoLoop().register(channel));
     var _ =
@@ -104,8 +100,13 @@ final class OutboundSession extends Session {
                 });
   }
 
+  /** Starts TLS only now, so that the attempts to reach a stopped node create no TLS engines. */
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    transport
+        .getSecurity()
+        .getClientContext()
+        .ifPresent(tls -> context.pipeline().addFirst(tls.newHandler(context.alloc())));
     writeControlFrame(
         frame -> {
           Handshake.writePreamble(frame);
