@@ -50,4 +50,15 @@ per core was missed by a factor of 23, and the load was stopped at 3.3 million p
 
 Over half of that CPU time was `BallNeighbors.createList`: the first vector of each cluster costs each node a scan of all 60,000
 centers. That is about 3 CPU-minutes per node and restart, whatever the number of points. A node had only 6 rows per cluster to spread it over; at
-3 billion points on 400 nodes it has 125. Computing all lists as one tiled matrix product should be ten times faster, and was not built.
+3 billion points on 400 nodes it has 125. Lists are now built in batches, in 23 s (`journal/routing-index.md`).
+
+A later run, on 42 nodes with 8 importers:
+
+| Finding | Change | Points/s |
+|---|---|---|
+| The importers again did not sort: they started while the last cells appeared, and had little of the map after their one sync. | An importer repeats the sync until a node has sent everything. | From 2,000, rising to 30,000 as the lists filled, to 105,000 with the lists in place |
+| The directory's leader changed, and the new planner dropped the balls of planned cells that were still empty. | No check of a nearly empty cell while the cluster grows | Not measured |
+| A cold row takes 5 ms, and the clock was read every 16 rows, so turns took up to 280 ms. | It is read after each row. | Not measured |
+
+That is 2,500 points/s per core, and 1,700 over the whole 415 s, which include 60 s of sorting and the crash of a node that a profiler caused. A cell of 1,000 points has only 4 rows
+per ID shard, so this miniature cannot batch as full cells do; `journal/scale.md` has those.

@@ -85,3 +85,17 @@ is within the noise, so 25% stays.
 
 When checks for unused balls shared the planner's budget with rebuilds, churn on a real node grew the tree by 2 nodes per second, to 474:
 rebuilds took every slot. With an interval of their own it stayed at 100 to 200.
+
+## Why `drives` needs many cells at a billion points
+
+A model of one scene, with the true cluster centers and 400 queries, separates the planner from the predicate. It counts clusters; a cell holds about 1.6.
+
+| Points | Clusters per scene | Clusters that bisectors with the 4 nearest centers leave: mean, median | With the 64 nearest | Clusters whose sheet the ball meets | Cells in the planner's tree: mean |
+|---|---|---|---|---|---|
+| 50M | 31 | 1.9, 1 | 1.9 | 1.0 | 2.3 |
+| 1,000M | 625 | 29, 2 | 29 | 1.0 | 25 |
+| 3,000M | 1,875 | 65, 4 | 65 | 1.0 | 117 |
+
+So the planner is within a factor of 2 of the best tree of bisectors, and the cost is in the predicate: a query in the tail of its cluster has a large radius and crosses
+hundreds of bisectors, although only one cluster has points there. A predicate on the distance to a cluster's 10-dimensional subspace would remove that.
+It was not built: it needs 2.5 KB per cluster, or 150 MB in every client, and fits only data that lies on flat sheets.
