@@ -217,10 +217,8 @@ cell; *cold* picks one of 40 cells of 50,000 rows at random.
 | Cached: the same instructions from a C compiler | 0.53 ns per row | 0.77 (69%) | 1.12 (47%) |
 | From memory: 34-byte codes at the read bandwidth of one core | 1.1 ns per row | 1.20 (92%) | 1.87 (59%) |
 
-## Not tried
-- Sharing loads and shifts between queries in registers. Boxes and stages give each query different blocks, so it would help
-  only isotropic cells, by at most a third of the kernel.
-- One kernel for both passes at 768 dimensions, where the codes alone are 10 MB per 20,000 rows.
+## Two queries per read
+See [shared passes](shared-passes.md).
 
 ## A rerun on a busy machine
 
