@@ -75,6 +75,10 @@ The table shows the slowest write of each of 80 seeds, all with `chunkBytes=256`
 The fault was that a cell's latency limited its throughput. A full batch now leaves at once, up to 16 calls, and only a partial one
 waits, as in Nagle's algorithm. `WriteAvailabilityTest` delays a cell's messages by 150 ms: with two calls 130 of 200 ids time out, with 16 none.
 
+Seed 6,484,024 at 1911f4f, the one failure of 100,000, had another cause. A donor decided to freeze when its tail was short, and then waited for
+the open chunks, which a slow recipient received out of order. The tail grew to 31 chunks meanwhile, and the leaves were read-only for 8.9 s.
+The donor now copies again if the tail exceeds one window; that seed's pause fell to 1.6 s.
+
 ## Bugs found
 
 | Scenario | Symptom | Cause | Fix |

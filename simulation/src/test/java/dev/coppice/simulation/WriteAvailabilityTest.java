@@ -10,10 +10,15 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.server.cell.Cell;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.message.Operation.Split;
+import dev.coppice.server.message.Operation.SplitCause;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,15 +87,7 @@ final class WriteAvailabilityTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void latencyOfACellDoesNotLimitItsThroughput(int seed) {
-    long candidateSeed = 1000L * seed;
-    RunParameters parameters;
-    do {
-      simulation = new Simulation(Scenario.SPLIT_BURST, candidateSeed++, _ -> {});
-      parameters = simulation.environment.parameters();
-    } while (parameters.tuning().chunkBytes() > 256
-        || parameters.settings().shardCount() > 1
-        || parameters.settings().maxCellSize() < parameters.idCount());
-    simulation.convergence.waitUntilConverged();
+    startOneCellWithSmallChunks(seed);
     simulation.faults.addRule(
         (_, _, type) ->
             type.equals("CellWriteReply") || type.equals("RaftBatch")
@@ -100,6 +97,43 @@ final class WriteAvailabilityTest {
 
     simulation.workload.upsertAll();
     simulation.workload.requireSuccess("while the cell was slow");
+  }
+
+  /** The last chunk before the freeze is empty, and 200 points change before its reply arrives. */
+  @Test
+  void handoffCopiesALongTailBeforeItPausesWrites() {
+    startOneCellWithSmallChunks(0);
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("before the split");
+    simulation.faults.addRule(
+        (_, _, type) -> type.equals("HandoffReply") ? SECONDS.toNanos(2) : 0, SECONDS.toNanos(120));
+    SimulatedMachine leader = getLeader(Ids.FIRST_LABEL);
+    Cell donor = (Cell) leader.findReplica(Ids.FIRST_LABEL).getMachine();
+    // The rule delays no reply of the donor's own node.
+    long[] voters =
+        simulation.cluster.getMachines().stream()
+            .filter(machine -> machine != leader)
+            .limit(3)
+            .mapToLong(SimulatedMachine::getNodeId)
+            .toArray();
+    long label = 1 << 20;
+    var split = new Split(Ids.FIRST_LABEL, SplitCause.SIZE, label, voters, new long[0]);
+    simulation.operator.call(leader.getAddress(), new OperationOrder(split), _ -> {});
+    waitUntil(() -> simulation.cluster.findLeader(label) != null);
+    Cell recipient = (Cell) getLeader(label).findReplica(label).getMachine();
+    waitUntil(() -> recipient.getIncoming() != null);
+    long rowCount;
+    do {
+      rowCount = recipient.getHandoffPoints().getRowCount();
+      int chunkCount = recipient.getIncoming().chunkCount();
+      waitUntil(() -> recipient.getIncoming().chunkCount() > chunkCount);
+    } while (recipient.getHandoffPoints().getRowCount() > rowCount);
+    int copiedChunkCount = recipient.getIncoming().chunkCount();
+
+    simulation.workload.upsertAll();
+    waitUntil(() -> donor.getOutgoing().isFrozen());
+
+    assertThat(recipient.getIncoming().chunkCount()).isGreaterThan(copiedChunkCount + 16);
   }
 
   /** The first shard's probes fail, and the second shard's idle leader has not stepped down. */
@@ -130,6 +164,22 @@ final class WriteAvailabilityTest {
     }
 
     assertThat(replies).hasSize(2).doesNotHaveAnyElementsOfTypes(WriteReply.class);
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(simulation.events.runUntil(condition, SECONDS.toNanos(120))).isTrue();
+  }
+
+  private void startOneCellWithSmallChunks(int seed) {
+    long candidateSeed = 1000L * seed;
+    RunParameters parameters;
+    do {
+      simulation = new Simulation(Scenario.SPLIT_BURST, candidateSeed++, _ -> {});
+      parameters = simulation.environment.parameters();
+    } while (parameters.tuning().chunkBytes() > 256
+        || parameters.settings().shardCount() > 1
+        || parameters.settings().maxCellSize() < parameters.idCount());
+    simulation.convergence.waitUntilConverged();
   }
 
   /** Uses the first seed from {@code 100 * seed} on that gives five nodes and several shards. */

@@ -298,6 +298,11 @@ final class DonorDriver {
   }
 
   private void freeze() {
+    if (tail.size() > MAX_PENDING_CHUNK_COUNT) {
+      // The tail has grown during the wait for the recipient. Writes pause for at most one window.
+      copyTail();
+      return;
+    }
     isFreezeProposed = true;
     freezeStartNanos = context.nanoTime();
     if (!tail.isEmpty()) {
