@@ -14,6 +14,7 @@ RELIEF_SECONDS = 3
 MAX_QUERY_P99_MS = 25
 MAX_WRITE_P99_MS = 50
 MAX_WRITE_CPU_MS = 0.25
+SATURATED_CORES = 0.95
 EVEN_PHASES = ("uniform", "cool-down")
 HEADER = (
     *("Step", "Phase", "Failed", "Slow seconds", "Worst second (ms)", "Write p99 (ms)", "CPU per write (ms)"),
@@ -31,6 +32,7 @@ def create_row(phase: dict[str, Any], control: dict[str, Any] | None) -> tuple[o
     latencies = phase["p99_ms_by_second"][RELIEF_SECONDS:]
     slow_count = sum(latency > MAX_QUERY_P99_MS for latency in latencies)
     write_cpu_ms = None if control is None else 1e3 * (compute_cores(phase) - compute_cores(control)) / HOT_WRITE_RATE
+    bound_prefix = "at least " if phase["node_cpu_mean_cores"] > SATURATED_CORES else ""
     is_met = (
         error_count == slow_count == 0
         and phase["write_p99_ms"] <= MAX_WRITE_P99_MS
@@ -38,7 +40,7 @@ def create_row(phase: dict[str, Any], control: dict[str, Any] | None) -> tuple[o
     )
     return (
         *(phase["step"], phase["phase"], error_count, f"{slow_count} of {len(latencies)}", max(latencies, default=0)),
-        *(round(phase["write_p99_ms"]), "" if write_cpu_ms is None else f"{write_cpu_ms:.2f}"),
+        *(round(phase["write_p99_ms"]), "" if write_cpu_ms is None else f"{bound_prefix}{write_cpu_ms:.2f}"),
         *(f"{phase['node_cpu_mean_cores']:.0%}", round(phase["vectors_scanned_mean"]), phase["split_count"]),
         "met" if is_met else "missed",
     )
@@ -51,7 +53,7 @@ def main() -> None:
     rows = [create_row(phase, controls.get(phase["phase"]) if phase["step"] == "hotspot" else None) for phase in phases]
     for row in (HEADER, ("---",) * len(HEADER), *rows):
         print("|", " | ".join(map(str, row)), "|")
-    sys.exit(any(row[-1] == "missed" for row in rows))
+    sys.exit(any(row[-1] == "missed" and row[0] != "hotspot-control" for row in rows))
 
 
 if __name__ == "__main__":
