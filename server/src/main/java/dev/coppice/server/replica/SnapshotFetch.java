@@ -38,6 +38,9 @@ final class SnapshotFetch {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(4);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** Gives cells that go to the same nodes different trees, and so different busiest nodes. */
+  private static final long MAX_JITTER_NANOS = MILLISECONDS.toNanos(30);
+
   private final ReplicaSet replicas;
   private final NodeContext context;
   private final Replica replica;
@@ -62,6 +65,12 @@ final class SnapshotFetch {
   }
 
   void start() {
+    context
+        .scheduler()
+        .schedule(context.scheduler().getRandom().nextLong(MAX_JITTER_NANOS), this::requestSource);
+  }
+
+  private void requestSource() {
     call(
         leaderNodeId,
         new SnapshotSourceRequest(replica.getGroupId(), context.nodeId()),

@@ -92,33 +92,37 @@ public final class SnapshotServer {
     SnapshotTree tree = treesByGroupId.get(groupId);
     // A node that asks again has lost its source, and so have the nodes that copy from it.
     if (tree == null || tree.includes(message.nodeId())) {
-      tree = startTree(replica, message.nodeId());
+      tree = startTree(replica);
     }
     NodeRecord node = context.map().getNode(message.nodeId());
     String machineId =
         node == null || node.machineId().isEmpty() ? "node " + message.nodeId() : node.machineId();
-    request.reply(
-        new SnapshotSourceReply(
-            tree.addReceiver(message.nodeId(), machineId), replica.isPacedCopy(message.nodeId())));
+    long sourceNodeId =
+        tree.addReceiver(
+            message.nodeId(),
+            machineId,
+            chooseVoter(replica.getRaft(), message.nodeId()),
+            context.nanoTime());
+    request.reply(new SnapshotSourceReply(sourceNodeId, replica.isPacedCopy(message.nodeId())));
   }
 
-  /** The root is a random current member. The leader comes last, because it sends every write. */
-  private SnapshotTree startTree(Replica replica, long receiverNodeId) {
-    RaftNode raft = replica.getRaft();
-    long[] followerNodeIds =
-        Arrays.stream(raft.getConfiguration().getMembers())
+  /** Returns a random current follower, or else the leader, which also sends every write. */
+  private long chooseVoter(RaftNode raft, long receiverNodeId) {
+    long[] nodeIds =
+        Arrays.stream(raft.getConfiguration().voters())
             .filter(member -> member != raft.getMemberId() && raft.isCaughtUp(member))
             .map(Ids::getNodeId)
             .filter(nodeId -> nodeId != receiverNodeId)
             .toArray();
+    return nodeIds.length == 0
+        ? context.nodeId()
+        : nodeIds[context.scheduler().getRandom().nextInt(nodeIds.length)];
+  }
+
+  private SnapshotTree startTree(Replica replica) {
     long byteCount =
         replica.getMachine().getStores().stream().mapToLong(PointStore::getByteCount).sum();
-    var tree =
-        new SnapshotTree(
-            followerNodeIds.length == 0
-                ? context.nodeId()
-                : followerNodeIds[context.scheduler().getRandom().nextInt(followerNodeIds.length)],
-            byteCount / context.tuning().chunkBytes());
+    var tree = new SnapshotTree(byteCount / context.tuning().chunkBytes());
     long groupId = replica.getGroupId();
     treesByGroupId.put(groupId, tree);
     context.scheduler().schedule(TREE_LIFETIME_NANOS, () -> treesByGroupId.remove(groupId, tree));
