@@ -125,7 +125,9 @@ public final class ReplicaSelector {
     if (best == null) {
       return chooseDialTarget(unconnected.subList(0, dialableCount));
     }
-    boolean hasAnswersForDial = queue.answerCountSinceDial >= ANSWERS_PER_DIAL;
+    // Each further connection gains less, and all clients of a hot cell dial at the same time.
+    boolean hasAnswersForDial =
+        queue.answerCountSinceDial >= ANSWERS_PER_DIAL * Math.max(1, connectedLearnerCount);
     boolean isDialAllowed =
         isHot
             ? unconnectedLearnerCount > 0 && (connectedLearnerCount < 2 || hasAnswersForDial)
