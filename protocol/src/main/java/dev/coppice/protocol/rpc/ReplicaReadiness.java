@@ -9,8 +9,8 @@ import java.util.Set;
 /**
  * What one client knows of the read replicas of one cell, which the map lists while they are still
  * being copied. If they are many, or one has refused a read for that reason, those that have not
- * answered get only probes: one per interval, and two more for each that succeeds. All waiting reads
- * of all clients would otherwise stall the copy (journal/scale-out.md).
+ * answered get only probes: one per interval, and two more for each that succeeds. All waiting
+ * reads of all clients would otherwise stall the copy (journal/scale-out.md).
  */
 final class ReplicaReadiness {
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(400);

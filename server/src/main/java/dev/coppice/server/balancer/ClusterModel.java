@@ -44,7 +44,7 @@ final class ClusterModel {
   private static final double MARGIN_SHARE = 0.25;
 
   /** Near saturation the margin is this share of the mean, which exceeds the reports' noise. */
-  private static final double MIN_RELATIVE_MARGIN = 0.02;
+  private static final double MIN_RELATIVE_MARGIN = 0.05;
 
   /** The weight of a planned cell until it is filled. */
   private static final double PLANNED_CELL_WEIGHT = 0.6;

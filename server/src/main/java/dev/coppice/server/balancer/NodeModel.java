@@ -58,9 +58,6 @@ final class NodeModel {
   final ConditionTimer overloadTimer = new ConditionTimer();
   boolean isOverloadSustained;
 
-  /** The utilization less the limit, averaged over the settle time. */
-  double meanExcess = -1;
-
   final Map<Priority, Double> inboundCopyCounts = new EnumMap<>(Priority.class);
 
   private final Long2ObjectMap<ReplicaModel> replicasByGroupId = new Long2ObjectOpenHashMap<>();

@@ -1,5 +1,6 @@
 package dev.coppice.server.balancer;
 
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -41,18 +42,9 @@ final class ReadReplicaPolicy {
   void planAdditions() {
     for (NodeModel node : model.nodes) {
       node.plannedCores = node.offeredCores;
-      // Near saturation callers make a load oscillate, so that only its mean stays too high.
-      node.meanExcess +=
-          (Math.min(
-                      node.offeredCores / node.getCores() - model.getLimitUtilization(),
-                      4 * model.loadMargin)
-                  - node.meanExcess)
-              * model.elapsedNanos
-              / (model.elapsedNanos + model.options.settleTimeNanos() + 1.0);
       node.isOverloadSustained =
           node.overloadTimer.update(
-                  isOverloaded(node), model.nowNanos, 2 * model.options.retryIntervalNanos())
-              || node.meanExcess > 0;
+              isOverloaded(node), model.nowNanos, 2 * model.options.retryIntervalNanos());
     }
     totalScanCores = model.cells.stream().mapToDouble(cell -> cell.scanCores).sum();
     totalSteadyCores = model.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
@@ -132,6 +124,7 @@ final class ReadReplicaPolicy {
   private boolean isSustained(HotSet set) {
     GroupModel first = set.cells.getFirst();
     return budget.isNearlyUnused()
+        && model.meanUtilization < 1
         && !first.isAddingReadReplicas()
         && first.members.streamMembers().anyMatch(member -> member.node.isOverloadSustained);
   }
@@ -141,10 +134,12 @@ final class ReadReplicaPolicy {
     set.withdrawDemand();
     double utilization = model.getTargetUtilization();
     // Waiting clients reveal their demand gradually, and further replicas join the running copy.
-    // An overload that lasts shows that callers cannot use all the room below the limit.
-    boolean needsMargin = first.isAddingReadReplicas() || isSustained(set);
+    boolean needsMargin = first.isAddingReadReplicas();
     if (mayAdd && !set.fits(needsMargin ? utilization : model.getLimitUtilization())) {
-      double maxNodeCount = set.getDemandCores() / (MIN_SCAN_TO_WRITE_RATIO * set.getWriteCores());
+      double maxNodeCount =
+          Math.min(
+              set.getDemandCores() / (MIN_SCAN_TO_WRITE_RATIO * set.getWriteCores()),
+              estimateMaxSize(first));
       Map<GroupModel, Membership> targets = new LinkedHashMap<>();
       for (NodeModel node : ReadReplicaDestinations.rankNodes(model, budget, set, utilization)) {
         if (set.fits(utilization) || set.getNodeCount() >= maxNodeCount) {
@@ -158,6 +153,22 @@ final class ReadReplicaPolicy {
       targets.forEach((cell, target) -> addReplicas(set, cell, target));
     }
     set.assignDemand(utilization);
+  }
+
+  /**
+   * Returns how many members the leader of {@code cell} can keep under leases, which would lapse
+   * together. Its CPU time that no scan or write explains is taken to be their cost.
+   */
+  private static double estimateMaxSize(GroupModel cell) {
+    NodeModel leader = cell.leader;
+    if (leader == null
+        || leader.load == null
+        || cell.members.learners().size() < Placement.MIN_LEARNERS_FOR_IDLE_VOTERS
+        || 2 * cell.servingCount < cell.members.getSize()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double cores = leader.load.cpuUtilization() * leader.load.coreCount() - leader.offeredCores;
+    return cell.members.getSize() * SplitPolicy.MAX_WRITE_CORES / Math.max(0, cores);
   }
 
   private void addReplicas(HotSet set, GroupModel cell, Membership target) {

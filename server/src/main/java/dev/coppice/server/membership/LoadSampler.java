@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.handoff.CellLeader;
@@ -43,10 +44,21 @@ final class LoadSampler {
   private static final double MAX_MESSAGE_NANOS = 1_000_000;
 
   /**
-   * A saturated node serves large batches, so the same queries cost this much more once they are
-   * spread over enough replicas (journal/balancer.md).
+   * A surge is served in large batches, and costs up to this much more once it is spread over
+   * enough replicas (journal/balancer.md).
    */
-  private static final double BATCHING_FACTOR = 1.5;
+  private static final double MAX_BATCHING_FACTOR = 4;
+
+  /**
+   * The demand of a saturated node counts up to this many times: its new replicas must also accept
+   * the clients' connections and serve their backlog, and a second step would disturb the first.
+   */
+  private static final double BACKLOG_FACTOR = 1.5;
+
+  /** Above this rate, scans do not outweigh the earlier ones in the steady cost. */
+  private static final double STEADY_SCAN_RATE = 1000;
+
+  private static final double STEADY_WINDOW_NANOS = SECONDS.toNanos(20);
 
   /** A scan rate of this many times the last sample's is a surge. */
   private static final double SURGE_RATIO = 1.5;
@@ -71,6 +83,8 @@ final class LoadSampler {
   private final RateTable rates = new RateTable();
   private final Long2ObjectMap<Rates> ratesByGroupId = new Long2ObjectOpenHashMap<>();
   private NodeLoad load = new NodeLoad(1, 0, 0, 0, 0, 0, 0, 0, 0, 1);
+  private final MovingAverage steadyWeight = new MovingAverage(0, STEADY_WINDOW_NANOS);
+  private final MovingAverage weightedMessageNanos = new MovingAverage(0, STEADY_WINDOW_NANOS);
   private double scanRate;
   private double messageNanos;
   private double queryLoopMessageNanos;
@@ -131,7 +145,8 @@ final class LoadSampler {
 
   /** Ends the interval. The planner needs the co-visits of a surge with its first report. */
   void takeSample(boolean isSurge) {
-    rates.startInterval(Math.max(1, getIntervalNanos()) / 1e9);
+    long intervalNanos = Math.max(1, getIntervalNanos());
+    rates.startInterval(intervalNanos / 1e9);
     lastSampleNanos = context.nanoTime();
     ratesByGroupId.clear();
     replicas
@@ -139,6 +154,10 @@ final class LoadSampler {
         .forEach(replica -> ratesByGroupId.put(replica.getGroupId(), measure(replica)));
     scanRate = ratesByGroupId.values().stream().mapToDouble(Rates::scanRate).sum();
     measureMessageCost();
+    double weight = Math.min(scanRate, STEADY_SCAN_RATE);
+    steadyWeight.addSample(weight, (double) intervalNanos);
+    weightedMessageNanos.addSample(
+        weight * (messageNanos + queryLoopMessageNanos), (double) intervalNanos);
     scanCores = ratesByGroupId.values().stream().mapToDouble(this::computeScanCores).sum();
     if (isSurge) {
       streamCells()
@@ -234,13 +253,14 @@ final class LoadSampler {
             : measuredQueryLoopNanos;
   }
 
-  /** A node is full when its owner thread is, however many cores it has. */
   private double computeScanCores(Rates measured) {
-    return measured.scanRate()
-        * Math.max(
-            measured.meanScanNanos() + messageNanos + queryLoopMessageNanos,
-            capacityCores * messageNanos)
-        / 1e9;
+    double currentNanos = measured.meanScanNanos() + messageNanos + queryLoopMessageNanos;
+    double steadyNanos =
+        measured.meanScanNanos()
+            + weightedMessageNanos.getMean() / Math.max(Double.MIN_NORMAL, steadyWeight.getMean());
+    double scanNanos = Math.clamp(steadyNanos, currentNanos, MAX_BATCHING_FACTOR * currentNanos);
+    // A node is full when its owner thread is, however many cores it has.
+    return measured.scanRate() * Math.max(scanNanos, capacityCores * messageNanos) / 1e9;
   }
 
   private void sendQuerySample(Cell cell) {
@@ -259,7 +279,7 @@ final class LoadSampler {
         stores.isEmpty() ? 0 : stores.getFirst().getRowCount(),
         stores.stream().mapToLong(PointStore::getByteCount).sum() + replica.getFetchedBytes(),
         measured.scanRate(),
-        computeScanCores(measured) * Math.clamp(scanCores / capacityCores, 1, BATCHING_FACTOR),
+        computeScanCores(measured) * Math.clamp(scanCores / capacityCores, 1, BACKLOG_FACTOR),
         measured.writeRate(),
         measured.writeCores(),
         replica.isServing(),
