@@ -219,18 +219,17 @@ public final class Rpc implements Transport.Listener {
 
   /**
    * Asks the peer for a sign of life. The interval grows while it is unresponsive, because the
-   * pings of thousands of callers would keep a saturated node from recovering.
+   * pings of thousands of callers would keep a saturated node from recovering, and their handshakes would reach a restarted one all at once.
    */
   public void ping(PeerState peer) {
     long nowNanos = scheduler.nanoTime();
+    long unansweredNanos = peer.getUnansweredNanos(peer.lastPingNanos);
     long intervalNanos =
-        peer.isDisconnected
-            ? PING_INTERVAL_NANOS
-            : peer.getExpectedDelayNanos()
-                + Math.clamp(
-                    peer.getUnansweredNanos(peer.lastPingNanos) * 2,
-                    PING_INTERVAL_NANOS,
-                    MAX_PING_INTERVAL_NANOS);
+        Math.clamp(
+                peer.isDisconnected ? unansweredNanos / 2 : unansweredNanos * 2,
+                PING_INTERVAL_NANOS,
+                MAX_PING_INTERVAL_NANOS)
+            + (peer.isDisconnected ? 0 : peer.getExpectedDelayNanos());
     if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos) {
       sendPing(peer, nowNanos);
     }
