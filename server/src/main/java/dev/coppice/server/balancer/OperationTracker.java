@@ -159,6 +159,9 @@ final class OperationTracker {
       }
       group.reconfigureBackoff.reset(model.nowNanos);
       end(operation);
+    } else if (operation.isRepairObsolete()) {
+      end(operation);
+      rollBack(operation, "The voter has returned.");
     } else if (!failedMembers.isEmpty()
         && group.target.learners().containsAll(failedMembers)
         && group.members.hasLiveMajority()) {
@@ -218,8 +221,12 @@ final class OperationTracker {
         member.node.suspectUntilNanos = model.nowNanos + options.operationTimeoutNanos();
       }
     }
+    rollBack(operation, "The copy did not finish.");
+  }
+
+  private void rollBack(PendingReconfiguration operation, String reason) {
+    GroupModel group = operation.group;
     Membership rollback = operation.computeRollback();
-    String reason = "The copy did not finish.";
     if (rollback.hasSameMembers(group.members)) {
       send(group, createReconfigure(group, null), null, reason);
     } else {

@@ -16,12 +16,16 @@ final class PendingReconfiguration extends PendingOperation {
   /** The members that the operation adds. */
   final List<ReplicaModel> addedMembers;
 
+  /** The voters that the operation replaces because their nodes are down. */
+  private final List<ReplicaModel> downVoters;
+
   PendingReconfiguration(
       GroupModel group, Reconfigure message, EventKind kind, Priority priority, long nowNanos) {
     super(group, priority, nowNanos);
     this.message = message;
     this.kind = kind;
     lastSendNanos = nowNanos;
+    downVoters = group.members.voters().stream().filter(voter -> !voter.node.isLive && !group.target.includes(voter.node)).toList();
     addedMembers =
         group
             .target
@@ -45,6 +49,15 @@ final class PendingReconfiguration extends PendingOperation {
     List<ReplicaModel> voters = group.members.voters();
     return group.target.voters().size() < Math.min(voters.size(), group.getDesiredVoterCount())
         && voters.stream().allMatch(voter -> voter.isServing() && voter.node.state == NodeState.UP);
+  }
+
+  /** Returns whether the replaced voters have returned before any copy has finished. */
+  boolean isRepairObsolete() {
+    return !downVoters.isEmpty()
+        && !addedMembers.isEmpty()
+        && group.members.voters().containsAll(downVoters)
+        && group.members.voters().stream().allMatch(voter -> voter.isServing() && voter.node.state == NodeState.UP)
+        && addedMembers.stream().noneMatch(ReplicaModel::isServing);
   }
 
   /** Returns when the operation started, or when a new member last received data. */

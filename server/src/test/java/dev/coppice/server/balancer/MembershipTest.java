@@ -8,6 +8,7 @@ import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.message.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,24 @@ final class MembershipTest {
         () -> assertThat(cluster.leaders.findMaxInboundCellCopyCount()).isLessThanOrEqualTo(3);
     cluster.runFor(25);
     assertThat(node.groups).isEmpty();
+    assertFullyReplicated(cluster);
+  }
+
+  @Test
+  void cancelsUnfinishedRepairsWhenNodeReturns() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 12, 80);
+    SimulatedNode node = cluster.nodes.get(2L);
+    List<SimulatedGroup> groups = List.copyOf(node.groups);
+    cluster.nodes.values().forEach(other -> other.isStalled = other != node);
+    node.isRunning = false;
+    cluster.runFor(20);
+    assertThat(cluster.countEvents(EventKind.REPAIR)).isPositive();
+
+    node.isRunning = true;
+    cluster.runFor(3);
+    cluster.nodes.values().forEach(other -> other.isStalled = false);
+    cluster.runFor(10);
+    assertThat(node.groups).containsExactlyInAnyOrderElementsOf(groups);
     assertFullyReplicated(cluster);
   }
 
