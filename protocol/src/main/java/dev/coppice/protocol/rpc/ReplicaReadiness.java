@@ -40,6 +40,11 @@ final class ReplicaReadiness {
     return placement.hasIdleVoters() && nowNanos < copyDeadlineNanos;
   }
 
+  /** Exempts a voter from probing, since a repair or a move adds an unready learner to any cell. */
+  void recordVoter(PeerState peer) {
+    readyPeers.add(peer);
+  }
+
   void recordSend(PeerState peer, long nowNanos) {
     if (isProbing && !readyPeers.contains(peer)) {
       probeCreditCount = Math.max(0, probeCreditCount - 1);

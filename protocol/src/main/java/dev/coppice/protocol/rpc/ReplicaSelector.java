@@ -111,6 +111,14 @@ public final class ReplicaSelector {
     collectPeers(queue, placement.learnerNodeIds(), triedPeers, nowNanos);
     int connectedLearnerCount = connected.size();
     int unconnectedLearnerCount = unconnected.size();
+    if (queue.readiness.isProbing() && !placement.hasIdleVoters()) {
+      for (long nodeId : placement.voterNodeIds()) {
+        String address = map.getAddress(nodeId);
+        if (address != null) {
+          queue.readiness.recordVoter(rpc.getPeer(address));
+        }
+      }
+    }
     if (connectedLearnerCount + unconnectedLearnerCount == 0
         || !queue.readiness.shouldSkipVoters(placement, nowNanos)) {
       collectPeers(queue, placement.voterNodeIds(), triedPeers, nowNanos);

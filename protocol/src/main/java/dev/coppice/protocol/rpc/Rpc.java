@@ -219,7 +219,8 @@ public final class Rpc implements Transport.Listener {
 
   /**
    * Asks the peer for a sign of life. The interval grows while it is unresponsive, because the
-   * pings of thousands of callers would keep a saturated node from recovering, and their handshakes would reach a restarted one all at once.
+   * pings of thousands of callers would keep a saturated node from recovering, and their handshakes
+   * would reach a restarted one all at once.
    */
   public void ping(PeerState peer) {
     long nowNanos = scheduler.nanoTime();

@@ -25,7 +25,10 @@ final class PendingReconfiguration extends PendingOperation {
     this.message = message;
     this.kind = kind;
     lastSendNanos = nowNanos;
-    downVoters = group.members.voters().stream().filter(voter -> !voter.node.isLive && !group.target.includes(voter.node)).toList();
+    downVoters =
+        group.members.voters().stream()
+            .filter(voter -> !voter.node.isLive && !group.target.includes(voter.node))
+            .toList();
     addedMembers =
         group
             .target
@@ -56,7 +59,8 @@ final class PendingReconfiguration extends PendingOperation {
     return !downVoters.isEmpty()
         && !addedMembers.isEmpty()
         && group.members.voters().containsAll(downVoters)
-        && group.members.voters().stream().allMatch(voter -> voter.isServing() && voter.node.state == NodeState.UP)
+        && group.members.voters().stream()
+            .allMatch(voter -> voter.isServing() && voter.node.state == NodeState.UP)
         && addedMembers.stream().noneMatch(ReplicaModel::isServing);
   }
 

@@ -8,7 +8,6 @@ import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.message.Operation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
