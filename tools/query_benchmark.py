@@ -34,6 +34,8 @@ INTERFERENCE_LOAD = 0.3
 SATURATION_LOADS = (1, 1.15, 1.3, 1.6, 2, 3)
 HOT_WRITE_RATE = 5000
 FLOOD_WRITE_RATE = 40_000
+IMPORT_ROW_COUNT = 200_000
+FIRST_IMPORTED_ID = 1 << 50
 GENERATOR_START_SECONDS = 20
 IDLE_SECONDS = 3
 IDLE_UTILIZATION = 0.15
@@ -50,6 +52,10 @@ REPORTED_FIELDS = (
 class BenchRun:
     process: subprocess.Popen[bytes]
     report_file: Path
+
+    def wait(self) -> None:
+        if self.process.wait() != 0:
+            raise subprocess.CalledProcessError(self.process.returncode, self.process.args)
 
 
 class QueryBenchmark:
@@ -73,16 +79,19 @@ class QueryBenchmark:
         command = [self.arguments.launcher, "cluster", *options, f"--data-dir={self.cluster.data_directory}"]
         subprocess.run(command, stdout=sys.stderr, check=True)
 
+    def pin_to_client_cores(self) -> list[str]:
+        """Returns the prefix of a command that runs on the generator's cores."""
+        return ["taskset", "-c", f"{self.first_client_core}-{self.first_client_core + self.arguments.client_cores - 1}"]
+
     def start_bench(self, scenario: str, *options: object, phase_count: int = 1) -> BenchRun:
         """Starts a generator. A workload directory stands for every scenario."""
         self.run_count += 1
         report_file = self.directory / f"report-{self.run_count}.json"
-        client_cores = f"{self.first_client_core}-{self.first_client_core + self.arguments.client_cores - 1}"
         data = shlex.split(self.arguments.data)
         has_directory = any(option.startswith("--workload") for option in data)
         duration = f"--duration={phase_count * self.arguments.duration}"
         command = [
-            *("taskset", "-c", client_cores, self.arguments.launcher, "bench", "--undo-writes", "--settle=10"),
+            *(*self.pin_to_client_cores(), self.arguments.launcher, "bench", "--undo-writes", "--settle=10"),
             *(data if has_directory else [f"--generate={scenario}", duration, *data]),
             *(f"--seeds=127.0.0.1:{self.arguments.base_port}", f"--report={report_file}"),
             *(f"--threads={max(1, self.arguments.client_cores // 2)}", f"--clients={self.arguments.clients}"),
@@ -95,8 +104,7 @@ class QueryBenchmark:
         return self.start_bench(scenario, "--skip-load", rate, "--warm-up=8", f"--check-count={check_count}", *options)
 
     def report_run(self, step: str, run: BenchRun) -> list[dict[str, Any]]:
-        if run.process.wait() != 0:
-            raise subprocess.CalledProcessError(run.process.returncode, run.process.args)
+        run.wait()
         phases: list[dict[str, Any]] = json.loads(run.report_file.read_text())["phases"]
         for phase in phases:
             result = {name: round(phase[name], 2) for name in REPORTED_FIELDS if phase.get(name) is not None}
@@ -110,15 +118,18 @@ class QueryBenchmark:
 
     def load_base(self) -> None:
         """Imports the base, and waits until the nodes have built the codes of its segments."""
-        process = self.start_bench("uniform", "--load-only").process
-        if process.wait() != 0:
-            raise subprocess.CalledProcessError(process.returncode, process.args)
+        self.start_bench("uniform", "--load-only").wait()
         pids = [node["pid"] for node in self.cluster.get_nodes()]
         for _ in range(MAX_IDLE_WAIT_SECONDS // IDLE_SECONDS):
             earlier_cpu_seconds = sum(map(read_cpu_seconds, pids))
             time.sleep(IDLE_SECONDS)
             if sum(map(read_cpu_seconds, pids)) - earlier_cpu_seconds < IDLE_UTILIZATION * IDLE_SECONDS * len(pids):
                 break
+
+    def compile_write_path(self) -> None:
+        """Sends real writes once. A warm-up only rewrites points, so the first deletes would start compilations."""
+        rate = round((self.max_rate or self.arguments.first_rate) / 2)
+        self.start_bench("uniform", "--skip-load", "--warm-up=5", "--check-count=0", f"--query-rate={rate}").wait()
 
     def find_max_rate(self, scenario: str, first_rate: float, warm_up_seconds: int) -> float:
         options = ("--skip-load", "--find-max-rate", f"--warm-up={warm_up_seconds}", "--check-count=500")
@@ -156,14 +167,33 @@ class QueryBenchmark:
         self.run_overloads("far-queries", self.find_max_rate("far-queries", self.max_rate / 8, warm_up_seconds=8))
 
     def run_interference(self) -> None:
-        """Runs cheap queries beside more far queries, large results or writes than the cluster can take."""
+        """Runs cheap queries beside more far queries or large results than the cluster can take."""
         for name, scenario, *options in (("far", "far-queries"), ("large-k", "uniform", "--k=10000")):
             start = f"--start-at={round(1000 * (time.time() + GENERATOR_START_SECONDS))}"
             expensive = self.start_load(scenario, 0.1, start, "--write-rate=0", *options, check_count=0)
             self.report_run(f"beside-{name}", self.start_load("uniform", INTERFERENCE_LOAD, start))
             self.report_run(name, expensive)
+
+    def run_write_flood(self) -> None:
         flood = self.start_load("uniform", INTERFERENCE_LOAD, f"--write-rate={FLOOD_WRITE_RATE}")
         self.report_run("write-flood", flood)
+
+    def run_import(self) -> None:
+        """Runs cheap queries during and after an import of generated points, which stay in the cluster."""
+        directory = self.directory / "import"
+        generate = ("workload", "drives", directory, f"--count={IMPORT_ROW_COUNT}", "--duration=1")
+        subprocess.run([self.arguments.launcher, *generate], stdout=sys.stderr, check=True)
+        id_file = directory / "ids.txt"
+        id_file.write_text("".join(f"{FIRST_IMPORTED_ID + row}\n" for row in range(IMPORT_ROW_COUNT)))
+        start = f"--start-at={round(1000 * (time.time() + GENERATOR_START_SECONDS))}"
+        options = ("--skip-load", f"--query-rate={round(INTERFERENCE_LOAD * self.max_rate)}", "--warm-up=8", start)
+        run = self.start_bench("uniform", *options, "--write-rate=0", "--check-count=0", phase_count=6)
+        time.sleep(GENERATOR_START_SECONDS)
+        load = ("import", directory / "base.npy", f"--ids={id_file}", f"--seeds=127.0.0.1:{self.arguments.base_port}")
+        start_seconds = time.time()
+        subprocess.run([*self.pin_to_client_cores(), self.arguments.launcher, *load], stdout=sys.stderr, check=True)
+        print(json.dumps({"step": "import", "import_s": round(time.time() - start_seconds, 1)}), flush=True)
+        self.report_run("beside-import", run)
 
     def run_faults(self, scenario: str, phase_index: int) -> None:
         """Applies the default schedule of node_faults.py to the last node, during one phase of `scenario`."""
@@ -195,8 +225,10 @@ STEPS: dict[str, Callable[[QueryBenchmark], None]] = {
     "overload": lambda benchmark: benchmark.run_overloads("uniform", benchmark.max_rate),
     "far-overload": QueryBenchmark.run_far_overloads,
     "interference": QueryBenchmark.run_interference,
+    "write-flood": QueryBenchmark.run_write_flood,
     "faults": lambda benchmark: benchmark.run_faults("uniform", phase_index=0),
     "faults-hotspot": lambda benchmark: benchmark.run_faults("hotspot", phase_index=1),
+    "import": QueryBenchmark.run_import,
 }
 
 
@@ -233,6 +265,7 @@ def main() -> None:
     try:
         benchmark.start_nodes()
         benchmark.load_base()
+        benchmark.compile_write_path()
         if not benchmark.max_rate:
             benchmark.max_rate = benchmark.find_max_rate("uniform", arguments.first_rate, arguments.warm_up)
         for step in arguments.steps:

@@ -93,7 +93,8 @@ final class SearchSender {
 
     private void handleOutcome(GroupCaller.Outcome outcome) {
       if (outcome.reply() instanceof SearchReply reply) {
-        costPredictor.recordClass(costKey, reply.costClass(), reply.isCongested());
+        costPredictor.recordClass(
+            costKey, reply.costClass(), reply.isCongested() || reply.isOverloaded());
         updateMap(homeLabel, reply, outcome.address());
         future.complete(createResult(reply));
       } else if (outcome.reply() instanceof WideQueryReply && !isWide) {

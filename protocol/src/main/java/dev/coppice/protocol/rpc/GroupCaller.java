@@ -45,7 +45,7 @@ public final class GroupCaller {
   final MapSynchronizer synchronizer;
   final Long2LongMap leaderHints = new Long2LongOpenHashMap();
   final HedgePolicy hedgePolicy;
-  final Map<Integer, ReadBacklog> backlogsByClass = new HashMap<>();
+  private final Map<Integer, ReadBacklog> backlogsByClass = new HashMap<>();
   final ReplicaSelector selector;
   private BiFunction<Long, Message, @Nullable Message> relayWrapper = (_, _) -> null;
   private final Map<ReadQueue.Key, ReadQueue> queuesByKey = new HashMap<>();
@@ -155,6 +155,10 @@ public final class GroupCaller {
       queuesByKey.values().removeIf(ReadQueue::pollIdle);
     }
     return queuesByKey.computeIfAbsent(key, _ -> new ReadQueue(this, key));
+  }
+
+  ReadBacklog getBacklog(int costClass) {
+    return backlogsByClass.computeIfAbsent(costClass, _ -> new ReadBacklog());
   }
 
   public ReplicaSelector getSelector() {

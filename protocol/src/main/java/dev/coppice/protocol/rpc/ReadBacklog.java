@@ -12,6 +12,8 @@ final class ReadBacklog {
   private long firstStartNanos;
   private long lastStartNanos;
   private boolean isIncreasing;
+  private long sheddingEndNanos;
+  private long shedWaitNanos;
 
   // The reads that have started in the current interval, and the increase of the unserved ones.
   private long intervalStartNanos;
@@ -20,7 +22,7 @@ final class ReadBacklog {
 
   void recordStart(long nowNanos) {
     lastStartNanos = nowNanos;
-    if (waiterCount == 0) {
+    if (waiterCount == 0 && !isShedding(nowNanos)) {
       firstStartNanos = nowNanos;
     }
     boolean isBurst = nowNanos - firstStartNanos < HedgePolicy.MIN_DELAY_NANOS;
@@ -41,8 +43,19 @@ final class ReadBacklog {
     excessCount += change;
   }
 
-  void recordShedRead() {
+  void recordShedRead(long maxWaitNanos, long nowNanos) {
     excessCount++;
+    shedWaitNanos = Math.max(getShedWaitNanos(nowNanos), maxWaitNanos);
+    sheddingEndNanos = nowNanos + shedWaitNanos;
+  }
+
+  private boolean isShedding(long nowNanos) {
+    return nowNanos < sheddingEndNanos;
+  }
+
+  /** Returns the longest wait that the recently failed reads were allowed, or 0. */
+  long getShedWaitNanos(long nowNanos) {
+    return isShedding(nowNanos) ? shedWaitNanos : 0;
   }
 
   boolean isIncreasing(long nowNanos) {

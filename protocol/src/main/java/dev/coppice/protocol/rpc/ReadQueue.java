@@ -43,9 +43,8 @@ final class ReadQueue {
   private final int costClass;
   private final Deque<ReplicaCall> waiters = new ArrayDeque<>();
   private @Nullable ErrorReply overloadError;
-  private long sheddingEndNanos;
-  private long shedWaitNanos;
   private long nextExpiryNanos = Long.MAX_VALUE;
+  private long sheddingEndNanos;
   private long answerEndNanos;
   private boolean isUsed;
   private int demandCount;
@@ -59,7 +58,7 @@ final class ReadQueue {
 
   ReadQueue(GroupCaller caller, Key key) {
     this.caller = caller;
-    backlog = caller.backlogsByClass.computeIfAbsent(key.costClass(), _ -> new ReadBacklog());
+    backlog = caller.getBacklog(key.costClass());
     groupId = key.groupId();
     costClass = key.costClass();
   }
@@ -128,11 +127,6 @@ final class ReadQueue {
     return isIdle;
   }
 
-  /** An overload says nothing about a read that may wait much longer than those that failed. */
-  boolean isOverloadedFor(ReplicaCall call, long nowNanos) {
-    return nowNanos < sheddingEndNanos && call.getMaxWaitNanos() < 2 * shedWaitNanos;
-  }
-
   void addWaiter(ReplicaCall call, long nowNanos) {
     addWaiter(call, /* isNewest= */ !isLate(call, nowNanos));
     nextExpiryNanos = Math.min(nextExpiryNanos, call.getExpiryNanos());
@@ -178,11 +172,9 @@ final class ReadQueue {
 
   /** Near the node's threshold its report changes often, so congestion suffices to continue. */
   private boolean isOverloaded(CreditWindow window, long nowNanos) {
-    return window.isOverloaded(nowNanos)
-        ? backlog.isIncreasing(nowNanos) || nowNanos < sheddingEndNanos
-        : backlog.isIncreasing(nowNanos)
-            && nowNanos < overtakingEndNanos
-            && window.isCongested(nowNanos);
+    return backlog.isIncreasing(nowNanos)
+        && (window.isOverloaded(nowNanos)
+            || (nowNanos < overtakingEndNanos && window.isCongested(nowNanos)));
   }
 
   private void extendOvertaking(long nowNanos) {
@@ -202,7 +194,7 @@ final class ReadQueue {
   private void checkWaiters() {
     long nowNanos = caller.scheduler.nanoTime();
     if (nowNanos >= nextExpiryNanos
-        || nowNanos < sheddingEndNanos
+        || getShedWaitNanos(nowNanos) > 0
         || !proxyWindow.hasCredit(nowNanos)
         || waiters.size() > MAX_LENGTH) {
       removeExpiredWaiters(nowNanos);
@@ -222,12 +214,20 @@ final class ReadQueue {
 
   private void removeExpiredWaiters(long nowNanos) {
     PeerState replica = caller.selector.chooseReplica(this, List.of(), false, nowNanos);
-    boolean isOverloaded =
-        replica == null ? nowNanos < sheddingEndNanos : isOverloaded(getWindow(replica), nowNanos);
+    CreditWindow window = replica == null ? null : getWindow(replica);
+    boolean isOverloaded = window != null && isOverloaded(window, nowNanos);
     boolean isCongested =
-        isOverloaded
-            || (replica != null
-                && (getWindow(replica).isCongested(nowNanos) || hasRecentAnswer(nowNanos)));
+        window == null
+            ? nowNanos < sheddingEndNanos
+            : isOverloaded
+                || nowNanos < sheddingEndNanos
+                || window.isCongested(nowNanos)
+                || hasRecentAnswer(nowNanos);
+    // The group whose reads have expired needs no further evidence, which new replicas cannot give.
+    boolean isSheddingEarly =
+        isOverloaded || (nowNanos < sheddingEndNanos && backlog.isIncreasing(nowNanos));
+    // An overload says nothing about a read that may wait much longer than those that failed.
+    long shedWaitNanos = isSheddingEarly ? getShedWaitNanos(nowNanos) : 0;
     boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);
     var bypassingCalls = new ArrayList<ReplicaCall>();
     var failedCalls = new ArrayList<ReplicaCall>();
@@ -236,10 +236,13 @@ final class ReadQueue {
       ReplicaCall call = removeWaiter(/* isNewest= */ false);
       if (remainingCount > MAX_LENGTH
           || nowNanos >= call.getExpiryNanos()
-          || (isOverloaded && isLate(call, nowNanos) && isOverloadedFor(call, nowNanos))) {
+          || (isLate(call, nowNanos) && call.getMaxWaitNanos() < 2 * shedWaitNanos)) {
         failedCalls.add(call);
         if (isCongested) {
-          recordShedRead(call, nowNanos);
+          if (nowNanos >= call.getExpiryNanos() || nowNanos < sheddingEndNanos) {
+            sheddingEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
+          }
+          backlog.recordShedRead(call.getMaxWaitNanos(), nowNanos);
         }
       } else if (lacksProxyCredit && call.mayBypassProxyWindow(nowNanos)) {
         bypassingCalls.add(call);
@@ -257,19 +260,21 @@ final class ReadQueue {
     failedCalls.forEach(call -> call.failAfterWait(isCongested));
   }
 
+  /** Includes the cheaper classes, from which the queries come when their prediction rises. */
+  private long getShedWaitNanos(long nowNanos) {
+    long waitNanos = 0;
+    for (int otherClass = 0; otherClass <= costClass; otherClass++) {
+      waitNanos = Math.max(waitNanos, caller.getBacklog(otherClass).getShedWaitNanos(nowNanos));
+    }
+    return waitNanos;
+  }
+
   ErrorReply getOverloadError() {
     if (overloadError == null) {
       String reason = " has more queries than it can serve; retry later";
       overloadError = new ErrorReply(ErrorCode.OVERLOADED, Ids.formatGroup(groupId) + reason);
     }
     return overloadError;
-  }
-
-  private void recordShedRead(ReplicaCall call, long nowNanos) {
-    backlog.recordShedRead();
-    shedWaitNanos =
-        Math.max(nowNanos < sheddingEndNanos ? shedWaitNanos : 0, call.getMaxWaitNanos());
-    sheddingEndNanos = nowNanos + Limits.MAX_PAUSE_NANOS;
   }
 
   /** Sends waiting reads to any node that can take them now. */

@@ -264,7 +264,7 @@ final class ReplicaCall {
     if (!openAttempts.isEmpty()) {
       return;
     }
-    if (queue.isOverloadedFor(this, nowNanos) || nowNanos > getExpiryNanos()) {
+    if (nowNanos > getExpiryNanos()) {
       failAfterWait(/* isCongested= */ true);
     } else if (refusalCount == 1) {
       sendOrWait(nowNanos);

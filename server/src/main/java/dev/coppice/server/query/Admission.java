@@ -87,7 +87,8 @@ public final class Admission {
 
   /** A refusal costs as much input as an answer, so only the queue counts. */
   boolean shouldRefuseQuery(int costClass, long nowNanos) {
-    return delays.getQueueDelayNanos(costClass, nowNanos) > MAX_QUERY_DELAY_NANOS;
+    return delays.getQueueDelayNanos(costClass, nowNanos)
+        > (costClass == 0 ? 1 : 2) * MAX_QUERY_DELAY_NANOS;
   }
 
   boolean shouldRefuseScan(ScanRequest scan, long nowNanos) {
@@ -104,7 +105,8 @@ public final class Admission {
       boolean isRefused,
       long nowNanos) {
     long delayNanos = Math.max(scanDelayNanos, delays.getDelayNanos(0, nowNanos));
-    float congestion = (float) delayNanos / TARGET_DELAY_NANOS;
+    boolean isOverloaded = getDemandMeter(request).isOverloaded();
+    float congestion = (float) delayNanos / getTargetNanos(queryNanos, isOverloaded);
     // As many clients pause as resume at the target delay, and none below half of it.
     double pauseProbability = RESUMED_SHARE * (2 * congestion - 1);
     boolean isPaused =
@@ -112,9 +114,19 @@ public final class Admission {
             || (pauseProbability > 0 && scheduler.getRandom().nextDouble() < pauseProbability);
     return new Feedback(
         isPaused ? issueCredit(queryNanos, delayNanos, request.isLastCredit(), nowNanos) : 0,
-        congestion,
-        getDemandMeter(request).isOverloaded(),
+        // Only the slowest answers matter in an overload, so they weigh more.
+        isOverloaded && congestion > 1 ? congestion * congestion : congestion,
+        isOverloaded,
         CostClass.classify(queryNanos));
+  }
+
+  /**
+   * Expensive queries need long queues for their batches, without which a short backlog lowers the
+   * capacity below the demand. Only in an overload does a wait at the client save latency.
+   */
+  private static long getTargetNanos(long queryNanos, boolean isOverloaded) {
+    int batchSize = isOverloaded ? 2 : 10;
+    return TARGET_DELAY_NANOS + Math.min(batchSize * queryNanos, TARGET_DELAY_NANOS);
   }
 
   /** Returns a positive pause. A client that has no other credit gets the next free time. */

@@ -38,6 +38,19 @@ class AdmissionTest implements Admission.Delays {
   }
 
   @Test
+  void allowsExpensiveQueriesLongerQueuesExceptInAnOverload() {
+    SearchRequest request = createRequest(1, 1);
+    long delayNanos = 2 * TARGET_DELAY_NANOS;
+    assertThat(
+            admission.createFeedback(request, 2 * MILLISECOND, delayNanos, false, 1).congestion())
+        .isEqualTo(1);
+    sendRequests(/* demandCount= */ 2, /* costClass= */ 1, /* millis= */ 100);
+    assertThat(
+            admission.createFeedback(request, 2 * MILLISECOND, delayNanos, false, 1).congestion())
+        .isGreaterThan(1.5f);
+  }
+
+  @Test
   void admitsCheapQueriesWhileExpensiveOnesQueue() {
     queueDelayNanos[2] = 200 * MILLISECOND;
     assertThat(createFeedback(0).congestion()).isZero();
@@ -97,7 +110,7 @@ class AdmissionTest implements Admission.Delays {
   }
 
   private Admission.Feedback createFeedback(long scanDelayNanos) {
-    return admission.createFeedback(createRequest(1, 0), 1, scanDelayNanos, false, 1);
+    return admission.createFeedback(createRequest(1, 0), 0, scanDelayNanos, false, 1);
   }
 
   private long countPausesOfThousandReplies() {
