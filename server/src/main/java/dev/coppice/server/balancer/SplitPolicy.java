@@ -133,7 +133,7 @@ final class SplitPolicy {
     } else {
       donor.unsplittableTimer.reset();
       donor.splitBackoff.recordFailure(
-          model.nowNanos, model.options.retryIntervalNanos() / 2, model.options.cooldownNanos());
+          model.nowNanos, model.options.retryIntervalNanos() / 8, model.options.cooldownNanos());
     }
   }
 

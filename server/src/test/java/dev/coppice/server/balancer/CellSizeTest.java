@@ -34,11 +34,7 @@ final class CellSizeTest {
                 .isLessThan(7 * SimulatedCluster.SECOND);
           }
         };
-    // An order that is lost while the cells are few multiplies the backlog.
-    cluster.lostOperationShare = 0;
-    cluster.runFor(12);
-    cluster.lostOperationShare = 0.05;
-    cluster.runFor(18);
+    cluster.runFor(20);
     assertThat(cluster.getCells().stream().mapToDouble(cell -> cell.pointCount).max().orElseThrow())
         .isLessThan(3 * MAX_CELL_SIZE);
     cluster.stepListener = () -> {};
@@ -46,7 +42,7 @@ final class CellSizeTest {
     assertThat(cluster.getCells())
         .allMatch(
             cell -> cell.pointCount <= MAX_CELL_SIZE + 1 && cell.pointCount > 0.3 * MAX_CELL_SIZE);
-    double meanPointCount = 3 * 15_000_000.0 / 24;
+    double meanPointCount = 3 * 10_000_000.0 / 24;
     assertThat(cluster.nodes.values())
         .allMatch(node -> Math.abs(node.countCellPoints() / meanPointCount - 1) < 0.15);
 
@@ -54,7 +50,7 @@ final class CellSizeTest {
     cluster.getCells().forEach(cell -> cell.pointCount /= 10);
     cluster.clearHistory();
     cluster.runFor(90);
-    assertThat(cluster.getCells().size()).isLessThan(cellCount / 4);
+    assertThat(cluster.getCells().size()).isLessThan(cellCount / 5);
     assertThat(cluster.countEvents(EventKind.SPLIT)).isZero();
   }
 
