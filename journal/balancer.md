@@ -1,5 +1,7 @@
 # One allocator, and relief in one step
 
+[scale-out.md](scale-out.md) has the later changes to the copy and to the size of a step.
+
 ## Problem
 
 The [previous planner](water-filling.md) had 11 policies and 108 named constants. It predicted every node's load by

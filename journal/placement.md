@@ -26,6 +26,9 @@ into cells, and single linkage interleaves scenes that one strong edge connects.
 The first version checked each planned node against the allocator's choice for that voter. With two machines the second voter
 always lost, and 17 moves followed on 16 nodes. The three nodes are now judged as a set.
 
+Blocks at first followed the order of the machines, so a hotspot's adjacent cells shared three links (`journal/scale.md`). The machines of
+each third now alternate. That was not measured by itself.
+
 ## Later moves
 
 A replica routes 32 of its sampled query balls through the tree, and reports which other cells they need. A node does that for
