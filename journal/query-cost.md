@@ -1,0 +1,38 @@
+# What a cheap query costs
+
+The target was 1.5 times the rate of release 0.3.0 on `drives`, and twice that of the best peer. One profile each of a one-core node of four,
+on a shared Zen 5 virtual machine, near its highest rate:
+
+| Share of the node's CPU | 0.3.0, 1M points | 0.4.0, 1M | 0664316, 10M |
+|---|---|---|---|
+| CPU per query, us | 82 | 85 | 152 |
+| Scan | 57% | 57% | 44% |
+| of which: reading and scoring codes | 16% | 15% | 13% |
+| of which: re-ranking 130 rows | 13% | 17% | 10% |
+| of which: ids, checksums and exact distances of the result | 12% | 11% | 7% |
+| `send` and `recv` | 12% | 12% | 10% |
+| The JIT compiler, 50 to 75 s after a start | 5% | 4% | 11% |
+
+The rest is routing, coordination, codecs and writes, with no part above 7%.
+
+The scan waits for memory. The index alone takes 26 us when 2,048 queries repeat, and 60 us with 8,192 on a busy host. By count, a query
+reads about 3,400 cache lines, or 220 KB: 1,800 of codes, 700 of boxes and 650 of vectors. At the 9 GB/s of one core that is 24 us, and the
+reads form seven dependent rounds. Java has no prefetch instruction, so one query's misses cannot overlap another's arithmetic.
+
+Paired runs in one process, 8,192 queries, median of 11:
+
+| Change, by itself | Time |
+|---|---|
+| Codes of 14 instead of 10 bytes, which re-rank fewer rows but need the general kernel | 1.05 |
+| 48 instead of 16 blocks in the first round | 1.00 |
+| No checksum of the result's rows, as a limit | 0.95 |
+
+Not built: the triangle inequality in place of Cauchy-Schwarz. The radius is less than half of the query's distance from the centroid, so by
+calculation it would re-rank a third fewer rows, for about 4% of the node's CPU.
+
+So no single change gives 1.5 times. What remains is to read the same codes for several queries: [affinity and shared passes](query-batching.md).
+
+## The generator's first second
+
+The first second of a phase had a p99 of 100 to 2,400 ms. The warm-up took no samples, so the first sample discarded the sender's compiled
+code, and the compilers took 0.8 cores from it. The warm-up now samples, and the compilers run at a lower priority.
