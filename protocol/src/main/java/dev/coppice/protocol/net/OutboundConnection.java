@@ -1,6 +1,7 @@
 package dev.coppice.protocol.net;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.runtime.Backoff;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Role;
@@ -30,7 +31,7 @@ final class OutboundConnection implements Connection {
   /** Each failed attempt moves on to the next IP address of a host name. */
   private int failedAttemptCount;
 
-  private long backoffNanos;
+  private final Backoff backoff = new Backoff(MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
   private long nextAttemptNanos;
 
   OutboundConnection(NettyTransport transport, String address) {
@@ -61,7 +62,7 @@ final class OutboundConnection implements Connection {
   /** Forgets an idle session, so that its end is not reported as a disconnect. */
   void detachSession() {
     session = null;
-    backoffNanos = 0;
+    backoff.reset();
   }
 
   void onSessionEnd(boolean wasOpen, @Nullable ErrorReply rejection) {
@@ -75,8 +76,10 @@ final class OutboundConnection implements Connection {
     }
     lastRejection = rejection;
     failedAttemptCount += wasOpen ? 0 : 1;
-    backoffNanos = wasOpen ? 0 : Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-    nextAttemptNanos = loop.nanoTime() + backoffNanos;
+    if (wasOpen) {
+      backoff.reset();
+    }
+    nextAttemptNanos = loop.nanoTime() + (wasOpen ? 0 : backoff.recordFailure());
     scheduleReport();
   }
 

@@ -64,7 +64,7 @@ public final class HedgePolicy {
     return peer.isUnresponsive(nowNanos)
         || (peer.calls.size() >= STOPPED_CALL_COUNT
             && peer.getUnansweredNanos(nowNanos) > getDelayNanos() * 3 / 2)
-        || rpc.testStopped(peer, getDelayNanos(), nowNanos);
+        || rpc.watcher.testStopped(peer, getDelayNanos(), nowNanos);
   }
 
   public boolean tryAcquireToken() {

@@ -27,9 +27,7 @@ final class ReplicaCall {
   private final long deadlineNanos;
   private final Consumer<GroupCaller.Outcome> onDone;
 
-  /** The peers of the current round of attempts. */
-  private final List<PeerState> triedPeers = new ArrayList<>(2);
-
+  private final ReadRouter router;
   private final List<ReadAttempt> openAttempts = new ArrayList<>(2);
   private Scheduler.@Nullable Timer timer;
   private int noReplyCount;
@@ -54,6 +52,7 @@ final class ReplicaCall {
     this.onDone = onDone;
     startNanos = caller.scheduler.nanoTime();
     queue = caller.getReadQueue(key, startNanos);
+    router = new ReadRouter(caller.selector, queue, target, this);
   }
 
   void start() {
@@ -77,13 +76,13 @@ final class ReplicaCall {
     return startNanos + getMaxWaitNanos();
   }
 
+  boolean isPastDeadline(long nowNanos) {
+    return nowNanos >= deadlineNanos;
+  }
+
   private void sendOrWait(long nowNanos) {
-    if (target == ReadTarget.RANDOM_NODE) {
-      // Its nodes are not the queue's, so it looks for a credit by itself.
-      if (!trySendTo(caller.selector.chooseRandomNode(triedPeers), false, nowNanos)) {
-        setTimer(0, this::startNextRound);
-      }
-    } else if (!queue.mayOvertake(this, nowNanos) || !tryLeaveQueue(nowNanos)) {
+    boolean isNext = target == ReadTarget.RANDOM_NODE || queue.mayOvertake(this, nowNanos);
+    if (!isNext || !tryLeaveQueue(nowNanos)) {
       cancelTimer();
       queue.addWaiter(this, nowNanos);
     }
@@ -91,41 +90,13 @@ final class ReplicaCall {
 
   /** Sends the read or starts a retry. Returns false if it must wait for a credit instead. */
   boolean tryLeaveQueue(long nowNanos) {
-    ReplicaSelector selector = caller.selector;
-    PeerState replica = selector.chooseReplica(queue, triedPeers, true, nowNanos);
-    boolean allowsProxy = target != ReadTarget.REPLICA;
-    if (replica == null) {
-      // Replicas that refuse reads have no time for a proxy's either.
-      if (allowsProxy && (refusalCount == 0 || triedPeers.isEmpty())) {
-        if (!hasProxyCredit(nowNanos)) {
-          return false;
-        }
-        PeerState proxy = selector.chooseProxy(queue, triedPeers, nowNanos);
-        if (trySendTo(
-            proxy == null ? selector.chooseRandomNode(triedPeers) : proxy, true, nowNanos)) {
-          return true;
-        }
-      }
+    ReadRouter.Choice choice = router.chooseNode(refusalCount > 0, nowNanos);
+    if (choice instanceof ReadRouter.Destination destination) {
+      send(destination.peer(), destination.isProxy(), nowNanos);
+    } else if (choice == ReadRouter.NoDestination.ROUND_ENDED) {
       setTimer(0, this::startNextRound);
-      return true;
     }
-    if (allowsProxy
-        && !selector.isConnected(replica, nowNanos)
-        && !selector.hasReadReplicas(queue.groupId)) {
-      PeerState proxy = selector.chooseProxy(queue, triedPeers, nowNanos);
-      if (proxy != null || !hasProxyCredit(nowNanos)) {
-        return hasProxyCredit(nowNanos) && trySendTo(proxy, true, nowNanos);
-      }
-    }
-    if (queue.maySend(this, replica, nowNanos) && trySendTo(replica, false, nowNanos)) {
-      return true;
-    }
-    selector.awaitCredit(queue, replica, nowNanos);
-    return false;
-  }
-
-  private boolean hasProxyCredit(long nowNanos) {
-    return queue.proxyWindow.hasCredit(nowNanos) || mayBypassProxyWindow(nowNanos);
+    return choice != ReadRouter.NoDestination.AWAIT_CREDIT;
   }
 
   /** A long wait shows an outage, for which any node may have a partial result. */
@@ -134,32 +105,13 @@ final class ReplicaCall {
         && 2 * getAgeNanos(nowNanos) > getMaxWaitNanos();
   }
 
-  /** A hedge opens no connection while its peer may only be slow: all clients would do so. */
   private boolean tryHedge(boolean isPeerLost, long nowNanos) {
-    ReplicaSelector selector = caller.selector;
-    if (target == ReadTarget.RANDOM_NODE) {
-      return isPeerLost && trySendTo(selector.chooseRandomNode(triedPeers), false, nowNanos);
+    ReadRouter.Destination destination =
+        router.chooseHedge(isPeerLost, openAttempts.size() == 1, nowNanos);
+    if (destination != null) {
+      send(destination.peer(), destination.isProxy(), nowNanos);
     }
-    PeerState replica =
-        selector.chooseReplica(
-            queue, triedPeers, isPeerLost && target == ReadTarget.REPLICA, nowNanos);
-    if (replica != null || target == ReadTarget.REPLICA) {
-      return trySendTo(replica, false, nowNanos);
-    }
-    return openAttempts.size() == 1
-        && hasProxyCredit(nowNanos)
-        && trySendTo(selector.chooseProxy(queue, triedPeers, nowNanos), true, nowNanos);
-  }
-
-  private boolean trySendTo(@Nullable PeerState peer, boolean isProxy, long nowNanos) {
-    if (peer == null
-        || !(isProxy || queue.readiness.isUsable(peer, nowNanos))
-        || !queue.getWindow(peer).hasCredit(nowNanos)
-        || nowNanos >= deadlineNanos) {
-      return false;
-    }
-    send(peer, isProxy, nowNanos);
-    return true;
+    return destination != null;
   }
 
   void send(PeerState peer, boolean isProxy, long nowNanos) {
@@ -168,7 +120,7 @@ final class ReplicaCall {
             target == ReadTarget.RANDOM_NODE ? 1 : queue.takeDemandCount(),
             queue.getWindow(peer).isLastCredit());
     var attempt = new ReadAttempt(caller, queue, peer, isProxy, nowNanos);
-    triedPeers.add(peer);
+    router.recordAttempt(peer);
     openAttempts.add(attempt);
     setTimer(caller.hedgePolicy.getDelayNanos(), this::checkAttempts);
     caller.rpc.call(
@@ -181,7 +133,7 @@ final class ReplicaCall {
 
   private void checkAttempts() {
     long nowNanos = caller.scheduler.nanoTime();
-    if (nowNanos >= deadlineNanos) {
+    if (isPastDeadline(nowNanos)) {
       finish(caller.createTimeoutError(queue.groupId, false), null);
       return;
     }
@@ -196,7 +148,8 @@ final class ReplicaCall {
             && (target == ReadTarget.REPLICA || last.peer.lastReceiveNanos < last.sentNanos)
             && !queue.hasWaiters();
     if (isLate) {
-      triedPeers.removeIf(peer -> !peer.equals(last.peer));
+      router.startRound();
+      router.recordAttempt(last.peer);
     }
     boolean isHedged =
         (isPeerLost
@@ -233,7 +186,7 @@ final class ReplicaCall {
         yield true;
       }
       case BusyReply _ -> {
-        triedPeers.remove(attempt.peer);
+        router.forgetAttempt(attempt.peer);
         yield true;
       }
       case RedirectReply redirect -> {
@@ -284,11 +237,11 @@ final class ReplicaCall {
     long nowNanos = caller.scheduler.nanoTime();
     if (isRetired()) {
       finish(new RedirectReply(0, caller.map.getPlacement(queue.groupId)), null);
-    } else if (nowNanos >= deadlineNanos) {
+    } else if (isPastDeadline(nowNanos)) {
       finish(caller.createTimeoutError(queue.groupId, true), null);
     } else {
       caller.synchronizer.refresh(null);
-      triedPeers.clear();
+      router.startRound();
       setTimer(
           HedgePolicy.getBackoffNanos((nowNanos - startNanos) / 2),
           () -> sendOrWait(caller.scheduler.nanoTime()));

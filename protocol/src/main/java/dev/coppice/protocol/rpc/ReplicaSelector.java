@@ -1,8 +1,7 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.runtime.TokenBucket;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ public final class ReplicaSelector {
   /** A process that has dialed fewer peers than this treats every peer as connected. */
   private static final int FREE_CONNECTION_COUNT = 32;
 
-  private static final long DIAL_INTERVAL_NANOS = MILLISECONDS.toNanos(40);
+  private static final double DIALS_PER_SECOND = 25;
   private static final int DIAL_BURST_COUNT = 8;
 
   /** A TLS handshake costs a replica as much as ten reads. */
@@ -42,7 +41,7 @@ public final class ReplicaSelector {
 
   private final List<PeerState> candidates = new ArrayList<>();
   private final List<PeerState> unconnected = new ArrayList<>();
-  private long nextDialNanos;
+  private final TokenBucket dialTokens = new TokenBucket(DIAL_BURST_COUNT);
 
   ReplicaSelector(Rpc rpc, ClusterMap map, MapSynchronizer synchronizer) {
     this.rpc = rpc;
@@ -87,10 +86,8 @@ public final class ReplicaSelector {
 
   /** Connects to {@code peer} in the background, unless this process has just opened many. */
   public void dial(PeerState peer, long nowNanos) {
-    if (!peer.isAwaited() && nowNanos >= nextDialNanos) {
-      nextDialNanos =
-          Math.max(nextDialNanos, nowNanos - DIAL_BURST_COUNT * DIAL_INTERVAL_NANOS)
-              + DIAL_INTERVAL_NANOS;
+    dialTokens.refill(DIALS_PER_SECOND, nowNanos);
+    if (!peer.isAwaited() && dialTokens.tryAcquireToken()) {
       rpc.ping(peer);
     }
   }

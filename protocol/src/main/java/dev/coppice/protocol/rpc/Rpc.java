@@ -30,17 +30,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pairs requests with replies and watches the peers.
- *
- * <p>A call has no timer of its own. One timer per busy peer expires calls, and pings the peer when
- * it stops responding, so that a call to a stopped process ends early while a slow request may take
- * its whole timeout. A call to the local address skips the transport.
+ * Pairs requests with replies. A {@link PeerWatcher} ends the calls that get none. A call to the
+ * local address skips the transport.
  */
 public final class Rpc implements Transport.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
-  private static final long WATCH_INTERVAL_NANOS = PeerState.UNRESPONSIVE_NANOS / 4;
-  private static final long PING_INTERVAL_NANOS = PeerState.UNRESPONSIVE_NANOS / 2;
-  private static final long MAX_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
 
   /** The timeout of {@link #checkPeer}, which only confirms what another timeout has indicated. */
   private static final long CHECK_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
@@ -50,6 +44,8 @@ public final class Rpc implements Transport.Listener {
 
   record Call(
       long startNanos, long deadlineNanos, long responseTimeoutNanos, Consumer<Message> onReply) {}
+
+  final PeerWatcher watcher;
 
   private final Scheduler scheduler;
   private final Transport transport;
@@ -91,6 +87,7 @@ public final class Rpc implements Transport.Listener {
     // A reply to an earlier run of this process must not match a new request.
     nextRequestId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     this.pauseDetector = pauseDetector;
+    watcher = new PeerWatcher(this, address -> peerLossListener.accept(address));
     transport.setListener(this);
   }
 
@@ -204,7 +201,7 @@ public final class Rpc implements Transport.Listener {
     long responseTimeoutNanos = PeerState.UNRESPONSIVE_NANOS << Math.min(failureCount / 2, 4);
     peer.calls.put(
         requestId, new Call(nowNanos, nowNanos + timeoutNanos, responseTimeoutNanos, onReply));
-    watch(peer);
+    watcher.watch(peer);
     if (isLocal(address)) {
       Consumer<Message> onLocalReply =
           reply -> scheduler.defer(() -> complete(peer, requestId, reply));
@@ -217,23 +214,9 @@ public final class Rpc implements Transport.Listener {
     }
   }
 
-  /**
-   * Asks the peer for a sign of life. The interval grows while it is unresponsive, because the
-   * pings of thousands of callers would keep a saturated node from recovering, and their handshakes
-   * would reach a restarted one all at once.
-   */
+  /** See {@link PeerWatcher#ping}. */
   public void ping(PeerState peer) {
-    long nowNanos = scheduler.nanoTime();
-    long unansweredNanos = peer.getUnansweredNanos(peer.lastPingNanos);
-    long intervalNanos =
-        Math.clamp(
-                peer.isDisconnected ? unansweredNanos / 2 : unansweredNanos * 2,
-                PING_INTERVAL_NANOS,
-                MAX_PING_INTERVAL_NANOS)
-            + (peer.isDisconnected ? 0 : peer.getExpectedDelayNanos());
-    if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos) {
-      sendPing(peer, nowNanos);
-    }
+    watcher.ping(peer);
   }
 
   /**
@@ -250,28 +233,14 @@ public final class Rpc implements Transport.Listener {
         };
     PeerState peer = getPeer(address);
     if (peer.isUnresponsive(scheduler.nanoTime())) {
-      ping(peer);
+      watcher.ping(peer);
       scheduler.defer(() -> onReply.accept(new NoReply()));
     } else {
       call(address, new PingRequest(), CHECK_TIMEOUT_NANOS, onReply);
     }
   }
 
-  /**
-   * Returns whether a peer has stopped, as opposed to being slow: it has not answered for {@code
-   * delayNanos}, and then ignored a ping for as long. The first part sends that ping.
-   */
-  boolean testStopped(PeerState peer, long delayNanos, long nowNanos) {
-    if (peer.getUnansweredNanos(nowNanos) < delayNanos + peer.getExpectedDelayNanos()) {
-      return false;
-    }
-    if (peer.lastPingNanos < peer.unansweredSinceNanos) {
-      sendPing(peer, nowNanos);
-    }
-    return nowNanos - peer.lastPingNanos >= delayNanos;
-  }
-
-  private void sendPing(PeerState peer, long nowNanos) {
+  void sendPing(PeerState peer, long nowNanos) {
     peer.lastPingNanos = nowNanos;
     peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
     transmit(peer, PING_REQUEST_ID, new PingRequest());
@@ -372,44 +341,7 @@ public final class Rpc implements Transport.Listener {
     }
   }
 
-  private void watch(PeerState peer) {
-    if (!peer.isWatched) {
-      peer.isWatched = true;
-      scheduler.schedule(WATCH_INTERVAL_NANOS, () -> expireCalls(peer));
-    }
-  }
-
-  private void expireCalls(PeerState peer) {
-    peer.isWatched = false;
-    if (peer.calls.isEmpty()) {
-      return;
-    }
-    long nowNanos = scheduler.nanoTime();
-    long unansweredNanos = peer.getUnansweredNanos(nowNanos) - peer.getExpectedDelayNanos();
-    // A peer that has shown life since the last request is only slow, and is asked less often.
-    long quietNanos =
-        peer.isAwaited()
-            ? 0
-            : Math.min(peer.lastReceiveNanos - peer.lastCallNanos, MAX_PING_INTERVAL_NANOS);
-    if (!isLocal(peer.address)
-        && nowNanos
-                - Math.max(peer.lastReceiveNanos, peer.isAwaited() ? peer.unansweredSinceNanos : 0)
-            >= Math.max(quietNanos, WATCH_INTERVAL_NANOS / 2 + peer.getExpectedDelayNanos())) {
-      ping(peer);
-    }
-    watch(peer);
-    if (peer.isUnresponsive(nowNanos)) {
-      peerLossListener.accept(peer.address);
-    }
-    failCalls(
-        peer,
-        call ->
-            nowNanos >= call.deadlineNanos()
-                || Math.min(unansweredNanos, nowNanos - call.startNanos())
-                    > call.responseTimeoutNanos());
-  }
-
-  private static void failCalls(PeerState peer, Predicate<Call> isFailed) {
+  static void failCalls(PeerState peer, Predicate<Call> isFailed) {
     var requestIds = new LongArrayList();
     for (var entry : peer.calls.long2ObjectEntrySet()) {
       if (isFailed.test(entry.getValue())) {

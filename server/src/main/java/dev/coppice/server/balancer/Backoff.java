@@ -1,5 +1,7 @@
 package dev.coppice.server.balancer;
 
+import static dev.coppice.protocol.runtime.Backoff.computeDelayNanos;
+
 /** An exponential backoff between attempts at one kind of operation on one group. */
 final class Backoff {
   private int failureCount;
@@ -14,9 +16,7 @@ final class Backoff {
   }
 
   void recordFailure(long nowNanos, long firstDelayNanos, long maxDelayNanos) {
-    double delayNanos = Math.scalb((double) firstDelayNanos, failureCount);
-    nextAttemptNanos = (long) (nowNanos + Math.min(delayNanos, (double) maxDelayNanos));
-    failureCount++;
+    nextAttemptNanos = nowNanos + computeDelayNanos(failureCount++, firstDelayNanos, maxDelayNanos);
   }
 
   /** Clears the failures and allows the next attempt from {@code attemptNanos} on. */

@@ -4,6 +4,7 @@ import static dev.coppice.server.replica.WritePacer.SAMPLING_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.TokenBucket;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -25,8 +26,8 @@ final class WriteThrottle {
   private final BooleanSupplier isCongested;
   private double rowsPerNano;
 
-  /** When the admitted rows will have been paid for. */
-  private long refillEndNanos;
+  /** Its balance is minus the admitted rows that the rate has not covered yet. */
+  private final TokenBucket bucket = new TokenBucket(0);
 
   private long lastAdjustmentNanos;
   private double acquiredRowCount;
@@ -42,32 +43,32 @@ final class WriteThrottle {
   /** Returns whether {@code rowCount} rows may start now. A large count delays the later ones. */
   boolean tryAcquire(double rowCount) {
     long nowNanos = scheduler.nanoTime();
+    bucket.refill(rowsPerNano * 1e9, nowNanos);
     if (nowNanos - lastAdjustmentNanos >= SAMPLING_INTERVAL_NANOS) {
       adjustRate(nowNanos);
     }
-    if (refillEndNanos > nowNanos + BURST_NANOS) {
+    if (isBurstUsed()) {
       return false;
     }
-    refillEndNanos = Math.max(refillEndNanos, nowNanos) + (long) (rowCount / rowsPerNano);
+    bucket.acquireTokens(rowCount);
     acquiredRowCount += rowCount;
     return true;
+  }
+
+  private boolean isBurstUsed() {
+    return -bucket.getTokenCount() > rowsPerNano * BURST_NANOS;
   }
 
   /** An unused rate falls too, so that the next flood starts slowly. */
   private void adjustRate(long nowNanos) {
     long intervalCount = (nowNanos - lastAdjustmentNanos) / SAMPLING_INTERVAL_NANOS;
     boolean isRateUsed =
-        refillEndNanos > nowNanos + BURST_NANOS
-            || 2 * acquiredRowCount > rowsPerNano * (nowNanos - lastAdjustmentNanos);
-    double newRate =
+        isBurstUsed() || 2 * acquiredRowCount > rowsPerNano * (nowNanos - lastAdjustmentNanos);
+    rowsPerNano =
         isRateUsed && !isCongested.getAsBoolean()
             ? rowsPerNano * INCREASE_FACTOR
             : Math.max(
                 minRowsPerNano, rowsPerNano * Math.pow(DECREASE_FACTOR, (double) intervalCount));
-    if (refillEndNanos > nowNanos) {
-      refillEndNanos = nowNanos + (long) ((refillEndNanos - nowNanos) * rowsPerNano / newRate);
-    }
-    rowsPerNano = newRate;
     lastAdjustmentNanos = nowNanos;
     acquiredRowCount = 0;
   }

@@ -1,0 +1,99 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+import java.util.function.Consumer;
+
+/**
+ * Tells stopped peers from slow ones.
+ *
+ * <p>A call has no timer of its own. One timer per busy peer expires calls, and pings the peer when
+ * it stops responding, so that a call to a stopped process ends early while a slow request may take
+ * its whole timeout.
+ */
+final class PeerWatcher {
+  private static final long WATCH_INTERVAL_NANOS = PeerState.UNRESPONSIVE_NANOS / 4;
+  private static final long PING_INTERVAL_NANOS = PeerState.UNRESPONSIVE_NANOS / 2;
+  private static final long MAX_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+
+  private final Rpc rpc;
+  private final Scheduler scheduler;
+  private final Consumer<String> onPeerLoss;
+
+  PeerWatcher(Rpc rpc, Consumer<String> onPeerLoss) {
+    this.rpc = rpc;
+    scheduler = rpc.getScheduler();
+    this.onPeerLoss = onPeerLoss;
+  }
+
+  /**
+   * Asks the peer for a sign of life. The interval grows while it is unresponsive, because the
+   * pings of thousands of callers would keep a saturated node from recovering, and their handshakes
+   * would reach a restarted one all at once.
+   */
+  void ping(PeerState peer) {
+    long nowNanos = scheduler.nanoTime();
+    long unansweredNanos = peer.getUnansweredNanos(peer.lastPingNanos);
+    long intervalNanos =
+        Math.clamp(
+                peer.isDisconnected ? unansweredNanos / 2 : unansweredNanos * 2,
+                PING_INTERVAL_NANOS,
+                MAX_PING_INTERVAL_NANOS)
+            + (peer.isDisconnected ? 0 : peer.getExpectedDelayNanos());
+    if (peer.lastPingNanos == 0 || nowNanos - peer.lastPingNanos >= intervalNanos) {
+      rpc.sendPing(peer, nowNanos);
+    }
+  }
+
+  /**
+   * Returns whether a peer has stopped, as opposed to being slow: it has not answered for {@code
+   * delayNanos}, and then ignored a ping for as long. The first part sends that ping.
+   */
+  boolean testStopped(PeerState peer, long delayNanos, long nowNanos) {
+    if (peer.getUnansweredNanos(nowNanos) < delayNanos + peer.getExpectedDelayNanos()) {
+      return false;
+    }
+    if (peer.lastPingNanos < peer.unansweredSinceNanos) {
+      rpc.sendPing(peer, nowNanos);
+    }
+    return nowNanos - peer.lastPingNanos >= delayNanos;
+  }
+
+  void watch(PeerState peer) {
+    if (!peer.isWatched) {
+      peer.isWatched = true;
+      scheduler.schedule(WATCH_INTERVAL_NANOS, () -> expireCalls(peer));
+    }
+  }
+
+  private void expireCalls(PeerState peer) {
+    peer.isWatched = false;
+    if (peer.calls.isEmpty()) {
+      return;
+    }
+    long nowNanos = scheduler.nanoTime();
+    long unansweredNanos = peer.getUnansweredNanos(nowNanos) - peer.getExpectedDelayNanos();
+    // A peer that has shown life since the last request is only slow, and is asked less often.
+    long quietNanos =
+        peer.isAwaited()
+            ? 0
+            : Math.min(peer.lastReceiveNanos - peer.lastCallNanos, MAX_PING_INTERVAL_NANOS);
+    if (!rpc.isLocal(peer.address)
+        && nowNanos
+                - Math.max(peer.lastReceiveNanos, peer.isAwaited() ? peer.unansweredSinceNanos : 0)
+            >= Math.max(quietNanos, WATCH_INTERVAL_NANOS / 2 + peer.getExpectedDelayNanos())) {
+      ping(peer);
+    }
+    watch(peer);
+    if (peer.isUnresponsive(nowNanos)) {
+      onPeerLoss.accept(peer.address);
+    }
+    Rpc.failCalls(
+        peer,
+        call ->
+            nowNanos >= call.deadlineNanos()
+                || Math.min(unansweredNanos, nowNanos - call.startNanos())
+                    > call.responseTimeoutNanos());
+  }
+}

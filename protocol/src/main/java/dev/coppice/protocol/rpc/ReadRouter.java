@@ -1,0 +1,126 @@
+package dev.coppice.protocol.rpc;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the node for each attempt of one read: a replica, a proxy or a random node. */
+final class ReadRouter {
+  sealed interface Choice {}
+
+  /** A node at which the client has a credit. */
+  record Destination(PeerState peer, boolean isProxy) implements Choice {}
+
+  enum NoDestination implements Choice {
+    AWAIT_CREDIT,
+    /** The current round of attempts has no further node. */
+    ROUND_ENDED
+  }
+
+  private final ReplicaSelector selector;
+  private final ReadQueue queue;
+  private final ReadTarget target;
+  private final ReplicaCall call;
+
+  /** The peers of the current round of attempts. */
+  private final List<PeerState> triedPeers = new ArrayList<>(2);
+
+  ReadRouter(ReplicaSelector selector, ReadQueue queue, ReadTarget target, ReplicaCall call) {
+    this.selector = selector;
+    this.queue = queue;
+    this.target = target;
+    this.call = call;
+  }
+
+  void recordAttempt(PeerState peer) {
+    triedPeers.add(peer);
+  }
+
+  /** Allows another attempt at {@code peer} in this round. */
+  void forgetAttempt(PeerState peer) {
+    triedPeers.remove(peer);
+  }
+
+  void startRound() {
+    triedPeers.clear();
+  }
+
+  Choice chooseNode(boolean wasRefused, long nowNanos) {
+    if (target == ReadTarget.RANDOM_NODE) {
+      // Its nodes are not the queue's, so it cannot wait there.
+      Destination node = checkCredit(selector.chooseRandomNode(triedPeers), false, nowNanos);
+      return node == null ? NoDestination.ROUND_ENDED : node;
+    }
+    PeerState replica = selector.chooseReplica(queue, triedPeers, true, nowNanos);
+    boolean allowsProxy = target != ReadTarget.REPLICA;
+    if (replica == null) {
+      // Replicas that refuse reads have no time for a proxy's either.
+      return allowsProxy && (!wasRefused || triedPeers.isEmpty())
+          ? chooseAnyProxy(nowNanos)
+          : NoDestination.ROUND_ENDED;
+    }
+    if (allowsProxy
+        && !selector.isConnected(replica, nowNanos)
+        && !selector.hasReadReplicas(queue.groupId)) {
+      if (!hasProxyCredit(nowNanos)) {
+        return NoDestination.AWAIT_CREDIT;
+      }
+      Destination proxy = chooseConnectedProxy(nowNanos);
+      if (proxy != null) {
+        return proxy;
+      }
+    }
+    Destination destination =
+        queue.maySend(call, replica, nowNanos) ? checkCredit(replica, false, nowNanos) : null;
+    if (destination != null) {
+      return destination;
+    }
+    selector.awaitCredit(queue, replica, nowNanos);
+    return NoDestination.AWAIT_CREDIT;
+  }
+
+  /** A hedge opens no connection while its peer may only be slow: all clients would do so. */
+  @Nullable Destination chooseHedge(boolean isPeerLost, boolean isFirstHedge, long nowNanos) {
+    if (target == ReadTarget.RANDOM_NODE) {
+      return isPeerLost
+          ? checkCredit(selector.chooseRandomNode(triedPeers), false, nowNanos)
+          : null;
+    }
+    boolean needsReplica = target == ReadTarget.REPLICA;
+    PeerState replica =
+        selector.chooseReplica(queue, triedPeers, isPeerLost && needsReplica, nowNanos);
+    if (replica != null || needsReplica) {
+      return checkCredit(replica, false, nowNanos);
+    }
+    return isFirstHedge && hasProxyCredit(nowNanos) ? chooseConnectedProxy(nowNanos) : null;
+  }
+
+  private Choice chooseAnyProxy(long nowNanos) {
+    if (!hasProxyCredit(nowNanos)) {
+      return NoDestination.AWAIT_CREDIT;
+    }
+    Destination proxy = chooseConnectedProxy(nowNanos);
+    if (proxy == null) {
+      proxy = checkCredit(selector.chooseRandomNode(triedPeers), true, nowNanos);
+    }
+    return proxy == null ? NoDestination.ROUND_ENDED : proxy;
+  }
+
+  private @Nullable Destination chooseConnectedProxy(long nowNanos) {
+    return checkCredit(selector.chooseProxy(queue, triedPeers, nowNanos), true, nowNanos);
+  }
+
+  private boolean hasProxyCredit(long nowNanos) {
+    return queue.proxyWindow.hasCredit(nowNanos) || call.mayBypassProxyWindow(nowNanos);
+  }
+
+  private @Nullable Destination checkCredit(
+      @Nullable PeerState peer, boolean isProxy, long nowNanos) {
+    return peer != null
+            && (isProxy || queue.readiness.isUsable(peer, nowNanos))
+            && queue.getWindow(peer).hasCredit(nowNanos)
+            && !call.isPastDeadline(nowNanos)
+        ? new Destination(peer, isProxy)
+        : null;
+  }
+}
