@@ -24,6 +24,10 @@ The event loop logged each turn above 6 ms with its CPU time and its wait for th
 | The C2 compiler | Half or more of a long turn was a wait for the core. C2 still took 3 to 8% of it after 100 s. | The compilers run at [nice 7](failover.md) |
 | A discarded kernel | Warming up a later kernel loaded a class, which invalidated the short kernel on each of 3 nodes. The first queries ran it uncompiled. | The warm-up loads all classes first, and repeats until no kernel allocates |
 | Full collections | Each growth of the metaspace stopped a node for 50 to 100 ms, once 110 s after its start | `-XX:MetaspaceSize=256m` |
+| Small credit windows | At 70% of saturation, the median one-second p99 was 78 and 45 ms on `photos` and `tiles` with a target delay of 14 ms, and 32 and 36 ms with 24 | Expensive queries get [longer queues](admission.md) |
+
+Time slices of 0.3 ms for the loop, the compilers and the builds (`sched_setattr`) changed nothing. About every 5 s one of three nodes
+still had a turn of 20 to 60 ms, at arbitrary places in the code and without a collection. The cause was not found; the host is a candidate.
 
 ## Filling the passes
 
@@ -43,11 +47,16 @@ Scan CPU per query, relative to the alternative:
 
 Wrong guess: that affinity would triple the batches. Coordinators that follow the current wait send whole bursts to one node, which also
 fills passes. Strict affinity left one node with 81% of its core in scans and another with 45%, and raised the p99 of `blobs` from 33 to 57 ms.
-Two whole clusters side by side, with and without shorter tasks and affinity, differed by under 5% on `photos` and `tiles` below
-saturation. At saturation `tiles` answered 4,090 queries/s with them and 4,484 without, in one run.
 
-Batches stay small because a node never idles: below saturation it spends its spare CPU on more and smaller passes. At saturation a scan
+Whole clusters ran side by side, with and without the shorter tasks and the affinity. With them a scan took 2 to 6% less CPU on `photos`,
+and usually 2 to 10% less on `tiles`. Saturated `tiles` answered 4,090, 2,917 and 2,826 queries/s in three runs, against 4,484, 2,687
+and 2,702 without: no clear gain.
+
+Batches stay small because a node never idles: below saturation it uses its remaining CPU for more and smaller passes. At saturation a scan
 of `photos` waits 2 ms on average and shares its pass with 7 others, and the query takes 13 ms on its coordinator.
+
+Saturated `blobs` has only 3 queries per pass, probably because a query that waits for a credit goes to whichever replica grants one
+first. Beside release 0.3.0 it answered at most 8,173 queries/s against 8,013, in one run.
 
 ## The kernel
 
