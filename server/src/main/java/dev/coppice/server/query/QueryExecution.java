@@ -18,6 +18,7 @@ import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
@@ -234,6 +235,10 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (isDone || isWaiting || dispatcher.hasMorePendingRequestsThan(2)) {
       return;
     }
+    if (hasHomeCellFailed()) {
+      finish(Long2DoubleMaps.singleton(homeLabel, 0));
+      return;
+    }
     Long2DoubleMap neededCells = coverage.findNeededCells(neighbors, MAX_ROUND_CELL_COUNT);
     if (neededCells.isEmpty()) {
       finish(neededCells);
@@ -258,10 +263,27 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
     long nowNanos = context.nanoTime();
     if (labelsToScan.isEmpty() || nowNanos >= deadlineNanos) {
-      finish(coverage.findNeededCells(neighbors, Integer.MAX_VALUE));
+      finish(
+          isPartialPossible ? coverage.findNeededCells(neighbors, Integer.MAX_VALUE) : neededCells);
     } else if (!repairRoutes(labelsToScan)) {
       startRound(labelsToScan, neededCells, nowNanos);
     }
+  }
+
+  /**
+   * Returns whether the query must fail for its first scan. It has no radius then, and listing all
+   * leaves for each such query would multiply the load of an overloaded cluster.
+   */
+  private boolean hasHomeCellFailed() {
+    CellRead read = coverage.getRead(homeLabel);
+    if (read == null
+        || read.failure == null
+        || coverage.getScanCount() > 1
+        || context.map().getTree().findLeaf(message.vector()).owner() != homeLabel) {
+      return false;
+    }
+    isPartialPossible &= read.failure.code() != ErrorCode.OVERLOADED;
+    return !isPartialPossible;
   }
 
   @Override
