@@ -63,6 +63,19 @@ The fourth hotspot of the many-cell runs fell on the replicas of an earlier one.
   waited for 5 s. Forwarding from one node per machine did not help measurably. Only fewer bytes would: smaller cells, or copies of the hot parts alone. Neither was built.
 - The one slow recovery of the last run was not diagnosed: its copies ended after 3.5 s, and p99 fell from 1.2 s to 19 ms over the next five.
 
+## Planning under steady load
+
+Six one-core nodes on one machine, 1.5 million points, 10,000 queries/s and 580 writes/s, with async-profiler on every node for about a minute. One run per data set.
+Entries are percentages of the CPU time used, which was 22% of the cores.
+
+| Data | Planner | Fan-out repairs and rebuilds | Load reports and health | Segment builds |
+|---|---|---|---|---|
+| `drives` | 0.23 | 0.37 | 0.59 | 0.88 |
+| `towns` | 0.19 | 0.51 | 0.47 | 0.61 |
+| `drives --cluster-size 3000` | 0.15 | 0.01 | 0.85 | 0.38 |
+
+The 84 nodes ran up to 2.5 fan-out repairs per second in the minutes after their import. Their cost was not measured.
+
 ## Not built
 
 | Option | Why not |
@@ -77,5 +90,6 @@ The fourth hotspot of the many-cell runs fell on the replicas of an earlier one.
 - The bound of 20 read replicas holds again, since the planner no longer multiplies the demand.
 - Zipf load at 95% leaves one node at 101 to 105%. Callers make its load oscillate, so it is never overloaded for 2 s in a row. A moving average and a margin of
   2% reached 100 to 101%, but kept adding replicas at 90%, and were removed. The test runs at 90%.
+- A noisy report restarted the 2 s of a lasting overload, and a ramp saturated a node on 6 of 20 seeds. It now ends half a margin below the limit: 3 of 20. A whole margin gave 1 of 20, but added replicas under steady Zipf load on 3 of 12 seeds instead of none.
 - Under 500,000 points/s with lost orders, a cell exceeds three times the maximum size after 20 s on 10 of 30 seeds, and on 12 with the former backoff of 0.5 s.
   Detecting a lost order after 1 s gave 8, and was not kept.

@@ -56,6 +56,10 @@ final class NodeModel {
   double plannedCores;
 
   final ConditionTimer overloadTimer = new ConditionTimer();
+
+  /** Whether the load has exceeded the limit, and has stayed near or above it since. */
+  boolean isOverloadLasting;
+
   boolean isOverloadSustained;
 
   final Map<Priority, Double> inboundCopyCounts = new EnumMap<>(Priority.class);

@@ -42,9 +42,16 @@ final class ReadReplicaPolicy {
   void planAdditions() {
     for (NodeModel node : model.nodes) {
       node.plannedCores = node.offeredCores;
+      // A noisy report less than half a margin below the limit does not end an overload.
+      node.isOverloadLasting =
+          isOverloaded(node)
+              || (node.isOverloadLasting
+                  && node.offeredCores
+                      > (model.getLimitUtilization() - model.loadMargin / 2) * node.getCores());
       node.isOverloadSustained =
           node.overloadTimer.update(
-              isOverloaded(node), model.nowNanos, 2 * model.options.retryIntervalNanos());
+                  node.isOverloadLasting, model.nowNanos, 2 * model.options.retryIntervalNanos())
+              && isOverloaded(node);
     }
     totalScanCores = model.cells.stream().mapToDouble(cell -> cell.scanCores).sum();
     totalSteadyCores = model.cells.stream().mapToDouble(cell -> cell.steadyCores).sum();
