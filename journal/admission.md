@@ -9,7 +9,7 @@ queries. A hotspot failed queries at once, although relief was seconds away.
 ## Design
 
 One signal, the queueing delay, drives marks, refusals and the reported load. Excess demand waits at the client.
-[The architecture](../docs/architecture.md#admission) lists the rules. The query path's named constants fell from 84 to about 60.
+This entry describes 0.4.0; [overload-control.md](overload-control.md) says what replaced its marks and its order of waiting queries.
 
 | Option | Why not |
 |---|---|
@@ -49,8 +49,6 @@ Single runs of the CPU-metered simulation (128 nodes, costs times 5 or 10), each
 
 ## Not solved
 
-- A client that mixes cheap queries with a flood of expensive ones shares its credits between them: p99 0.6 to 1.3 s in the
-  simulation, against 19 ms from separate clients. An HTTP batch limits itself by latency for that reason.
 - A remote scan is dropped at its timeout, but not cancelled when a hedge has won. A message would cost as much as most scans.
 - One event loop still limits a large node. At 42,000 queries/s on 5 cores it took 20 us per query, with no part above a
   fifth: `send` 4, `recv` 2, routing 3, the clock 2. Only several loops per process would remove that limit; it was not built.

@@ -6,7 +6,6 @@ import dev.coppice.client.Query;
 import dev.coppice.simulation.MeteredCluster.Second;
 import java.time.Duration;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +64,7 @@ class OverloadTest {
     queryRate = capacity / 2;
     cluster.runPeriod(2);
 
-    var goodputs = new LongSummaryStatistics();
+    double peakGoodput = capacity;
     for (int factor : new int[] {2, 5, 10}) {
       queryRate = factor * capacity;
       Second overload = cluster.runPeriod(2);
@@ -74,13 +73,13 @@ class OverloadTest {
       Second after = cluster.runSecond();
 
       assertThat(overload.failedQueryCount()).isPositive();
-      goodputs.accept(overload.answerCount() / 2);
+      double goodput = overload.answerCount() / 2.0;
+      assertThat(goodput).isGreaterThan(0.9 * peakGoodput);
+      peakGoodput = Math.max(peakGoodput, goodput);
       assertThat(List.of(overload, recovery, after))
           .allMatch(period -> period.p99Millis() <= 50 && period.failedWriteCount() == 0);
       assertThat(after.failedQueryCount()).isZero();
     }
-    assertThat((double) goodputs.getMin())
-        .isGreaterThan(0.9 * Math.max(capacity, (double) goodputs.getMax()));
   }
 
   @ParameterizedTest

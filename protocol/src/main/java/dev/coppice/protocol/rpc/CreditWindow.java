@@ -110,7 +110,8 @@ final class CreditWindow {
     if (change < 0) {
       size = Math.max(1, size + change * size / usedCount);
     } else if (size <= 2 * usedCount) {
-      size += change;
+      // Once a queue has formed, its feedback lags, and full growth would overshoot the target.
+      size += congestion > GAIN / 2 ? change / 2 : change;
     }
   }
 }

@@ -45,6 +45,7 @@ final class ReadQueue {
   private @Nullable ErrorReply overloadError;
   private long nextExpiryNanos = Long.MAX_VALUE;
   private long sheddingEndNanos;
+  private @Nullable PeerState affinePeer;
   private long answerEndNanos;
   private boolean isUsed;
   private int demandCount;
@@ -73,7 +74,8 @@ final class ReadQueue {
     while (!window.waitingQueues.isEmpty()
         && window.hasCredit(nowNanos)
         && !peer.isUnresponsive(nowNanos)) {
-      ReadQueue queue = window.waitingQueues.removeFirst();
+      ReadQueue queue = chooseQueue(window, peer, nowNanos);
+      window.waitingQueues.remove(queue);
       ReplicaCall call = queue.pollWaiter(peer, nowNanos);
       if (call != null) {
         window.waitingQueues.add(queue);
@@ -90,6 +92,18 @@ final class ReadQueue {
             useCredits(peer, caller.scheduler.nanoTime());
           });
     }
+  }
+
+  /** An overloaded node takes the groups that prefer it first, which makes its batches larger. */
+  private static ReadQueue chooseQueue(CreditWindow window, PeerState peer, long nowNanos) {
+    if (window.isOverloaded(nowNanos)) {
+      for (ReadQueue queue : window.waitingQueues) {
+        if (queue.affinePeer == null || queue.affinePeer.equals(peer)) {
+          return queue;
+        }
+      }
+    }
+    return window.waitingQueues.getFirst();
   }
 
   void recordRead() {
@@ -201,6 +215,7 @@ final class ReadQueue {
     }
     if (!waiters.isEmpty()) {
       caller.synchronizer.refresh(null);
+      affinePeer = caller.selector.findAffinePeer(groupId, nowNanos);
     }
     if (nowNanos < overtakingEndNanos && waiters.size() < overtakingLength) {
       extendOvertaking(nowNanos);

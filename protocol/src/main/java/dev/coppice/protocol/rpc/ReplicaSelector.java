@@ -152,6 +152,24 @@ public final class ReplicaSelector {
     }
   }
 
+  /** Returns the preferred replica among the usable ones, or null if the group needs them all. */
+  @Nullable PeerState findAffinePeer(long groupId, long nowNanos) {
+    Placement placement = map.getPlacement(groupId);
+    if (placement == null || placement.learnerNodeIds().length > 0) {
+      return null;
+    }
+    PeerState affine = null;
+    for (long nodeId : placement.voterNodeIds()) {
+      PeerState peer = findResponsivePeer(nodeId, nowNanos);
+      if (peer != null
+          && peer.hasOpenConnection(nowNanos)
+          && (affine == null || computeRank(groupId, peer) > computeRank(groupId, affine))) {
+        affine = peer;
+      }
+    }
+    return affine;
+  }
+
   boolean hasReadReplicas(long groupId) {
     Placement placement = map.getPlacement(groupId);
     return placement != null && placement.learnerNodeIds().length > 0;
