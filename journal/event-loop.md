@@ -1,6 +1,7 @@
 # The owner thread does the I/O
 A separate I/O thread would add two hand-offs per request, so the owner thread drives Netty's `ManualIoEventLoop`. Timers
 are in a hierarchical wheel, because each request adds and cancels one. Neither was measured against an alternative.
+Nodes with several cores also have [query loops](query-loops.md).
 
 CPU of the server thread, kernel included, to receive a SearchRequest and send a SearchReply on loopback. One connection,
 three samples of 0.5 s, a shared machine with load average 16:
