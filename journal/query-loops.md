@@ -67,3 +67,5 @@ One node of 8 cores, 48 clients, single runs on hosts whose speed varied by 20% 
 
 With 4 clients the gain on `drives` is small: both 0.4.0 and the loops held 80,000 queries/s, and they saturated at 82,000 and 102,000.
 The loops then took 69 us per query against 49, probably because eight queues share fewer passes than one.
+
+Four nodes of 2 cores answered at most 51,000 `drives` queries/s with query loops and 48,000 without; p99 at 40,000 was 36 and 119 ms.
