@@ -30,9 +30,10 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.directory.Directory;
 import dev.coppice.server.directory.DirectoryLeader;
-import dev.coppice.server.handoff.CellLeader;
+import dev.coppice.server.handoff.HandoffLeader;
 import dev.coppice.server.handoff.HandoffWarmUp;
 import dev.coppice.server.health.HealthMonitor;
 import dev.coppice.server.health.MeasuredWrite;
@@ -197,7 +198,7 @@ final class NodeServices implements GroupFactory {
   @Override
   public LeaderRole createLeaderRole(Replica replica) {
     if (Ids.isCell(replica.getGroupId())) {
-      return new CellLeader(context, replica, reporter::scheduleReport);
+      return new CellLeader(replica, new HandoffLeader(context, replica, reporter::scheduleReport));
     }
     return Ids.isShard(replica.getGroupId())
         ? new ShardLeader(context, replica, cellWriter)

@@ -7,7 +7,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.cell.Cell;
-import dev.coppice.server.handoff.CellLeader;
+import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.message.NodeMessage.QuerySampleUpdate;
 import dev.coppice.server.message.ReplicaReport;
@@ -292,11 +292,11 @@ final class LoadSampler {
         && replica.getMachine() instanceof Cell cell) {
       return new LeaderReport(
           replica.getTerm(),
-          role.isBusy() || replica.isReconfiguring(),
+          role.getOperations().isBusy() || replica.isReconfiguring(),
           cell.getRegions().leafIds().length,
           Math.max(1, cell.getRegions().plannedGroups().size()),
           cell.getLoad().getEmptyScanRatio(),
-          role.getUnsplittablePointCount());
+          role.getOperations().getUnsplittablePointCount());
     }
     return replica.getLeaderRole() == null
         ? null

@@ -20,11 +20,10 @@ import dev.coppice.server.cell.CellCommand.Discard;
 import dev.coppice.server.cell.CellCommand.Reshape;
 import dev.coppice.server.cell.CellCommand.Stage;
 import dev.coppice.server.cell.CellCommand.StageChunk;
-import dev.coppice.server.cell.CellCommand.Write;
+import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.cell.CellRegions;
 import dev.coppice.server.cell.OutgoingHandoff;
 import dev.coppice.server.message.HandoffAttempt;
-import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.HandoffActivate;
 import dev.coppice.server.message.NodeMessage.HandoffChunk;
 import dev.coppice.server.message.NodeMessage.HandoffInquiry;
@@ -34,11 +33,9 @@ import dev.coppice.server.message.NodeMessage.HandoffStage;
 import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.OverlapTransferRequest;
-import dev.coppice.server.message.NodeMessage.QuerySampleUpdate;
 import dev.coppice.server.message.NodeMessage.SubtreeSampleRequest;
 import dev.coppice.server.message.NodeMessage.SubtreeTransferRequest;
 import dev.coppice.server.message.Operation.Split;
-import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
@@ -46,9 +43,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The leader role of a cell. */
-public final class CellLeader implements LeaderRole {
-  private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+/** The part of a cell's leader role that starts, drives and receives handoffs. */
+public final class HandoffLeader implements CellLeader.Operations {
 
   private static final long INQUIRY_DELAY_NANOS = SECONDS.toNanos(2);
 
@@ -66,7 +62,7 @@ public final class CellLeader implements LeaderRole {
   private boolean isInquiring;
   private boolean isClosed;
 
-  public CellLeader(NodeContext context, Replica replica, Runnable onOperationEnded) {
+  public HandoffLeader(NodeContext context, Replica replica, Runnable onOperationEnded) {
     this.context = context;
     this.replica = replica;
     this.cell = (Cell) replica.getMachine();
@@ -81,10 +77,12 @@ public final class CellLeader implements LeaderRole {
     }
   }
 
+  @Override
   public boolean isBusy() {
     return starter.isBusy() || driver != null || cell.hasUnfinishedWork();
   }
 
+  @Override
   public long getUnsplittablePointCount() {
     return starter.getUnsplittablePointCount();
   }
@@ -92,7 +90,6 @@ public final class CellLeader implements LeaderRole {
   @Override
   public void handle(Request request) {
     switch (request.getMessage()) {
-      case CellWrite write -> proposeWrite(new Write(write.watermarks(), write.changes()), request);
       case HandoffStage stage -> proposeStaging(new Stage(stage.attempt()), request);
       case HandoffChunk chunk ->
           proposeStaging(
@@ -101,10 +98,6 @@ public final class CellLeader implements LeaderRole {
       case HandoffRelease release -> endIncoming(release.attempt(), request::reply);
       case HandoffInquiry inquiry -> replica.read(request, () -> answerInquiry(inquiry, request));
       case PartitionRequest partition -> proposePartition(partition, request);
-      case QuerySampleUpdate update -> {
-        cell.getLoad().completeSample(update.queries());
-        request.reply(new OkReply());
-      }
       case SubtreeSampleRequest sample ->
           SubtreeRebuilder.sendSample(context, cell, sample.subtreeId(), request);
       case SubtreeTransferRequest transfer ->
@@ -163,16 +156,6 @@ public final class CellLeader implements LeaderRole {
       starter.startTransfer(plan, collectorLabel);
     }
     request.reply(new OkReply());
-  }
-
-  private void proposeWrite(Write write, Request request) {
-    if (replica.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
-      request.replyError(
-          ErrorCode.OVERLOADED,
-          "cell %d has too many writes in progress".formatted(cell.getLabel()));
-    } else {
-      replica.propose(write.encode(), request::reply);
-    }
   }
 
   private void proposeStaging(CellCommand command, Request request) {
