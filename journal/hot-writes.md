@@ -56,16 +56,32 @@ A log of long turns and builds showed turns of 30 to 110 ms while the new cell's
 served the donor. No query needs those replicas before the activation, so the source now spreads that copy over 2 s. Pacing by the queueing delay, as
 for repairs, would take 10 s at this load and outlast the warm-up.
 
-On `towns` at 14,000 queries/s, three of five runs before had a second with a p99 of 2.7 to 3.0 s at a split. One run afterwards had three splits and a
+On `towns` at 14,000 queries/s, three of five runs before had a second with a p99 of 2.7 to 3.0 s at a split. One run afterwards had two splits and a
 worst second of 53 ms. The credits changed in between too, so this change was not measured alone.
 
 On 16 nodes a split took 24 s from its order, half of it planning at low priority. The donor then reached 1.75 times the maximum size, at which the
 warm-up used to be skipped. That limit is now 2.5.
+
+## Points that are only just arriving
+Buffers were scanned last. Until the first flush, a query for new points therefore scanned the old segments with the radius of a distant query. A scan now
+starts with the buffers if the last buffered row is nearer than every centroid. On one VM, 44,638 failed queries became 0, and the worst second from 3 s on
+35 ms. A slower VM, at 91% CPU before the jump, still failed 6,474. The run before also had turns of 200 to 470 ms, whose cause was not found.
+
+## Why 16 nodes still fail
+[The manual](../docs/write-performance.md#writes-into-a-hotspot) has the runs. An earlier build failed 108,850 and 273 queries on another seed of
+`towns`, and 63,821 and 0 on one of `drives`.
+
+- **Some hotspots need the whole cluster without any hot write.** The second on `towns` lies where a query scores four times as many rows as the mean. Its
+  control ran at 99% CPU and missed 25 ms in two seconds. No cheaper write can cure that.
+- **The others fit without the writes, and not with them.** On `drives` the control takes 88% of the CPU, at a p99 of 9 ms. With the writes the nodes reach 99%, and
+  rows per query grow by 52% and 83%. Queries failed in the second half of a phase, when the region is densest and the cell splits.
+- **Write latency follows saturation.** A move is three commits, and each of their hops waits for a turn of a busy event loop. On saturated nodes, with scan tasks of 3 ms, a commit
+  took 16 ms and a call to the hot cell 38 ms at the median, against 4 and 6 ms under uniform load. The sync itself took 0.5 ms.
 
 ## Not kept, or not built
 | Idea | Result |
 |---|---|
 | No uncommon traps (`PerMethodTrapLimit=0`), because the first split recompiles much of the write path | C2 took 0.19 instead of 0.32 cores, but the event loops 30% more |
 | Copies at nice 5, builds at nice 15, short scheduler slices | No consistent change on three VMs |
-| Shipping segments to the read replicas | Not built. On 16 nodes all builds of cells took 4.1 to 4.6% of the CPU, at 3 to 4 us per rewritten row. Relaying and storing a row takes 1 to 2 us, so the gain is under 3%, and the buffers would grow while the files travel. |
+| Shipping segments to the read replicas | Not built. On 16 nodes all builds of cells took 4.0 to 4.6% of the CPU, at 3 to 4 us per rewritten row. Relaying and storing a row takes 1 to 2 us, so the gain is under 3%, and the buffers would grow while the files travel. |
 | Splitting in place | Not built. It saves each read replica a copy of 20 MB, about 0.1 s of CPU, but adds the build of the second half, about 0.3 s. |

@@ -31,7 +31,9 @@ def create_row(phase: dict[str, Any], control: dict[str, Any] | None) -> tuple[o
     error_count = phase["error_count"] + phase["write_error_count"]
     latencies = phase["p99_ms_by_second"][RELIEF_SECONDS:]
     slow_count = sum(latency > MAX_QUERY_P99_MS for latency in latencies)
-    write_cpu_ms = None if control is None else 1e3 * (compute_cores(phase) - compute_cores(control)) / HOT_WRITE_RATE
+    write_cpu_ms = None
+    if control is not None and control["node_cpu_mean_cores"] <= SATURATED_CORES:
+        write_cpu_ms = 1e3 * (compute_cores(phase) - compute_cores(control)) / HOT_WRITE_RATE
     bound_prefix = "at least " if phase["node_cpu_mean_cores"] > SATURATED_CORES else ""
     is_met = (
         error_count == slow_count == 0
