@@ -30,6 +30,11 @@ other replicas' leases outlast the election.
 Only the leader knows whether a learner is to become a voter, so it says so when it names the source. Copies for read replicas and for lagging
 voters are not paced. The price is a longer time with two replicas in a busy cluster.
 
+A restart takes 12 to 14 s on one core, so its repair often began just as the node returned, and emptied it. The planner now cancels a repair
+if no copy has finished by then. A longer repair delay would prolong every real loss.
+
+The longer copies also showed that one refusal by the new learner limited a client's reads of the whole cell to ten per second. Voters are now exempt.
+
 ## The compilers
 
 The first failure in a process's life takes branches that C2 had left out, on every node and client at once. The compilers then used 10 to 25% of each
@@ -40,7 +45,7 @@ were on the *other* nodes.
 |---|---|
 | **Both compilers at nice 7 once the node has started** | See the table above. On a saturated node, slow code runs longer ([JIT](jit-and-gc.md)). |
 | No speculation (`PerMethodTrapLimit=0`) | Compilation after a kill fell to 5% of a core. The run's machine was saturated with and without it, so the latency is unknown. It costs 4 to 9% CPU. |
-| A slow start, or queries that warm the node up | Not built: with the lower priority, callers avoid a cold node by its reported load. |
+| A slow start, or queries that warm the node up | Not built, because the cold node seemed harmless on 6 nodes. The runs on 16 refute that. |
 | The AOT cache by default | Not adopted. Of 8 s of start-up on one core, compilers take 52%, mostly for the kernels, and class loading 9%; the cache holds no compiled code. |
 
 ## Writes
@@ -64,6 +69,38 @@ A stopping node used to ignore `TimeoutNow`, which stops proposals for 600 ms. I
 A coordinator with few calls to a paused node could not open a connection for a hedge until 400 ms had passed. It now pings at the first check,
 and treats the node as stopped if the ping is unanswered for another hedge delay. Treating one slow reply as a stop had collapsed a cluster
 ([scale](scale.md)). This matters only above 32 nodes, and its gain was not measured alone.
+
+Each client reconnected to a killed node five times per second, with a new TLS engine. The engine now follows the TCP connection, and the interval
+grows to 1 s. Neither change was measured alone.
+
+## Sixteen nodes
+
+Two virtual machines ran 8 one-core nodes each, and a third ran 180 clients: `towns` with 4 million points and one seed, TLS, 20,000 queries/s and
+580 writes/s. p99 reached 25 ms at about 26,000 queries/s, mostly because of the tunneled network; the nodes were half busy, and served 46,000 without an error.
+The hotspot runs add 40% hot queries and 5,000 writes/s. The first run of each kind lacks the two fixes at the end of "The repair".
+
+No request failed, no write was lost and no checked answer was wrong. Each entry is the worst second's p99 in ms, in three runs; the target is 50.
+
+| Fault | Uniform load | Hotspot |
+|---|---|---|
+| Pause for 7 s | 26, 20, 25 | 38, **379**, 41 |
+| Resume | 22, **506**, 41 | 31, **68**, 33 |
+| Kill | 45, 39, 26 | **76**, **72**, 38 |
+| Start, 3 s later | **334**, **53**, **1,188** | 48, **54**, 46 |
+| Orderly restart | **69**, 36, 26 | 50, **68**, **51** |
+| Kill and repair | 26, 39, 34 | |
+| Longest write, s | 1.12, 1.11, 1.08 | 1.11, **1.77**, 1.19 |
+
+- The hotspot's move, 15 s after the orderly restart, is left out: p99 was 1.1 to 1.8 s, and a write took up to 2.0 s.
+- The 506 ms came 5 s after the resume, with a rebuild's handoff and eight leadership transfers. No node was saturated. The cause is not known.
+- **A start is the open problem.** For 2 s after the node begins to serve, some queries take up to 2.3 s, while its core is saturated and the others are not.
+  Probably it takes queries while it catches up, and clients do not hedge them because it answers others. Refusing queries until then was not tried.
+- Three earlier runs had the generators on the nodes' machines, and a starved generator gave 78 to 166 ms at the first kill. One had a kill at the moment of the hotspot's move: 2.4 s.
+
+## A pause that overlaps a dead voter
+
+On 98 nodes such groups had returned 7 s after the pause. That was not reproduced. With 2,000 clients, the group answered about 1.5 s after the resume on 16 real nodes,
+and 1 to 2 s after it on 64 simulated ones. One run each. Handshakes of all clients with the resumed node remain a possible cause.
 
 ## Detectors
 

@@ -13,4 +13,4 @@ the time.
 
 Now a transfer first asks its target for a response, and proposals stop only after that. A leader answers probes during a
 transfer, and a node that is stopping ignores `TimeoutNow`. `ElectionTest.transferToUnreachableVoterNeverStopsProposals`
-covers the first change.
+covers the first change. The last was later undone ([failover](failover.md)).
