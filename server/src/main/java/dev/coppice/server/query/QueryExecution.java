@@ -232,7 +232,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   @Override
   public void advance() {
     // Finishing early matters only when a last slow node may no longer be needed.
-    if (isDone || isWaiting || dispatcher.hasMorePendingRequestsThan(2)) {
+    if (isDone || isWaiting || dispatcher.hasMorePendingRequestsThan(2) || isHomeScanPending()) {
       return;
     }
     if (hasHomeCellFailed()) {
@@ -271,9 +271,15 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   /**
-   * Returns whether the query must fail for its first scan. It has no radius then, and listing all
-   * leaves for each such query would multiply the load of an overloaded cluster.
+   * Returns whether the first scan goes on at another replica. The query has no radius yet, and
+   * listing all leaves after each refusal would multiply the load of an overloaded cluster.
    */
+  private boolean isHomeScanPending() {
+    CellRead read = coverage.getRead(homeLabel);
+    return coverage.getScanCount() == 1 && read != null && read.inFlightScanNumber > 0;
+  }
+
+  /** Returns whether the query must fail for its first scan, which needs no list of leaves. */
   private boolean hasHomeCellFailed() {
     CellRead read = coverage.getRead(homeLabel);
     if (read == null

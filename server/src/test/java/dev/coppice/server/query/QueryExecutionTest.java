@@ -2,6 +2,7 @@ package dev.coppice.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.coppice.index.InMemorySegmentStorage;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -20,6 +21,7 @@ import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
 import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.NodeTuning;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -55,6 +57,26 @@ class QueryExecutionTest {
     assertThat(runQuery(false, false))
         .isEqualTo(code == ErrorCode.OVERLOADED ? BUSY_REPLY : new ErrorReply(code, ""));
     assertThat(countScannedCells()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void listsNoLeavesWithoutARadiusAfterRefusalsOfTheHomeCell(int refusalCount) {
+    replaceCluster(20_000);
+    cluster.scanSquaredDistance = 0;
+    cluster.nodes.subList(0, refusalCount).forEach(node -> node.scanError = ErrorCode.OVERLOADED);
+    cluster.nodes.get(2).loadMicros = 8000;
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    runQuery(false, false);
+
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    for (int query = 0; query < 20; query++) {
+      assertThat(runQuery(false, false))
+          .isInstanceOf(refusalCount == 3 ? BusyReply.class : SearchReply.class);
+    }
+
+    // A list of all leaves takes at least 24 bytes for each.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(20_000 * 24);
   }
 
   @Test
