@@ -26,8 +26,8 @@ The event loop logged each turn above 6 ms with its CPU time and its wait for th
 | Full collections | Each growth of the metaspace stopped a node for 50 to 100 ms, once 110 s after its start | `-XX:MetaspaceSize=256m` |
 | Small credit windows | At 70% of saturation, the median one-second p99 was 78 and 45 ms on `photos` and `tiles` with a target delay of 14 ms, and 32 and 36 ms with 24 | Expensive queries get [longer queues](admission.md) |
 
-Time slices of 0.3 ms for the loop, the compilers and the builds (`sched_setattr`) changed nothing. About every 5 s one of three nodes
-still had a turn of 20 to 60 ms, at arbitrary places in the code and without a collection. The cause was not found; the host is a candidate.
+Time slices of 0.3 ms for the loop, the compilers and the builds (`sched_setattr`) changed nothing. About every 8 s one of three nodes
+still had a turn of 20 to 60 ms, at arbitrary places in the code and without a long collection. The cause was not found; the host is a candidate.
 
 ## Filling the passes
 
@@ -97,3 +97,18 @@ Percent of a node near saturation, before the paired kernel:
 | `photos` | 25 | 7 | 12 | 4 | 7 | 14 | 22 | 9 |
 | `whitened` | 26 | 13 | 10 | 3 | 2 | 13 | 21 | 12 |
 | `blobs` | | | 52 | | 7 | 17 | 16 | 8 |
+
+## Result
+
+`tools/query_benchmark.py --nodes 3 --steps saturation` at 8d1b874, one run each on one Zen 5 virtual machine, in this order. No checked
+answer was wrong.
+
+| Data | Highest rate per core | Share of the saturated rate | CPU per query at saturation, us |
+|---|---|---|---|
+| `tiles` | 960 | 63% | 655 |
+| `photos` | 2,691 | 88% | 326 |
+| `whitened` | 1,307 | 68% | 515 |
+| `tiles`, unseen queries | 4,269 | 91% | 212 |
+
+The machine became about three times faster after the first run, probably because other load left its host: unseen queries score more
+rows than the others. Neither the peers nor an earlier release ran in that state, so these rates give no ratio.
