@@ -53,11 +53,30 @@ Three later changes, each by itself (simulation, 8 clients):
 | Half the growth once a queue has formed | Their p99 over an overload of 2 s from 47-51 to 44-46 ms | 5%, and 3% for one-cell queries |
 | An overloaded node's credits go first to the cells that prefer it | 20,500 instead of 15,000 answers/s at ten times the capacity, since passes are shared | None seen |
 
+## Results
+
+`tools/query_benchmark.py --nodes 3 --client-cores 5 --duration 5 --data="--family=blobs --count=500000 --seed=21"`, and seed 22. The third run and
+the second of far queries were not made, and the releases did not alternate. No write failed in an overload, and no checked answer was wrong.
+
+| Load | Answers/s, relative to the highest rate | p99 of the answers (ms) | 0.4.0, another seed (ms) |
+|---|---|---|---|
+| 2, 5 and 10 times, seed 21 | 1.30, 1.57, 1.29 | 37, 27, 31 | 168, 159, 159 |
+| The same, seed 22 | 1.65, 2.16, 2.00 | 29, 28, 30 | |
+| Far queries, seed 21 | 1.62, 1.42, 1.17 | **492**, 45, **55** | 537, 705, 338 |
+
+The second in which the first queries expired had a p99 of 33 to 229 ms. After an overload, at most 14 queries failed, all in the first second.
+At ten times, the answers were 82 and 92% of the best step's, and 72% for far queries; the generator shares the machine. The 492 ms come
+from a backlog that remained in the overload's last second, for a reason that was not found.
+
+Cheap queries never failed. Their p99 was 14 and 8 ms beside far queries (which did not saturate the nodes), 22 and 21 beside large `k`,
+and 36 and 24 beside a write flood. In one run of an earlier build it was at most 23 ms per second during an import, and 6 after it.
+
 ## Not solved
 
 - Between the highest rate and about 1.1 times the saturated throughput, the excess is too small to detect, and queries wait in order.
 - With 100 clients at twice the modelled costs, the simulation has a p99 of 50 to 75 ms, and 100 to 340 ms in an overload's first second:
   the initial windows of all clients arrive before any feedback. `OverloadTest` checks 50 ms with 8 clients.
+- A node that has not compiled its code yet cannot serve 70% of its later rate: it had a p99 of 0.7 to 3 s after 8 s of warm-up.
 - Expensive queries with an ordinary norm and `k` share the credits of their client's cheap ones.
 
 ## Constants
@@ -72,5 +91,5 @@ git grep -hE 'static final (int|long|double|float) ' REVISION -- \
   '*/main/*/server/*/'{ShardLeader,CellMonitor,CellWriter,CellLeader,ReplicaSet,MemoryUsage,WriteAdmission,WriteQueue,WriteThrottle}.java | wc -l
 ```
 
-It gives 120 for 0.3.0, 117 for 0.4.0 and 113 now, or 116 with those. The target of 60 is missed. Deleting the client's trend detector and sharing the backoff,
+It gives 120 for 0.3.0, 117 for 0.4.0 and 112 now, or 115 with those. The target of 60 is missed. Deleting the client's trend detector and sharing the backoff,
 token bucket and moving average saved about as many as the prediction, the demand meter, probes of read replicas and query loops added.
