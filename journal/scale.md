@@ -115,3 +115,68 @@ Build be5d6b6. Planning and creating the cells took 20 s, and 48 importers loade
   revisits all remaining leaves several times per round, took 25 to 43% of a coordinator's CPU time. At 2,000 queries/s, two per second are such outliers; 22% of the queries
   failed, and nodes were marked as down. None of 2,333 checked answers was wrong. Not fixed.
 - By profile, a load report takes about 20 ms of the event loop at 2,200 replicas. Stalls were not measured directly.
+
+## Release 0.5.0
+
+Single runs on virtual machines like those above. No TCP echo ran beside them.
+
+### A query of every cell
+
+42 nodes, 30 million points of `blobs` in 30,600 cells. A query from the distribution of the centers needs about 28,000 of them.
+
+| Change | Such a query, beside 500 other queries/s and 580 writes/s |
+|---|---|
+| Release 0.4.0, at 2,000 queries/s | 5 to 7 s |
+| A round takes its 2,048 cells from a heap, and examines no other leaf | 1 s for the first ones, then 5 to 10 s; 3 timed out. Each of 15 rounds waited for the slowest of 42 nodes. |
+| A round does not wait for the previous one (with other changes of the same hour) | 0.9 to 4.3 s; none failed |
+
+One at a time, 20 such queries took 0.36 to 1.09 s (median 0.61), and beside the writes 0.58 to 1.50 s (median 0.80). None of 600 checked answers was wrong.
+
+Turns of the event loop exceed 10 ms. With 2,200 replicas a node had about 9 per second with more CPU time than that, mostly in load reports and cold routing, and the
+longest took 640 ms. With 300 replicas and a billion points it had one in 3 s, of at most 34 ms, mostly in `CoVisitSampler`. Two causes were removed, without a new measurement of each:
+pages of the map are built when they are sent (100 ms per checkpoint), and a cell counts its empty scans as it samples them.
+
+### A billion points
+
+134 nodes with a four-core machine each, `drives`, seed 7, 12,138 cells. The tree was planned in advance, in 4 minutes, and its cells appeared in 25 s.
+
+A rehearsal on 5 machines held one scene at the same density. It loaded 3,700 points/s per core, and served its share of 83,000 queries/s at p99 22 ms. **It predicted neither figure.**
+With 134 peers fewer messages share a system call: the load ran at 1.05 million points/s with the machines 70 to 85% busy, half of that in the kernel. It took 1,117 s.
+The 32 processes had three importers each, so that sorting overlapped uploading. Routing took over 90% of their CPU time in one profile, and twice as many processes gained nothing.
+
+| Run | Queries/s | Result |
+|---|---|---|
+| Right after the load, with 22 to 45 s of warm-up. 15 of 17 generators started, and were saturated. | 73,000 | Collapse: 58% failed, and nearly all under the hotspots. Turns took up to 1.2 s in `LeafCoverage`. |
+| After a restart of all nodes with 6843f51's change, 70 s of warm-up, 40 generators; 15 s per row | 50,000 | p99 36 ms, no failure |
+| A node is killed in second 8 | 83,000 | p99 90 ms; 233 ms in the first second, and at most 150 after the kill. 3 queries failed, and the longest write took 1.1 s. |
+| A hotspot | 50,000, then 83,000 | 40% and 44% failed; 24 GB copied |
+| Another | The same | 44% and 65% failed; 32 GB copied |
+
+Each node held 17 GiB, and a query visited 25 cells on at most 11 nodes at p99. None of 389 checked answers was wrong, and no write was lost.
+
+**A query without a radius listed the whole tree.** That took milliseconds among 26,000 leaves, so each refusal added load. The first fix covered a home cell that had failed.
+The second run showed turns of 2.7 s in the same method: a query also did that after each refusal by one replica. In a unit test it allocated 1.6 MB per query. That fix
+(4db56f4) was not run at this size. It may not suffice: the hot queries need most of one scene's 380 cells, which are 9 GB per copy.
+
+### 1,001 nodes
+
+The code of 4db56f4 before its rebase, on 143 machines, with 128 generators on 32 more. The points loaded in 46 s. `hotspot-ending` ran with phases of 25 s, after 75 s of warm-up.
+In the last 50 s, 10 nodes were killed at second 10, and one machine was cut off from second 34 to 44.
+
+| Phase | Failed queries, writes | Read replica changes | Copied | Generators' CPU |
+|---|---|---|---|---|
+| Uniform: p99 35 ms, and 24 to 55 ms by generator machine | 0, 0 | 0 | | 60 cores |
+| First hotspot | 1.6 million, 59,000 | 2,107 | 54 GB | 151 |
+| Second hotspot: failures fall from 80,000 to 900 per second in 6 s, then stay near 4,500 | 378,000, 7,000 | 1,699 | 40 GB | 130 |
+| Uniform, with the faults | 4.4 million, 10,000 | | | 137 |
+
+- **The planner ordered too many replicas.** Within 4 s three cells went to 451, 451 and 529, for a demand of 154 cores; the whole uniform load took 200.
+  `ReadReplicaPolicy.estimateMaxSize` sets no limit until half of the members serve. Five nodes that held those cells were then marked as down 12 times, for up to 11 s. They are
+  probably the leaders; that was not confirmed. One of them halted with a fatal error 100 s later, and **its stack trace was not collected**.
+- A limit of 128 replicas per cell was built and not adopted: the planner's test with 1,000 nodes then took 2.8 s instead of under 1.5 s, and no cluster was available to compare the two.
+- **The generators did not recover.** Their CPU time more than doubled with the first hotspot and stayed there. In the last phase 8 machines failed 8% of their queries,
+  which is thus the cluster's share, and the other 24 failed 14 to 77%. The cause in the client was not profiled. The effect of the faults cannot be separated from this.
+- None of 2,341 checked answers was wrong, and all writes were verified.
+
+The generator of release 0.4.0 needed no leak to run out of file descriptors: a client keeps at most one connection per node, and
+21 clients of 1,001 nodes can exceed the limit of 20,000. With 16 clients per process it did not recur.
