@@ -15,7 +15,7 @@ on a shared Zen 5 virtual machine, near its highest rate:
 
 The rest is routing, coordination, codecs and writes, with no part above 7%.
 
-The scan waits for memory. The index alone takes 26 us when 2,048 queries repeat, and 60 us with 8,192 on a busy host. By count, a query
+The scan waits for memory. The index alone takes 26 us when 2,048 queries repeat, and 60 us with 8,192 on a busy host. By estimate, a query
 reads about 3,400 cache lines, or 220 KB: 1,800 of codes, 700 of boxes and 650 of vectors. At the 9 GB/s of one core that is 24 us, and the
 reads form seven dependent rounds. Java has no prefetch instruction, so one query's misses cannot overlap another's arithmetic.
 

@@ -95,7 +95,7 @@ final class ChaosCommand implements Callable<Integer> {
     Path historyPath = directory.resolve("history.jsonl");
     try (var history = new HistoryWriter(historyPath)) {
       ChaosRun.recordHistory(directory, options, history, output);
-      history.finish();
+      history.finishFile();
     }
     int exitCode =
         ChaosCheckCommand.printReport(

@@ -40,7 +40,7 @@ final class ChaosRecordCommand implements Callable<Integer> {
       long deadlineNanos = history.getNowNanos() + duration.toNanos();
       load.sendRequestsUntil(() -> history.getNowNanos() >= deadlineNanos);
       load.readFinalState();
-      history.finish();
+      history.finishFile();
     }
     return ExitCode.OK;
   }

@@ -73,7 +73,7 @@ public final class BulkImporter {
             client.getSettings(),
             ThreadLocalRandom.current().nextInt(client.getSettings().shardCount()),
             uploads::getBatchRowCount,
-            uploads::send);
+            uploads::sendBatch);
   }
 
   /** Returns how many random rows {@link #partition} needs; 0 if it would have no effect. */
@@ -99,7 +99,7 @@ public final class BulkImporter {
       return;
     }
     BulkPlan plan =
-        BulkPlanner.plan(
+        BulkPlanner.createPlan(
             dimension,
             sample,
             totalCount,

@@ -38,14 +38,14 @@ final class RecoveryPoller {
 
   CompletableFuture<RecoveryReport> start(RecoveryOptions options) {
     long runId = rpc.getScheduler().getRandom().nextLong();
-    send(
+    sendRequest(
         runId,
         new RecoverRequest(
             runId, options.isDryRun(), options.trustsDisks(), options.acceptsDataLoss()));
     return result;
   }
 
-  private void send(long runId, Message request) {
+  private void sendRequest(long runId, Message request) {
     rpc.call(address, request, timeoutNanos, reply -> handleReply(runId, request, reply));
   }
 
@@ -58,12 +58,12 @@ final class RecoveryPoller {
       if (report.state() == State.SUCCEEDED || report.state() == State.FAILED) {
         result.complete(report);
       } else {
-        scheduler.schedule(POLL_INTERVAL_NANOS, () -> send(runId, new RecoverPoll(runId)));
+        scheduler.schedule(POLL_INTERVAL_NANOS, () -> sendRequest(runId, new RecoverPoll(runId)));
       }
     } else if (reply instanceof ErrorReply error) {
       result.completeExceptionally(error.toException());
     } else if (scheduler.nanoTime() < deadlineNanos) {
-      scheduler.schedule(POLL_INTERVAL_NANOS, () -> send(runId, request));
+      scheduler.schedule(POLL_INTERVAL_NANOS, () -> sendRequest(runId, request));
     } else {
       result.completeExceptionally(
           new CoppiceException(

@@ -50,7 +50,7 @@ final class SeedConnector {
   private void startRound() {
     rejection = null;
     if (clusterId != 0 || seeds.size() == 1) {
-      attempt();
+      startAttempt();
       return;
     }
     var _ =
@@ -59,14 +59,14 @@ final class SeedConnector {
                 (majorityId, failure) -> {
                   if (failure == null) {
                     clusterId = majorityId;
-                    attempt();
+                    startAttempt();
                   } else {
                     future.completeExceptionally(failure);
                   }
                 });
   }
 
-  private void attempt() {
+  private void startAttempt() {
     rpc.setClusterId(clusterId);
     String seed = seeds.get((firstSeedIndex + attemptCount) % seeds.size());
     int roundCount = attemptCount++ / seeds.size();
@@ -100,7 +100,7 @@ final class SeedConnector {
     } else if (isRoundComplete) {
       scheduler.schedule(RETRY_DELAY_NANOS, this::startRound);
     } else {
-      scheduler.schedule(0, this::attempt);
+      scheduler.schedule(0, this::startAttempt);
     }
   }
 }

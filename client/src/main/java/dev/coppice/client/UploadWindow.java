@@ -61,7 +61,7 @@ final class UploadWindow {
   }
 
   /** Sends a batch, after waiting for room in the window and for the shard's previous batch. */
-  void send(PointBatch batch, int shardIndex) {
+  void sendBatch(PointBatch batch, int shardIndex) {
     while (uploads.size() >= (int) size
         || (!uploads.isEmpty() && uploads.element().latencyNanos().isDone())
         || uploads.stream().anyMatch(upload -> upload.shardIndex() == shardIndex)) {

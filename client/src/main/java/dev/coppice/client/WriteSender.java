@@ -60,7 +60,7 @@ final class WriteSender {
                 System.arraycopy(
                     vectors, row * rowLength, shardVectors, index * rowLength, rowLength);
               }
-              write.send(shardIndex, shardIds, shardVectors);
+              write.sendShardWrite(shardIndex, shardIds, shardVectors);
             });
     return write.future;
   }
@@ -100,7 +100,7 @@ final class WriteSender {
       }
     }
 
-    void send(int shardIndex, long[] ids, float[] vectors) {
+    void sendShardWrite(int shardIndex, long[] ids, float[] vectors) {
       pendingShardCount++;
       caller.callLeader(
           Ids.getShardGroupId(shardIndex),
@@ -131,11 +131,11 @@ final class WriteSender {
         error = Replies.toError(outcome.reply());
       }
       if (--pendingShardCount == 0) {
-        finish();
+        finishWrite();
       }
     }
 
-    private void finish() {
+    private void finishWrite() {
       if (isOwnIdentity) {
         openSequences.remove(identity.sequence());
       }

@@ -23,8 +23,8 @@ final class UploadWindowTest {
   @Test
   void repeatsTheSequenceOfAFailedBatchBeforeTheNextBatchOfItsShard() {
     failureCount = 2;
-    window.send(BATCH, 0);
-    window.send(BATCH, 0);
+    window.sendBatch(BATCH, 0);
+    window.sendBatch(BATCH, 0);
     window.awaitAll();
     assertThat(sequences).containsExactly(1L, 1L, 1L, 2L);
     assertThat(acknowledgedCounts).containsExactly(2L, 2L);
@@ -33,7 +33,7 @@ final class UploadWindowTest {
   @Test
   void failsAfterRetryingForAboutAMinute() {
     failureCount = Integer.MAX_VALUE;
-    window.send(BATCH, 0);
+    window.sendBatch(BATCH, 0);
     assertThatThrownBy(window::awaitAll).isInstanceOf(WriteException.class);
     assertThat(sequences).hasSize(8);
     assertThat(delays).isSorted();
@@ -59,7 +59,7 @@ final class UploadWindowTest {
         () -> {
           for (int index = 0; index < 200; index++) {
             int rowCount = timedWindow.getBatchRowCount();
-            timedWindow.send(new PointBatch(new long[rowCount], new float[rowCount]), 0);
+            timedWindow.sendBatch(new PointBatch(new long[rowCount], new float[rowCount]), 0);
           }
         };
 

@@ -60,7 +60,7 @@ final class WriteSenderTest implements Transport, Connection {
     var result = upsert(null, FIRST_ID, SECOND_ID, FIRST_ID);
 
     for (int count = 0; count < 2; count++) {
-      WriteRequest request = answer(requests.take(), ACKNOWLEDGED);
+      WriteRequest request = answerRequest(requests.take(), ACKNOWLEDGED);
       boolean isFirstShard = request.shardIndex() == 0;
       assertThat(request.ids()).containsExactly(isFirstShard ? FIRST_ID : SECOND_ID);
       assertThat(request.vectors()).containsExactly(isFirstShard ? 2 : 1);
@@ -74,7 +74,7 @@ final class WriteSenderTest implements Transport, Connection {
     for (int count = 0; count < 2; count++) {
       Envelope envelope = requests.take();
       boolean isFirstShard = ((WriteRequest) envelope.message()).shardIndex() == 0;
-      answer(envelope, isFirstShard ? createRefusal(FIRST_ID) : ACKNOWLEDGED);
+      answerRequest(envelope, isFirstShard ? createRefusal(FIRST_ID) : ACKNOWLEDGED);
     }
 
     WriteException failure = getFailure(result);
@@ -86,8 +86,9 @@ final class WriteSenderTest implements Transport, Connection {
   @Test
   void reportsRefusalAfterUnansweredAttemptAsUnknown() throws InterruptedException {
     var result = upsert(null, FIRST_ID);
-    WriteRequest first = answer(requests.take(), new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, ""));
-    WriteRequest retry = answer(requests.take(), createRefusal(FIRST_ID));
+    WriteRequest first =
+        answerRequest(requests.take(), new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, ""));
+    WriteRequest retry = answerRequest(requests.take(), createRefusal(FIRST_ID));
 
     assertThat(retry.clientId()).isEqualTo(first.clientId());
     assertThat(retry.sequence()).isEqualTo(first.sequence());
@@ -102,20 +103,20 @@ final class WriteSenderTest implements Transport, Connection {
     var slowResult = upsert(null, FIRST_ID);
     Envelope slowEnvelope = requests.take();
     var fastResult = upsert(null, SECOND_ID);
-    assertThat(answer(requests.take(), ACKNOWLEDGED).minOpenSequence()).isEqualTo(1);
-    answer(slowEnvelope, ACKNOWLEDGED);
+    assertThat(answerRequest(requests.take(), ACKNOWLEDGED).minOpenSequence()).isEqualTo(1);
+    answerRequest(slowEnvelope, ACKNOWLEDGED);
     CompletableFuture.allOf(slowResult, fastResult).join();
 
     var _ = upsert(null, FIRST_ID);
 
-    assertThat(answer(requests.take(), ACKNOWLEDGED).minOpenSequence()).isEqualTo(3);
+    assertThat(answerRequest(requests.take(), ACKNOWLEDGED).minOpenSequence()).isEqualTo(3);
   }
 
   @Test
   void callerIdentityAbandonsItsEarlierSequences() throws InterruptedException {
     var _ = upsert(new WriteIdentity("caller", 7), FIRST_ID);
 
-    WriteRequest request = answer(requests.take(), ACKNOWLEDGED);
+    WriteRequest request = answerRequest(requests.take(), ACKNOWLEDGED);
     assertThat(request.clientId()).isEqualTo("caller");
     assertThat(request.minOpenSequence()).isEqualTo(7);
   }
@@ -146,7 +147,7 @@ final class WriteSenderTest implements Transport, Connection {
 
   private WriteSender createSender() {
     var map = new ClusterMap(1, SETTINGS);
-    map.publish(
+    map.publishFacts(
         List.of(
             new NodeRecord(1, 1, ADDRESS, "", "", NodeState.UP),
             new Placement(Ids.getShardGroupId(0), 1, new long[] {1}, NO_IDS),
@@ -166,7 +167,7 @@ final class WriteSenderTest implements Transport, Connection {
     return loop.call(() -> sender.write(ids, vectors, identity, deadlineNanos));
   }
 
-  private WriteRequest answer(Envelope request, Message reply) {
+  private WriteRequest answerRequest(Envelope request, Message reply) {
     sendReply(request, reply);
     return (WriteRequest) request.message();
   }

@@ -37,7 +37,7 @@ final class BallChain {
   }
 
   /** Appends the balls that have refined the remainder, and returns whether there were any. */
-  boolean extend() {
+  boolean extendChain() {
     int oldCount = getBallCount();
     while (remainder.node.division() instanceof Division.Balls balls) {
       int end = getBallCount() + balls.centerCount();

@@ -94,7 +94,7 @@ final class BallRouter implements Router {
   }
 
   private void startQuery(Traversal traversal) {
-    boolean hasGrown = chain.extend();
+    boolean hasGrown = chain.extendChain();
     if (!hasGrown && queryNumber == traversal.getQueryNumber()) {
       return;
     }

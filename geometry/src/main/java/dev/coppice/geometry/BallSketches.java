@@ -49,12 +49,12 @@ final class BallSketches {
     long sketch = computeSketch(vector);
     boolean usesRecent = sketchCount > 4 * RECENT_COUNT;
     if (usesRecent) {
-      search(vector, sketch, recentSketches, RECENT_COUNT, recentBalls);
+      searchSketches(vector, sketch, recentSketches, RECENT_COUNT, recentBalls);
       if (containingCount == 1 && chain.isNearCenter(bestBall, bestEstimate)) {
         return bestBall;
       }
     }
-    search(vector, sketch, sketches, sketchCount, null);
+    searchSketches(vector, sketch, sketches, sketchCount, null);
     // Where balls overlap, a recent one would hide nearer ones.
     if (usesRecent && containingCount == 1 && chain.isNearCenter(bestBall, bestEstimate)) {
       recentBalls[nextRecentIndex] = bestBall;
@@ -69,7 +69,7 @@ final class BallSketches {
    *
    * @param balls the ball of each of {@code values}; null if those are in the order of the chain
    */
-  private void search(
+  private void searchSketches(
       float[] vector, long sketch, long[] values, int count, int @Nullable [] balls) {
     bestBall = NOT_FOUND;
     bestEstimate = Double.POSITIVE_INFINITY;

@@ -58,13 +58,13 @@ public final class DistanceEstimator {
       firstSum += VectorRowKernel.sumSquaredDifferences(vector, axis, rows, offset);
     }
     for (; axis < vector.length - 3; axis += 4) {
-      firstSum += square(vector[axis] - rows[offset + axis]);
-      secondSum += square(vector[axis + 1] - rows[offset + axis + 1]);
-      thirdSum += square(vector[axis + 2] - rows[offset + axis + 2]);
-      fourthSum += square(vector[axis + 3] - rows[offset + axis + 3]);
+      firstSum += computeSquare(vector[axis] - rows[offset + axis]);
+      secondSum += computeSquare(vector[axis + 1] - rows[offset + axis + 1]);
+      thirdSum += computeSquare(vector[axis + 2] - rows[offset + axis + 2]);
+      fourthSum += computeSquare(vector[axis + 3] - rows[offset + axis + 3]);
     }
     for (; axis < vector.length; axis++) {
-      firstSum += square(vector[axis] - rows[offset + axis]);
+      firstSum += computeSquare(vector[axis] - rows[offset + axis]);
     }
     return firstSum + secondSum + thirdSum + fourthSum;
   }
@@ -162,13 +162,14 @@ public final class DistanceEstimator {
   private static void addTwoAxes(
       float first, float[] firstColumn, float second, float[] secondColumn, float[] sums) {
     for (int center = 0; center < sums.length; center++) {
-      sums[center] += square(first - firstColumn[center]) + square(second - secondColumn[center]);
+      sums[center] +=
+          computeSquare(first - firstColumn[center]) + computeSquare(second - secondColumn[center]);
     }
   }
 
   private void addAxis(float component, float[] column) {
     for (int center = 0; center < sums.length; center++) {
-      sums[center] += square(component - column[center]);
+      sums[center] += computeSquare(component - column[center]);
     }
   }
 
@@ -176,7 +177,7 @@ public final class DistanceEstimator {
     return sum > MIN_TRUSTED_SUM && sum <= Float.MAX_VALUE;
   }
 
-  private static float square(float value) {
+  private static float computeSquare(float value) {
     return value * value;
   }
 }

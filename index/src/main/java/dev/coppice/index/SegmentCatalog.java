@@ -66,7 +66,7 @@ public final class SegmentCatalog {
   Segment createSegment(MemorySegment contents) {
     long fileId = storage.write(contents);
     try {
-      return register(new Segment(fileId, storage.map(fileId)));
+      return registerSegment(new Segment(fileId, storage.map(fileId)));
     } catch (RuntimeException exception) {
       storage.delete(fileId);
       throw exception;
@@ -76,7 +76,7 @@ public final class SegmentCatalog {
   /** Returns the segment of an existing file with one more reference; verifies it on first use. */
   Segment openSegment(long fileId) {
     Segment segment = retainIfOpen(fileId);
-    return segment != null ? segment : register(parseFile(fileId, storage.map(fileId)));
+    return segment != null ? segment : registerSegment(parseFile(fileId, storage.map(fileId)));
   }
 
   /** Prepares a verified segment of a searchable store. */
@@ -123,10 +123,10 @@ public final class SegmentCatalog {
 
   private synchronized @Nullable Segment retainIfOpen(long fileId) {
     Entry entry = entries.get(fileId);
-    return entry == null ? null : register(entry.segment);
+    return entry == null ? null : registerSegment(entry.segment);
   }
 
-  private synchronized Segment register(Segment segment) {
+  private synchronized Segment registerSegment(Segment segment) {
     Entry entry = entries.computeIfAbsent(segment.getFileId(), _ -> new Entry(segment));
     entry.referenceCount++;
     return entry.segment;

@@ -39,7 +39,7 @@ public final class Selection {
     return successor;
   }
 
-  /** Returns whether {@link #precompute} has evaluated rows of {@code source}. */
+  /** Returns whether {@link #precomputeRows} has evaluated rows of {@code source}. */
   boolean hasResults(RowSource source) {
     return masks.containsKey(source);
   }
@@ -59,7 +59,7 @@ public final class Selection {
    *
    * @throws CorruptSegmentException if a row fails its checksum
    */
-  public void precompute() {
+  public void precomputeRows() {
     for (RowView view : snapshot.getViews()) {
       masks.put(view.source(), new Mask(view, computeMask(view)));
     }

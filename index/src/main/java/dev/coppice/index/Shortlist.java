@@ -82,18 +82,18 @@ final class Shortlist {
     }
     size = count;
     if (size >= rank && size - sizeAfterPruning > rank / 4) {
-      prune();
+      pruneRows();
     }
   }
 
   /** Drops the rows beyond the final radius, and orders the others by their estimates. */
   void sort() {
-    prune();
+    pruneRows();
     LongArrays.quickSort(keys, 0, size);
   }
 
   /** Updates the radius, and drops the rows beyond it. */
-  private void prune() {
+  private void pruneRows() {
     if (size < rank || size == sizeAfterPruning) {
       return;
     }

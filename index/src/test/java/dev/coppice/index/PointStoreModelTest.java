@@ -176,7 +176,7 @@ class PointStoreModelTest {
     Predicate<float[]> predicate = vector -> vector[axis] < limit;
     Selection first = model.store().select(predicate);
     if (random.nextBoolean()) {
-      first.precompute();
+      first.precomputeRows();
     }
     MaintenanceTask compaction = model.store().startEarlyCompaction(first);
     if (compaction != null && !isDiskFull) {

@@ -51,7 +51,7 @@ final class Durability {
     return durableIndex;
   }
 
-  void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
+  void sendMessage(long toMemberId, RaftMessage message, boolean isDeferrable) {
     if (isBarrierUnsubmitted || barrierSequence != 0) {
       heldMessages.add(new HeldMessage(toMemberId, message));
     } else {
@@ -83,7 +83,7 @@ final class Durability {
   }
 
   /** Persists the changes. A barrier is never deferred. */
-  void submit(HardState hardState, boolean isDeferrable) {
+  void submitState(HardState hardState, boolean isDeferrable) {
     List<Entry> entries = log.getEntries(submittedIndex + 1, log.getLastIndex(), Long.MAX_VALUE);
     onSubmitted(host.persist(hardState, entries, isDeferrable && !isBarrierUnsubmitted));
   }

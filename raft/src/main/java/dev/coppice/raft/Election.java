@@ -98,7 +98,8 @@ final class Election {
       rank += voterId == replica.leaderId ? 0 : 1;
     }
     long staggerNanos = replica.options.minElectionTimeoutNanos() / STAGGER_DIVISOR;
-    expedite(nowNanos, rank * staggerNanos + random.nextLong(staggerNanos / 4, staggerNanos / 2));
+    advanceTimeout(
+        nowNanos, rank * staggerNanos + random.nextLong(staggerNanos / 4, staggerNanos / 2));
   }
 
   /** Records that the leader of the current term, possibly this member, is active. */
@@ -203,7 +204,7 @@ final class Election {
       }
       if (phase == Phase.FOLLOWING) {
         long timeoutNanos = replica.options.minElectionTimeoutNanos();
-        expedite(nowNanos, random.nextLong(timeoutNanos / 4, timeoutNanos / 2));
+        advanceTimeout(nowNanos, random.nextLong(timeoutNanos / 4, timeoutNanos / 2));
       }
     } else {
       // The candidate may be unable to receive, so its demand must not depend on it alone.
@@ -269,7 +270,7 @@ final class Election {
         && nowNanos < lastContactNanos + replica.options.minElectionTimeoutNanos();
   }
 
-  private void expedite(long nowNanos, long delayNanos) {
+  private void advanceTimeout(long nowNanos, long delayNanos) {
     isProbing = true;
     timeoutDeadlineNanos = Math.min(timeoutDeadlineNanos, nowNanos + delayNanos);
     pingDeadlineNanos = nowNanos;

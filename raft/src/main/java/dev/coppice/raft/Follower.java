@@ -60,7 +60,7 @@ final class Follower {
     }
     if (request.previousIndex() >= log.getCompactedIndex()
         && !log.matches(request.previousIndex(), request.previousTerm())) {
-      reject(request);
+      rejectRequest(request);
       return;
     }
     for (Entry entry : request.entries()) {
@@ -188,7 +188,7 @@ final class Follower {
     return 0;
   }
 
-  private void reject(AppendRequest request) {
+  private void rejectRequest(AppendRequest request) {
     long hintIndex = log.findLastIndex(request.previousIndex() - 1, request.previousTerm());
     replica.send(
         sourceId,

@@ -38,7 +38,7 @@ final class Leader {
     leases = new LeaseTable(replica);
     readConfirmer = new ReadConfirmer(replica, replication, leases, localReads);
     removalNotifier = new RemovalNotifier(replica);
-    termStartIndex = append(Entry.EMPTY_COMMAND, null, nowNanos);
+    termStartIndex = appendEntry(Entry.EMPTY_COMMAND, null, nowNanos);
     replication.updateMembers();
     for (long voterId : replica.getQuorumVoters()) {
       MemberStatus status = ballot.findGrant(voterId);
@@ -90,7 +90,7 @@ final class Leader {
     return progress == null ? memberId == replica.memberId : progress.isResponsive(nowNanos);
   }
 
-  long append(byte[] command, @Nullable Configuration configuration, long nowNanos) {
+  long appendEntry(byte[] command, @Nullable Configuration configuration, long nowNanos) {
     long index = replica.log.getLastIndex() + 1;
     replica.appendEntry(new Entry(replica.getTerm(), index, command, configuration), nowNanos);
     return index;
@@ -100,7 +100,7 @@ final class Leader {
     if (!canReconfigure() || !isSafeChange(proposed, nowNanos)) {
       return false;
     }
-    append(Entry.EMPTY_COMMAND, proposed, nowNanos);
+    appendEntry(Entry.EMPTY_COMMAND, proposed, nowNanos);
     replication.updateMembers();
     leases.pruneRemovedMembers(nowNanos);
     return true;
@@ -170,7 +170,7 @@ final class Leader {
   void poll(long nowNanos) {
     // An entry after TimeoutNow would make the target of a transfer lose its election.
     if (replication.needsRecoveryPoint() && !(transfereeId != 0 && isTransferSent)) {
-      replication.offerRecoveryPoint(append(Entry.EMPTY_COMMAND, null, nowNanos));
+      replication.offerRecoveryPoint(appendEntry(Entry.EMPTY_COMMAND, null, nowNanos));
     }
     advanceCommitIndex();
     replication.releaseErasedVoters(termStartIndex);

@@ -49,7 +49,7 @@ public final class RaftNode {
 
   /** Processes a message from another member. */
   public void step(long fromMemberId, RaftMessage message) {
-    roles.dispatch(fromMemberId, message, host.nanoTime());
+    roles.dispatchMessage(fromMemberId, message, host.nanoTime());
   }
 
   /** Reports that all records up to {@code sequence} are durable. */
@@ -101,7 +101,7 @@ public final class RaftNode {
           "memberId=%d is not a ready leader in term=%d (leaderId=%d)"
               .formatted(replica.memberId, getTerm(), getLeaderId()));
     }
-    return leader.append(command, null, host.nanoTime());
+    return leader.appendEntry(command, null, host.nanoTime());
   }
 
   /**
@@ -440,7 +440,8 @@ public final class RaftNode {
     }
     if (!roles.isRemoved() && replica.durability.hasUnsubmittedState()) {
       // No quorum waits for the entries of a learner, but its recovery does.
-      replica.durability.submit(replica.getHardState(), replica.isLearner() && !isRecovering());
+      replica.durability.submitState(
+          replica.getHardState(), replica.isLearner() && !isRecovering());
     }
     notifyLeaderChange();
     if (isHalted()) {

@@ -70,11 +70,11 @@ final class ReadConfirmer {
     long confirmedSequence = replication.getQuorumSequence();
     while (!pendingRequests.isEmpty()
         && pendingRequests.getFirst().sequence() <= confirmedSequence) {
-      respond(pendingRequests.removeFirst(), nowNanos);
+      sendResponse(pendingRequests.removeFirst(), nowNanos);
     }
   }
 
-  private void respond(PendingRequest pending, long nowNanos) {
+  private void sendResponse(PendingRequest pending, long nowNanos) {
     long readIndex = replica.getCommitIndex();
     boolean isLeaseGranted = false;
     if (pending.request().context().isLeaseRequested()) {

@@ -220,7 +220,7 @@ final class Replica {
   }
 
   void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
-    durability.send(toMemberId, message, isDeferrable);
+    durability.sendMessage(toMemberId, message, isDeferrable);
   }
 
   void sendToVoters(RaftMessage message) {

@@ -49,7 +49,7 @@ final class Roles {
     return !isRemoved && !replica.isHalted();
   }
 
-  void dispatch(long fromId, RaftMessage message, long nowNanos) {
+  void dispatchMessage(long fromId, RaftMessage message, long nowNanos) {
     if (replica.isHalted()) {
       if (!(message instanceof HaltNotice)) {
         replica.send(fromId, new HaltNotice(replica.getTerm()));

@@ -34,28 +34,31 @@ final class RandomScenario {
     random = new SplittableRandom(seed).split();
     group =
         new SimulatedGroup(
-            seed, drawOptions(), (int) pick(1, 2, 3, 3, 3, 4, 5), (int) pick(0, 0, 1, 3));
+            seed,
+            drawOptions(),
+            (int) chooseElement(1, 2, 3, 3, 3, 4, 5),
+            (int) chooseElement(0, 0, 1, 3));
     scheduler = group.scheduler;
     network = group.network;
     isMembershipChanging = random.nextInt(3) > 0;
     int voterCount = group.getNode(1).getConfiguration().voters().length;
     maxLostCount =
         random.nextInt(3) == 0 ? 0 : Math.min(voterCount / 2, isMembershipChanging ? 1 : 2);
-    leaseProbability = pick(0, 2, 20, 100) / 100.0;
-    network.latencyNanos = pick(0, 0, 0, 5, 50) * MILLISECOND;
-    network.lossProbability = pick(0, 0, 2, 20) / 100.0;
-    network.duplicationProbability = pick(0, 2, 20) / 100.0;
-    network.reorderProbability = pick(0, 2, 30) / 100.0;
-    network.maxReorderDelayNanos = pick(2, 100, 3000) * MILLISECOND;
-    group.snapshotDurationNanos = pick(1, 50, 1000) * MILLISECOND;
+    leaseProbability = chooseElement(0, 2, 20, 100) / 100.0;
+    network.latencyNanos = chooseElement(0, 0, 0, 5, 50) * MILLISECOND;
+    network.lossProbability = chooseElement(0, 0, 2, 20) / 100.0;
+    network.duplicationProbability = chooseElement(0, 2, 20) / 100.0;
+    network.reorderProbability = chooseElement(0, 2, 30) / 100.0;
+    network.maxReorderDelayNanos = chooseElement(2, 100, 3000) * MILLISECOND;
+    group.snapshotDurationNanos = chooseElement(1, 50, 1000) * MILLISECOND;
     group.getMembers().forEach(this::installCallbackHook);
   }
 
   void run() {
     group.getMember(1).submit(RaftNode::campaign);
-    repeat(pick(4, 20, 200) * MILLISECOND, this::submitLoad);
-    repeat(pick(100, 400, 1500) * MILLISECOND, this::injectFault);
-    repeat(pick(30, 300, 2000) * MILLISECOND, this::administerGroup);
+    repeat(chooseElement(4, 20, 200) * MILLISECOND, this::submitLoad);
+    repeat(chooseElement(100, 400, 1500) * MILLISECOND, this::injectFault);
+    repeat(chooseElement(30, 300, 2000) * MILLISECOND, this::administerGroup);
     scheduler.runFor(FAULT_PHASE_NANOS);
     isFaultPhase = false;
     healFaults();
@@ -66,15 +69,15 @@ final class RandomScenario {
   }
 
   private RaftOptions drawOptions() {
-    long appendBytes = pick(1, 500, 100_000);
-    long retainedBytes = pick(0, 1000, 1_000_000);
+    long appendBytes = chooseElement(1, 500, 100_000);
+    long retainedBytes = chooseElement(0, 1000, 1_000_000);
     return RaftOptions.createDefault()
-        .withLeases(random.nextInt(4) > 0, pick(200, 1000, 3000) * MILLISECOND)
+        .withLeases(random.nextInt(4) > 0, chooseElement(200, 1000, 3000) * MILLISECOND)
         .withByteLimits(
             appendBytes,
-            appendBytes * pick(1, 8) + 2000,
+            appendBytes * chooseElement(1, 8) + 2000,
             retainedBytes,
-            retainedBytes + pick(0, 100_000));
+            retainedBytes + chooseElement(0, 100_000));
   }
 
   private void repeat(long meanIntervalNanos, Runnable action) {
@@ -104,7 +107,7 @@ final class RandomScenario {
     SimulatedMember member = group.getMember(group.pickMemberId());
     if (random.nextBoolean()) {
       long memberId = pickTarget().memberId;
-      for (long i = pick(1, 1, 1, 5); i > 0; i--) {
+      for (long i = chooseElement(1, 1, 1, 5); i > 0; i--) {
         group.submitWrite(memberId, random.nextInt(1, 200));
       }
     } else if (random.nextDouble() < leaseProbability) {
@@ -119,7 +122,7 @@ final class RandomScenario {
   private void injectFault() {
     SimulatedMember member = pickTarget();
     long otherId = group.pickMemberId();
-    long durationNanos = random.nextLong(pick(5, 500, 4000) * MILLISECOND);
+    long durationNanos = random.nextLong(chooseElement(5, 500, 4000) * MILLISECOND);
     switch (random.nextInt(maxLostCount > 0 ? 16 : 12)) {
       case 0, 1 -> crashTemporarily(member, durationNanos);
       case 2 -> {
@@ -157,7 +160,8 @@ final class RandomScenario {
       member.eraseDisk();
     } else {
       member.rollBack(
-          writeCount - random.nextInt(Math.min(writeCount, (int) pick(3, 20, 100_000)) + 1));
+          writeCount
+              - random.nextInt(Math.min(writeCount, (int) chooseElement(3, 20, 100_000)) + 1));
     }
   }
 
@@ -183,8 +187,8 @@ final class RandomScenario {
   }
 
   private void blockRandomLinks(long memberId) {
-    long outgoingPercent = pick(0, 50, 100);
-    long incomingPercent = pick(0, 50, 100);
+    long outgoingPercent = chooseElement(0, 50, 100);
+    long incomingPercent = chooseElement(0, 50, 100);
     for (SimulatedMember other : group.getMembers()) {
       network.getLink(memberId, other.memberId).isBlocked |= random.nextInt(100) < outgoingPercent;
       network.getLink(other.memberId, memberId).isBlocked |= random.nextInt(100) < incomingPercent;
@@ -208,7 +212,7 @@ final class RandomScenario {
     }
     Configuration configuration = node.getConfiguration();
     long[] memberIds = configuration.getMembers();
-    long memberId = pick(memberIds);
+    long memberId = chooseElement(memberIds);
     long[] voters = removeId(configuration.voters(), memberId);
     long[] learners = removeId(configuration.learners(), memberId);
     int change = random.nextInt(6);
@@ -312,15 +316,16 @@ final class RandomScenario {
     if (configuration.voters().length < 3) {
       return;
     }
-    long faultyId = random.nextBoolean() ? pickTarget().memberId : pick(configuration.voters());
+    long faultyId =
+        random.nextBoolean() ? pickTarget().memberId : chooseElement(configuration.voters());
     long[] healthyIds = removeId(configuration.getMembers(), faultyId);
-    long direction = pick(-1, 0, 1);
+    long direction = chooseElement(-1, 0, 1);
     network.filter =
         (fromId, toId, _) ->
             (fromId == faultyId && direction <= 0) || (toId == faultyId && direction >= 0);
     group.submitWrite(faultyId, 1);
     group.getMember(faultyId).startRead();
-    group.readUntilReady(pick(healthyIds));
+    group.readUntilReady(chooseElement(healthyIds));
     group.writeUntilReported(healthyIds);
     network.healLinks();
     blockRandomLinks(faultyId);
@@ -333,7 +338,7 @@ final class RandomScenario {
     return random.nextBoolean() ? group.findLeader().orElse(member) : member;
   }
 
-  private long pick(long... values) {
+  private long chooseElement(long... values) {
     return values[random.nextInt(values.length)];
   }
 

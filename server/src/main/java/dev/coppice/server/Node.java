@@ -120,7 +120,7 @@ public final class Node {
     rpc.setRequestHandler(this::handleRequest);
     ClusterMap storedMap = store.getMap();
     clusterId = storedMap == null ? 0 : storedMap.getClusterId();
-    store.whenAllDurable(() -> scheduler.defer(this::join));
+    store.whenAllDurable(() -> scheduler.defer(this::joinCluster));
   }
 
   /** Sets the disk's contents aside, so that the node rejoins with a new identity. */
@@ -188,25 +188,25 @@ public final class Node {
     return services == null || services.replicas.handOverLeadership();
   }
 
-  private void join() {
+  private void joinCluster() {
     isIdentityDurable = true;
     ClusterMap recoveredMap = store.getMap();
     if (recoveredMap != null) {
       NodeAnnouncer.checkFeatureLevel(recoveredMap);
-      recover(recoveredMap);
+      recoverReplicas(recoveredMap);
       return;
     }
     Consumer<ClusterMap> onJoined =
         map -> {
           NodeAnnouncer.checkFeatureLevel(map);
           store.setMap(map);
-          store.whenAllDurable(() -> rpc.getScheduler().defer(() -> recover(map)));
+          store.whenAllDurable(() -> rpc.getScheduler().defer(() -> recoverReplicas(map)));
         };
     joiner = new ClusterJoiner(rpc, disk, self, config.seeds(), config.settings(), onJoined);
     joiner.start();
   }
 
-  private void recover(ClusterMap map) {
+  private void recoverReplicas(ClusterMap map) {
     clusterId = map.getClusterId();
     if (disk.list().contains(ClusterJoiner.FOUNDING_MARKER)) {
       disk.delete(ClusterJoiner.FOUNDING_MARKER);
@@ -244,7 +244,7 @@ public final class Node {
           }
         };
     announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
-    announcer.start(() -> newServices.replicas.recover(checkpoints, serve));
+    announcer.start(() -> newServices.replicas.recoverReplicas(checkpoints, serve));
   }
 
   private void handleRequest(Request request) {
@@ -264,7 +264,7 @@ public final class Node {
       case JoinRequest join when isIdentityDurable && (context == null || join.isProbe()) ->
           request.reply(new JoinReply(self, context == null ? null : context.map().createDelta(0)));
       case Announcement announcement when announcer != null -> {
-        announcer.learn(announcement);
+        announcer.learnAnnouncement(announcement);
         if (services != null) {
           services.recovery.notifyIfEvicted(announcement.node());
         }
@@ -275,7 +275,7 @@ public final class Node {
       case WriteRequest _, RelayedWrite _ when getPauseDetector().mayHaveDelayedInput() ->
           request.reply(new RedirectReply(0, null));
 
-      case Message _ when services != null -> services.dispatch(request);
+      case Message _ when services != null -> services.dispatchRequest(request);
       case MapPageRequest _, SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
           request.reply(createNotReadyError());
       default -> request.reply(new RedirectReply(0, null));

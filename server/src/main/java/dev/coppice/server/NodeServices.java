@@ -134,7 +134,8 @@ final class NodeServices implements GroupFactory {
     mapServer = new MapServer(context.map(), context.scheduler());
     reporter =
         new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
-    recovery = new RecoveryService(context, store, self, replicas, this::dispatch, onEvicted);
+    recovery =
+        new RecoveryService(context, store, self, replicas, this::dispatchRequest, onEvicted);
     replicas.setStructureListener(reporter::scheduleReport);
     context.rpc().setLoadSupplier(this::getLoad);
     replicas.getWriteAdmission().setQueryDelaySupplier(this::getLoad);
@@ -159,7 +160,7 @@ final class NodeServices implements GroupFactory {
     recovery.tick();
     for (Placement placement : context.map().getActivePlacements()) {
       if (placement.groupId() <= Ids.FIRST_LABEL) {
-        replicas.bootstrap(placement);
+        replicas.bootstrapGroup(placement);
       }
     }
     reporter.scheduleReport();
@@ -209,16 +210,16 @@ final class NodeServices implements GroupFactory {
     return health.createStats(reporter.getLoad());
   }
 
-  void dispatch(Request request) {
-    if (recovery.intercept(request)) {
+  void dispatchRequest(Request request) {
+    if (recovery.interceptRequest(request)) {
       return;
     }
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
-      case ScanRequest scan -> scanService.scan(scan, request);
+      case ScanRequest scan -> scanService.handleScanRequest(scan, request);
       case RaftBatch batch -> {
         recoveryMonitor.checkRecipients(batch);
-        batch.packets().forEach(replicas::deliver);
+        batch.packets().forEach(replicas::deliverPacket);
       }
       case ReplacementNotice notice -> replicas.getContacts().recordReplacement(notice);
       case RecoveryNotice notice -> recoveryMonitor.handleNotice(notice);
@@ -249,7 +250,7 @@ final class NodeServices implements GroupFactory {
               HandoffWarmUp.answerProbe(readiness, replicas.getServing(readiness.label())));
       case PrepareGroup prepare -> replicas.getFounder().prepareGroup(prepare, request);
       case GroupInquiry inquiry -> replicas.getFounder().answerInquiry(inquiry, request);
-      case CreateGroup create -> replicas.bootstrap(create.placement());
+      case CreateGroup create -> replicas.bootstrapGroup(create.placement());
       case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
       case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
       case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);

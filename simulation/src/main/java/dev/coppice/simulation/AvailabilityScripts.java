@@ -26,15 +26,15 @@ final class AvailabilityScripts {
     simulation.workload.start(BURST_INTERVAL);
     for (int count = events.getRandom().nextInt(1, 4); count > 0; count--) {
       simulation.convergence.waitUntilConverged();
-      simulation.operator.sendOrder(events.choose(List.of(Operator.Order.values())));
+      simulation.operator.sendOrder(events.chooseElement(List.of(Operator.Order.values())));
       simulation.workload.sendBurst(12);
-      events.runFor(events.draw(BURST_INTERVAL) / 10);
+      events.runFor(events.drawNanos(BURST_INTERVAL) / 10);
       SimulatedMachine target = simulation.cluster.chooseMachine();
-      Fault fault = events.choose(NODE_FAULTS);
+      Fault fault = events.chooseElement(NODE_FAULTS);
       if (fault == Fault.KILL && events.getRandom().nextBoolean()) {
         handOverLeadership(simulation, target);
       }
-      simulation.faults.inject(fault, target, events.draw(FAULT_DURATION));
+      simulation.faults.injectFault(fault, target, events.drawNanos(FAULT_DURATION));
       simulation.faults.waitUntilEnded();
     }
   }
@@ -59,7 +59,7 @@ final class AvailabilityScripts {
     EventQueue events = simulation.events;
     simulation.convergence.waitUntilConverged();
     RandomFaultScripts.startActivity(simulation);
-    events.runFor(events.draw(BURST_INTERVAL));
+    events.runFor(events.drawNanos(BURST_INTERVAL));
     String target = simulation.cluster.chooseMachine().getAddress();
     List<String> peers =
         simulation.cluster.getMachines().stream()
@@ -68,10 +68,10 @@ final class AvailabilityScripts {
             .toList();
     boolean isSendingCut = events.getRandom().nextInt(4) > 0;
     boolean isReceivingCut = !isSendingCut || events.getRandom().nextInt(3) > 0;
-    simulation.environment.trace(
+    simulation.environment.writeTrace(
         "cut target=%s peers=%s isSendingCut=%b isReceivingCut=%b"
             .formatted(target, peers, isSendingCut, isReceivingCut));
-    long durationNanos = 2 * events.draw(FAULT_DURATION);
+    long durationNanos = 2 * events.drawNanos(FAULT_DURATION);
     long endNanos = events.getNowNanos() + durationNanos;
     // As in TCP, the messages arrive when the link returns.
     simulation.faults.addRule(
@@ -88,9 +88,9 @@ final class AvailabilityScripts {
   static void fillOneDisk(Simulation simulation) {
     EventQueue events = simulation.events;
     RandomFaultScripts.startActivity(simulation);
-    events.runFor(events.draw(BURST_INTERVAL));
-    simulation.faults.inject(
-        Fault.FULL_DISK, simulation.cluster.chooseMachine(), 3 * events.draw(FAULT_DURATION));
+    events.runFor(events.drawNanos(BURST_INTERVAL));
+    simulation.faults.injectFault(
+        Fault.FULL_DISK, simulation.cluster.chooseMachine(), 3 * events.drawNanos(FAULT_DURATION));
     simulation.faults.waitUntilEnded();
   }
 

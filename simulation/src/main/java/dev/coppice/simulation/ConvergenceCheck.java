@@ -97,7 +97,7 @@ final class ConvergenceCheck {
             pendingReplicas.put(replica, machine.getProcess());
             machine.getProcess().execute(() -> checkAfterRead(machine, replica, deadlineNanos));
           } else if (!replica.isClosed()) {
-            throw new AssertionError(describe(machine, replica) + " cannot read");
+            throw new AssertionError(describeReplica(machine, replica) + " cannot read");
           }
         });
   }
@@ -129,8 +129,8 @@ final class ConvergenceCheck {
     for (Map.Entry<Long, float[]> point : workload.getVectorsById().entrySet()) {
       boolean isExpected =
           replica.getMachine() instanceof Cell cell
-              ? cell.getRegions().owns(tree.findLeaf(point.getValue()).id())
-                  || cell.getRegions().owns(nodeTree.findLeaf(point.getValue()).id())
+              ? cell.getRegions().ownsLeaf(tree.findLeaf(point.getValue()).id())
+                  || cell.getRegions().ownsLeaf(nodeTree.findLeaf(point.getValue()).id())
               : workload.getShardGroupId(point.getKey()) == replica.getGroupId();
       Row row = store.find(point.getKey());
       float[] vector = row == null ? null : row.vector();
@@ -139,7 +139,7 @@ final class ConvergenceCheck {
         throw new AssertionError(
             "%s has id=%d with vector=%s, expected %s"
                 .formatted(
-                    describe(machine, replica),
+                    describeReplica(machine, replica),
                     point.getKey(),
                     Arrays.toString(vector),
                     Arrays.toString(expectedVector)));
@@ -149,7 +149,7 @@ final class ConvergenceCheck {
     if (store.getRowCount() != expectedRowCount) {
       throw new AssertionError(
           "%s has rowCount=%d, expected %d"
-              .formatted(describe(machine, replica), store.getRowCount(), expectedRowCount));
+              .formatted(describeReplica(machine, replica), store.getRowCount(), expectedRowCount));
     }
     environment.coverage().increment("replicas_compared");
   }
@@ -167,7 +167,7 @@ final class ConvergenceCheck {
       for (Replica replica : machine.getReplicas()) {
         String defect = findReplicaDefect(machine, replica, placements, ownersByLeafId);
         if (defect != null) {
-          return describe(machine, replica) + " " + defect;
+          return describeReplica(machine, replica) + " " + defect;
         }
         replicaCounts.merge(replica.getGroupId(), 1, Integer::sum);
       }
@@ -252,7 +252,7 @@ final class ConvergenceCheck {
     return null;
   }
 
-  private static String describe(SimulatedMachine machine, Replica replica) {
+  private static String describeReplica(SimulatedMachine machine, Replica replica) {
     return "the replica of "
         + Ids.formatGroup(replica.getGroupId())
         + " on "

@@ -91,7 +91,7 @@ final class DiskLosses {
       for (long groupId : groupIds) {
         Replica replica = machine.findReplica(groupId);
         if (isIntact && replica != null && replica.isRecovering()) {
-          environment.trace(
+          environment.writeTrace(
               "trust address=" + machine.getAddress() + " " + Ids.formatGroup(groupId));
           environment.coverage().increment("disks_trusted");
           machine.getProcess().execute(replica::trustDisk);

@@ -32,7 +32,7 @@ record Environment(
     return threads.isEmpty() ? null : new QueryLoops(owner, ownerSockets, threads);
   }
 
-  void trace(String line) {
+  void writeTrace(String line) {
     traceOutput.accept("timeNanos=" + events.getNowNanos() + " " + line);
   }
 }

@@ -50,11 +50,11 @@ final class EventQueue {
     return eventCount;
   }
 
-  long draw(DurationRange range) {
+  long drawNanos(DurationRange range) {
     return range.drawNanos(random);
   }
 
-  <T> T choose(List<T> values) {
+  <T> T chooseElement(List<T> values) {
     return values.get(random.nextInt(values.size()));
   }
 

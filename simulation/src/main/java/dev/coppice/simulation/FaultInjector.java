@@ -69,7 +69,7 @@ final class FaultInjector {
   }
 
   /** Injects {@code fault}, unless it is impossible now. Returns whether it did. */
-  boolean inject(Fault fault, SimulatedMachine target, long durationNanos) {
+  boolean injectFault(Fault fault, SimulatedMachine target, long durationNanos) {
     long nodeId = target.isReady() ? target.getNodeId() : 0;
     if (!target.isRunning()
         || (fault.isDestructive() && !diskLosses.mayLoseData(target))
@@ -81,7 +81,7 @@ final class FaultInjector {
       diskLosses.recordLoss(fault, target, nodeId);
     }
     environment.coverage().increment("fault", fault);
-    environment.trace(
+    environment.writeTrace(
         fault + " address=" + target.getAddress() + " durationNanos=" + durationNanos);
     return true;
   }
@@ -98,18 +98,22 @@ final class FaultInjector {
       case CRASH_IN_DISK_OPERATION ->
           target.crashDuringDiskOperation(durationNanos / 2, durationNanos / 2);
       case PAUSE -> target.getProcess().pause(durationNanos);
-      case ISOLATION -> isolate(target, durationNanos);
-      case PARTITION, ONE_WAY_PARTITION -> partition(durationNanos, fault == Fault.PARTITION);
+      case ISOLATION -> isolateMachine(target, durationNanos);
+      case PARTITION, ONE_WAY_PARTITION ->
+          partitionNetwork(durationNanos, fault == Fault.PARTITION);
       case SLOW_LINK -> slowLinks(target.getAddress(), durationNanos);
       case MESSAGE_LOSS -> loseMessages(durationNanos);
-      case HELD_MESSAGES -> holdMessages(events.choose(network.getMessageTypes()), durationNanos);
+      case HELD_MESSAGES ->
+          holdMessages(events.chooseElement(network.getMessageTypes()), durationNanos);
       case CONNECTION_RESET -> network.closeConnections(target.getAddress());
       case CLOCK_JUMP -> {
         target.getProcess().shiftWallClock(random.nextLong(-DAYS.toNanos(9), DAYS.toNanos(9)));
         workload.chooseClient().getProcess().advanceMonotonicClock(4 * durationNanos);
       }
       case STALLED_WORKER ->
-          target.getWorkers().stall(events.choose(List.of(Lane.values())), durationNanos);
+          target
+              .getWorkers()
+              .stallLane(events.chooseElement(List.of(Lane.values())), durationNanos);
       case FULL_DISK -> fillDisk(target, durationNanos);
       case EMPTY_DISK -> restartWithDisk(target, new InMemoryDisk(), durationNanos);
       case OLD_DISK -> {
@@ -130,13 +134,13 @@ final class FaultInjector {
 
   /** Holds each message of {@code type}, or every second one, until the fault has ended. */
   void holdMessages(String type, long durationNanos) {
-    environment.trace("held type=" + type);
+    environment.writeTrace("held type=" + type);
     long releaseNanos = events.getNowNanos() + durationNanos;
     boolean isEveryMessageHeld = random.nextInt(3) == 0;
     network.addRule(
         (_, _, messageType) ->
             messageType.equals(type) && (isEveryMessageHeld || random.nextBoolean())
-                ? releaseNanos - events.getNowNanos() + events.draw(RELEASE_DELAY)
+                ? releaseNanos - events.getNowNanos() + events.drawNanos(RELEASE_DELAY)
                 : 0,
         durationNanos);
     extendEnd(durationNanos + MAX_LATE_DELIVERY_NANOS);
@@ -146,20 +150,20 @@ final class FaultInjector {
     endNanos = Math.max(endNanos, events.getNowNanos() + durationNanos);
   }
 
-  private void isolate(SimulatedMachine target, long durationNanos) {
+  private void isolateMachine(SimulatedMachine target, long durationNanos) {
     List<String> nodes = cluster.getMachines().stream().map(SimulatedMachine::getAddress).toList();
     dropMessages(List.of(target.getAddress()), nodes, durationNanos);
     dropMessages(nodes, List.of(target.getAddress()), durationNanos);
   }
 
   /** Separates two random sets of processes. Those in neither set reach both. */
-  private void partition(long durationNanos, boolean isSymmetric) {
+  private void partitionNetwork(long durationNanos, boolean isSymmetric) {
     var addresses = new ArrayList<>(network.getAddresses());
     Collections.shuffle(addresses, random);
     int splitIndex = random.nextInt(1, addresses.size() - 1);
     List<String> sources = addresses.subList(0, splitIndex);
     List<String> destinations = addresses.subList(splitIndex + random.nextInt(2), addresses.size());
-    environment.trace("sources=" + sources + " destinations=" + destinations);
+    environment.writeTrace("sources=" + sources + " destinations=" + destinations);
     dropMessages(sources, destinations, durationNanos);
     if (isSymmetric) {
       dropMessages(destinations, sources, durationNanos);
@@ -180,7 +184,8 @@ final class FaultInjector {
     long delayNanos = Math.max(MILLISECONDS.toNanos(5), durationNanos >> random.nextInt(6));
     boolean isOutbound = random.nextBoolean();
     String peer = random.nextBoolean() ? cluster.chooseMachine().getAddress() : address;
-    environment.trace("delayNanos=" + delayNanos + " isOutbound=" + isOutbound + " peer=" + peer);
+    environment.writeTrace(
+        "delayNanos=" + delayNanos + " isOutbound=" + isOutbound + " peer=" + peer);
     network.addRule(
         (source, destination, _) ->
             address.equals(isOutbound ? source : destination)
@@ -200,7 +205,9 @@ final class FaultInjector {
           if (sample < lossProbability) {
             return Rule.DROP;
           }
-          return sample < lossProbability + delayProbability ? events.draw(REORDERING_DELAY) : 0;
+          return sample < lossProbability + delayProbability
+              ? events.drawNanos(REORDERING_DELAY)
+              : 0;
         },
         durationNanos);
     extendEnd(durationNanos + MAX_LATE_DELIVERY_NANOS);
@@ -230,9 +237,9 @@ final class FaultInjector {
     if (names.isEmpty()) {
       return false;
     }
-    String name = events.choose(names);
+    String name = events.chooseElement(names);
     int offset = random.nextInt((int) disk.getSize(name));
-    environment.trace("file=" + name + " offset=" + offset);
+    environment.writeTrace("file=" + name + " offset=" + offset);
     if (fault == Fault.CORRUPT_LOG) {
       restartWithDisk(target, disk, downtimeNanos);
     } else if (fault == Fault.CORRUPT_SEGMENT) {

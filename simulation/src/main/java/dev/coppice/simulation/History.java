@@ -72,7 +72,7 @@ final class History {
    *
    * @throws AssertionError if the writes cannot explain an answer
    */
-  void check(Coverage coverage) {
+  void checkEvents(Coverage coverage) {
     HistoryReport report = HistoryChecker.checkEvents(events);
     if (!report.violations().isEmpty()) {
       throw new AssertionError(report.violations().getFirst().toString());

@@ -22,13 +22,14 @@ final class LateWriteScripts {
   /** The first attempt of a client or of a shard arrives after its retry and a later write. */
   static void delayFirstAttempt(Simulation simulation) {
     EventQueue events = simulation.events;
-    String delayedType = events.choose(List.of("WriteRequest", "WriteRequest", "CellWrite"));
+    String delayedType = events.chooseElement(List.of("WriteRequest", "WriteRequest", "CellWrite"));
     simulation.faults.addRule(
         (_, _, type) -> type.equals(delayedType) ? DELAY_NANOS : 0, FIRST_ATTEMPT_NANOS);
     simulation.workload.upsertAll();
     events.runFor(FIRST_ATTEMPT_NANOS);
     for (SimulatedMachine machine : simulation.cluster.getMachines()) {
-      simulation.faults.inject(Fault.CONNECTION_RESET, machine, DELAY_NANOS + SECONDS.toNanos(1));
+      simulation.faults.injectFault(
+          Fault.CONNECTION_RESET, machine, DELAY_NANOS + SECONDS.toNanos(1));
     }
     events.runFor(SECONDS.toNanos(1));
     if (events.getRandom().nextBoolean()) {
@@ -57,7 +58,7 @@ final class LateWriteScripts {
         FIRST_ATTEMPT_NANOS);
     simulation.workload.upsertAll();
     events.runFor(FIRST_ATTEMPT_NANOS);
-    simulation.faults.inject(Fault.PAUSE, leader, DELAY_NANOS);
+    simulation.faults.injectFault(Fault.PAUSE, leader, DELAY_NANOS);
     simulation.faults.addRule(
         (_, destination, type) ->
             destination.equals(address) && type.equals("RaftBatch") ? Rule.DROP : 0,

@@ -48,7 +48,7 @@ final class MajorityOutage {
     coverage = simulation.environment.coverage();
     for (int count = 0; count < 4; count++) {
       simulation.operator.sendOrder(Order.SPLIT);
-      simulation.events.runFor(simulation.events.draw(ACTIVITY_INTERVAL));
+      simulation.events.runFor(simulation.events.drawNanos(ACTIVITY_INTERVAL));
     }
     simulation.convergence.waitUntilConverged();
     tree = new RoutingTree(simulation.environment.parameters().settings().dimension());
@@ -58,7 +58,7 @@ final class MajorityOutage {
 
   static void stopCell(Simulation simulation) {
     var outage = new MajorityOutage(simulation);
-    outage.run(simulation.events.choose(simulation.cluster.getCellPlacements()).groupId());
+    outage.run(simulation.events.chooseElement(simulation.cluster.getCellPlacements()).groupId());
   }
 
   static void stopDirectory(Simulation simulation) {
@@ -109,10 +109,12 @@ final class MajorityOutage {
         }
       }
     }
-    simulation.environment.trace("lostGroupIds=" + lostGroupIds);
+    simulation.environment.writeTrace("lostGroupIds=" + lostGroupIds);
     List<Fault> faults = List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE);
     targets.forEach(
-        target -> simulation.faults.inject(simulation.events.choose(faults), target, OUTAGE_NANOS));
+        target ->
+            simulation.faults.injectFault(
+                simulation.events.chooseElement(faults), target, OUTAGE_NANOS));
   }
 
   private void checkSearch(Query query, @Nullable SearchResult result) {

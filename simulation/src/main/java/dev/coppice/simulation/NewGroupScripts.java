@@ -37,20 +37,20 @@ final class NewGroupScripts {
     simulation.convergence.waitUntilConverged();
     if (random.nextBoolean()) {
       String slowAddress = simulation.cluster.chooseMachine().getAddress();
-      long delayNanos = events.draw(LINK_DELAY);
+      long delayNanos = events.drawNanos(LINK_DELAY);
       simulation.faults.addRule(
           (_, destination, _) -> destination.equals(slowAddress) ? delayNanos : 0,
           SPLIT_TIMEOUT_NANOS);
     }
     Placement cell = splitCell(simulation);
-    events.runFor(events.draw(FAULT_DELAY));
+    events.runFor(events.drawNanos(FAULT_DELAY));
     boolean isAbsent = simulation.cluster.getMachines().size() > 2 && random.nextInt(4) == 0;
-    simulation.faults.inject(
-        events.choose(
+    simulation.faults.injectFault(
+        events.chooseElement(
             isAbsent
                 ? List.of(Fault.KILL, Fault.POWER_LOSS)
                 : List.of(Fault.EMPTY_DISK, Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.CORRUPT_LOG)),
-        events.choose(simulation.cluster.getVoters(cell)),
+        events.chooseElement(simulation.cluster.getVoters(cell)),
         isAbsent ? ABSENCE_NANOS : DOWNTIME_NANOS);
     if (isAbsent) {
       events.runFor(ABSENCE_NANOS - SECONDS.toNanos(1));
@@ -67,12 +67,12 @@ final class NewGroupScripts {
     EventQueue events = simulation.events;
     simulation.convergence.waitUntilConverged();
     Placement cell = splitCell(simulation);
-    SimulatedMachine absent = events.choose(simulation.cluster.getVoters(cell));
-    simulation.faults.inject(Fault.POWER_LOSS, absent, SECONDS.toNanos(3));
+    SimulatedMachine absent = events.chooseElement(simulation.cluster.getVoters(cell));
+    simulation.faults.injectFault(Fault.POWER_LOSS, absent, SECONDS.toNanos(3));
     events.runFor(SECONDS.toNanos(1));
     simulation.operator.sendOrder(Order.ADD_READ_REPLICA, cell);
     events.runFor(SECONDS.toNanos(1));
-    simulation.faults.inject(
+    simulation.faults.injectFault(
         Fault.CLUSTER_POWER_LOSS,
         simulation.cluster.getReadyMachines().getFirst(),
         SECONDS.toNanos(2));
@@ -101,7 +101,7 @@ final class NewGroupScripts {
     Voters voters = ReplicaScripts.writeWhileVoterLags(simulation, cell);
     SimulatedMachine target = voters.target();
     simulation.faults.saveDisk(target, oldDisks.getOrDefault(target, new InMemoryDisk()));
-    simulation.faults.inject(Fault.OLD_DISK, target, DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.OLD_DISK, target, DOWNTIME_NANOS);
     ReplicaScripts.dropRaftMessages(simulation, voters.current());
     if (created != null && events.runUntil(target::isReady, SECONDS.toNanos(1))) {
       simulation.operator.call(target.getAddress(), new PrepareGroup(created), _ -> {});
@@ -113,7 +113,7 @@ final class NewGroupScripts {
   private static Placement splitCell(Simulation simulation) {
     SimulatedCluster cluster = simulation.cluster;
     Set<Long> oldGroupIds = cluster.getPlacements().keySet();
-    Placement donor = simulation.events.choose(cluster.getCellPlacements());
+    Placement donor = simulation.events.chooseElement(cluster.getCellPlacements());
     simulation.operator.sendOrder(Order.SPLIT, donor);
     simulation.events.runUntil(
         () -> !oldGroupIds.containsAll(cluster.getPlacements().keySet()), SPLIT_TIMEOUT_NANOS);
@@ -123,6 +123,6 @@ final class NewGroupScripts {
         return cell;
       }
     }
-    return simulation.events.choose(cluster.getCellPlacements());
+    return simulation.events.chooseElement(cluster.getCellPlacements());
   }
 }

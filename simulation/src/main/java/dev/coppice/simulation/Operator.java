@@ -92,7 +92,8 @@ final class Operator {
             && events.getRandom().nextInt(3) == 0;
     sendOrder(
         possibleOrder,
-        events.choose(isForAnyGroup ? List.copyOf(cluster.getPlacements().values()) : cells));
+        events.chooseElement(
+            isForAnyGroup ? List.copyOf(cluster.getPlacements().values()) : cells));
   }
 
   /** Sends {@code order} to the group's leader. Does nothing if the order is impossible now. */
@@ -100,7 +101,7 @@ final class Operator {
     SimulatedMachine leader = cluster.findLeader(placement.groupId());
     Operation operation = leader == null ? null : createOperation(order, placement, leader);
     if (leader != null && operation != null) {
-      environment.trace(
+      environment.writeTrace(
           order + " " + Ids.formatGroup(placement.groupId()) + " leader=" + leader.getAddress());
       process.execute(() -> rpc.send(leader.getAddress(), new OperationOrder(operation)));
     }
@@ -108,10 +109,10 @@ final class Operator {
 
   private void scheduleOrder(List<Order> orders, DurationRange interval, int startGeneration) {
     events.schedule(
-        events.draw(interval),
+        events.drawNanos(interval),
         () -> {
           if (generation == startGeneration) {
-            sendOrder(events.choose(orders));
+            sendOrder(events.chooseElement(orders));
             scheduleOrder(orders, interval, startGeneration);
           }
         });
@@ -149,7 +150,7 @@ final class Operator {
             cluster.getCellPlacements().stream().filter(cell -> cell.groupId() != groupId).toList();
         yield recipients.isEmpty()
             ? null
-            : new Operation.Merge(groupId, events.choose(recipients).groupId());
+            : new Operation.Merge(groupId, events.chooseElement(recipients).groupId());
       }
       case MOVE -> {
         long[] newVoters = voters.clone();
@@ -177,6 +178,6 @@ final class Operator {
             .filter(node -> !node.isLeaf())
             .map(TreeNode::id)
             .toList();
-    return ids.isEmpty() ? TreeNode.ROOT_ID : events.choose(ids);
+    return ids.isEmpty() ? TreeNode.ROOT_ID : events.chooseElement(ids);
   }
 }

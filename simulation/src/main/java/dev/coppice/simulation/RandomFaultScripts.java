@@ -85,11 +85,11 @@ final class RandomFaultScripts {
   /** Tears the WAL during appends and rollovers, and cuts all power at an acknowledgment. */
   static void cutPower(Simulation simulation) {
     EventQueue events = simulation.events;
-    long armedUntilNanos = events.getNowNanos() + events.draw(PHASE_DURATION) / 2;
+    long armedUntilNanos = events.getNowNanos() + events.drawNanos(PHASE_DURATION) / 2;
     simulation.workload.setAcknowledgmentListener(
         () -> {
           if (events.getNowNanos() < armedUntilNanos && events.getRandom().nextInt(5) == 0) {
-            simulation.faults.inject(
+            simulation.faults.injectFault(
                 Fault.CLUSTER_POWER_LOSS,
                 simulation.cluster.chooseMachine(),
                 MILLISECONDS.toNanos(200));
@@ -105,16 +105,17 @@ final class RandomFaultScripts {
     EventQueue events = simulation.events;
     startActivity(simulation);
     for (int round = events.getRandom().nextInt(1, 4); round > 0; round--) {
-      simulation.faults.holdMessages(events.choose(DANGEROUS_TYPES), events.draw(HOLD_DURATION));
-      simulation.operator.sendOrder(events.choose(List.of(Order.SPLIT, Order.MERGE)));
+      simulation.faults.holdMessages(
+          events.chooseElement(DANGEROUS_TYPES), events.drawNanos(HOLD_DURATION));
+      simulation.operator.sendOrder(events.chooseElement(List.of(Order.SPLIT, Order.MERGE)));
       simulation.workload.sendBurst(20);
       events.runFor(MILLISECONDS.toNanos(events.getRandom().nextInt(10, 200)));
       // The senders give up on their held messages and retry, or their successors do.
-      simulation.faults.inject(
-          events.choose(List.of(Fault.CONNECTION_RESET, Fault.KILL)),
+      simulation.faults.injectFault(
+          events.chooseElement(List.of(Fault.CONNECTION_RESET, Fault.KILL)),
           simulation.cluster.chooseMachine(),
-          events.draw(FAULT_DURATION));
-      events.runFor(events.draw(FAULT_INTERVAL));
+          events.drawNanos(FAULT_DURATION));
+      events.runFor(events.drawNanos(FAULT_INTERVAL));
     }
   }
 
@@ -122,13 +123,13 @@ final class RandomFaultScripts {
   static void corruptFile(Simulation simulation) {
     EventQueue events = simulation.events;
     startActivity(simulation);
-    events.runFor(events.draw(PHASE_DURATION) / 3);
-    simulation.faults.inject(
-        events.choose(
+    events.runFor(events.drawNanos(PHASE_DURATION) / 3);
+    simulation.faults.injectFault(
+        events.chooseElement(
             List.of(Fault.CORRUPT_LOG, Fault.CORRUPT_SEGMENT, Fault.CORRUPT_OPEN_SEGMENT)),
         simulation.cluster.chooseMachine(),
-        events.draw(FAULT_DURATION));
-    events.runFor(events.draw(PHASE_DURATION) / 3);
+        events.drawNanos(FAULT_DURATION));
+    events.runFor(events.drawNanos(PHASE_DURATION) / 3);
   }
 
   /**
@@ -139,7 +140,7 @@ final class RandomFaultScripts {
     int maxCellSize = parameters.settings().maxCellSize();
     int plannedCount = 4 * maxCellSize;
     BulkPlan plan =
-        BulkPlanner.plan(
+        BulkPlanner.createPlan(
             parameters.settings().dimension(),
             simulation.workload.createVectors(plannedCount),
             plannedCount,
@@ -192,20 +193,20 @@ final class RandomFaultScripts {
 
   private static void injectFaults(Simulation simulation, List<Fault> faults) {
     EventQueue events = simulation.events;
-    simulation.environment.trace("faults=" + faults);
+    simulation.environment.writeTrace("faults=" + faults);
     startActivity(simulation);
-    long endNanos = events.getNowNanos() + events.draw(PHASE_DURATION);
+    long endNanos = events.getNowNanos() + events.drawNanos(PHASE_DURATION);
     while (events.getNowNanos() < endNanos) {
-      Fault fault = events.choose(faults);
+      Fault fault = events.chooseElement(faults);
       SimulatedMachine target = simulation.cluster.chooseMachine();
       if (fault == Fault.OLD_DISK && events.getRandom().nextBoolean()) {
         simulation.faults.saveDisk(target);
       }
-      events.runFor(events.draw(FAULT_INTERVAL));
+      events.runFor(events.drawNanos(FAULT_INTERVAL));
       // The fault interrupts requests in flight.
       simulation.workload.sendBurst(8);
       events.runFor(events.getRandom().nextLong(MILLISECONDS.toNanos(20)));
-      simulation.faults.inject(fault, target, events.draw(FAULT_DURATION));
+      simulation.faults.injectFault(fault, target, events.drawNanos(FAULT_DURATION));
     }
   }
 }

@@ -36,18 +36,18 @@ final class RebalancingScripts {
   static void injectFaultsAtStep(Simulation simulation) {
     EventQueue events = simulation.events;
     RandomGenerator random = events.getRandom();
-    Step step = events.choose(List.of(Step.values()));
+    Step step = events.chooseElement(List.of(Step.values()));
     var remainingCount = new AtomicInteger(random.nextInt(1, 4));
     simulation.cluster.watchSteps(
         (machine, occurrence) -> {
           if (occurrence.step() == step && remainingCount.get() > 0 && random.nextBoolean()) {
             remainingCount.decrementAndGet();
             simulation.environment.coverage().increment("faults_at", step);
-            simulation.environment.trace(occurrence + " address=" + machine.getAddress());
+            simulation.environment.writeTrace(occurrence + " address=" + machine.getAddress());
             simulation.workload.sendBurst(8);
             // A delay reaches the states between two steps, such as an entry that is not committed.
             events.schedule(
-                random.nextBoolean() ? 0 : events.draw(STEP_DELAY),
+                random.nextBoolean() ? 0 : events.drawNanos(STEP_DELAY),
                 () -> failGroup(simulation, machine, occurrence.groupId()));
           }
         });
@@ -55,7 +55,7 @@ final class RebalancingScripts {
     for (int attempt = 0; attempt < 30 && remainingCount.get() > 0; attempt++) {
       simulation.workload.sendBurst(3);
       simulation.operator.sendOrder(step.getOrder());
-      events.runFor(events.draw(SHORT_INTERVAL));
+      events.runFor(events.drawNanos(SHORT_INTERVAL));
     }
     simulation.cluster.unwatchSteps();
     events.runFor(MILLISECONDS.toNanos(50));
@@ -69,11 +69,13 @@ final class RebalancingScripts {
         (machine, occurrence) -> {
           if (random.nextInt(4) == 0) {
             simulation.environment.coverage().increment("stalls_at_steps");
-            long durationNanos = events.draw(STALL_DURATION);
+            long durationNanos = events.drawNanos(STALL_DURATION);
             if (random.nextBoolean()) {
               machine.getProcess().pause(durationNanos);
             } else {
-              machine.getWorkers().stall(events.choose(List.of(Lane.values())), durationNanos);
+              machine
+                  .getWorkers()
+                  .stallLane(events.chooseElement(List.of(Lane.values())), durationNanos);
             }
             simulation.workload.sendBurst(8);
           }
@@ -123,8 +125,8 @@ final class RebalancingScripts {
       simulation.workload.upsertAll();
       if (events.getRandom().nextInt(3) == 0) {
         simulation.faults.holdMessages(
-            events.choose(List.of("MapDelta", "ReportReply", "ScanRequest", "CellWrite")),
-            events.draw(LONG_INTERVAL));
+            events.chooseElement(List.of("MapDelta", "ReportReply", "ScanRequest", "CellWrite")),
+            events.drawNanos(LONG_INTERVAL));
       }
       events.runFor(MILLISECONDS.toNanos(600));
     }
@@ -136,14 +138,15 @@ final class RebalancingScripts {
     simulation.workload.start(LONG_INTERVAL);
     for (int round = 0; round < 5; round++) {
       List<Placement> cells = simulation.cluster.getCellPlacements();
-      Placement cell = events.choose(cells);
+      Placement cell = events.chooseElement(cells);
       simulation.workload.sendBurst(12);
       for (int count = 0; count < 6; count++) {
         simulation.operator.sendOrder(
-            events.choose(List.of(Order.values())), count % 3 == 2 ? events.choose(cells) : cell);
-        events.runFor(events.draw(STEP_DELAY));
+            events.chooseElement(List.of(Order.values())),
+            count % 3 == 2 ? events.chooseElement(cells) : cell);
+        events.runFor(events.drawNanos(STEP_DELAY));
       }
-      events.runFor(events.draw(SHORT_INTERVAL));
+      events.runFor(events.drawNanos(SHORT_INTERVAL));
     }
   }
 
@@ -191,7 +194,7 @@ final class RebalancingScripts {
     simulation.faults.addRule(
         (_, _, type) -> type.equals("SnapshotOffer") || type.equals("ChunkReply") ? Rule.DROP : 0,
         durationNanos);
-    Placement cell = events.choose(simulation.cluster.getCellPlacements());
+    Placement cell = events.chooseElement(simulation.cluster.getCellPlacements());
     simulation.workload.start(LONG_INTERVAL);
     simulation.operator.sendOrder(Order.MOVE, cell);
     var maxWalBytes = new AtomicLong();
@@ -203,7 +206,7 @@ final class RebalancingScripts {
           return false;
         },
         durationNanos);
-    simulation.environment.trace("maxWalBytes=" + maxWalBytes);
+    simulation.environment.writeTrace("maxWalBytes=" + maxWalBytes);
     if (maxWalBytes.get() > 1 << 20) {
       throw new AssertionError("a stalled copy let a WAL grow to byteCount=" + maxWalBytes);
     }
@@ -215,7 +218,7 @@ final class RebalancingScripts {
    */
   static void waitForSteadyState(Simulation simulation) {
     EventQueue events = simulation.events;
-    long reportDelayNanos = events.draw(LONG_INTERVAL) / 2;
+    long reportDelayNanos = events.drawNanos(LONG_INTERVAL) / 2;
     Map<Long, Long> versions = Map.of();
     for (int round = 0; round < 8; round++) {
       long roundNanos = SECONDS.toNanos(10);
@@ -249,13 +252,13 @@ final class RebalancingScripts {
       simulation.workload.chooseClient().search(Query.create(center, 3));
       if (index == queryCount / 2) {
         // A full scan queue makes the node shed queries.
-        simulation.cluster.chooseMachine().getWorkers().stall(Lane.SCAN, SECONDS.toNanos(2));
+        simulation.cluster.chooseMachine().getWorkers().stallLane(Lane.SCAN, SECONDS.toNanos(2));
       }
       if (index == faultIndex) {
-        simulation.faults.inject(
-            events.choose(CRASHES),
+        simulation.faults.injectFault(
+            events.chooseElement(CRASHES),
             simulation.cluster.chooseMachine(),
-            events.draw(FAULT_DURATION));
+            events.drawNanos(FAULT_DURATION));
       }
       events.runFor(MILLISECONDS.toNanos(2));
     }
@@ -272,8 +275,9 @@ final class RebalancingScripts {
           case 2, 3 -> List.of(leader == null ? observer : leader);
           default -> List.of(observer);
         };
-    Fault fault = events.choose(CRASHES);
-    targets.forEach(target -> simulation.faults.inject(fault, target, events.draw(FAULT_DURATION)));
+    Fault fault = events.chooseElement(CRASHES);
+    targets.forEach(
+        target -> simulation.faults.injectFault(fault, target, events.drawNanos(FAULT_DURATION)));
   }
 
   private static long getWalBytes(InMemoryDisk disk) {

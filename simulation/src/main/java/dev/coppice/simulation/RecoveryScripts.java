@@ -82,7 +82,7 @@ final class RecoveryScripts {
     trustsDisks = random.nextInt(4) == 0;
     for (int count = 0; count < 3; count++) {
       simulation.operator.sendOrder(Order.SPLIT);
-      events.runFor(events.draw(ORDER_INTERVAL));
+      events.runFor(events.drawNanos(ORDER_INTERVAL));
     }
     simulation.convergence.waitUntilConverged();
     if (random.nextBoolean()) {
@@ -91,7 +91,7 @@ final class RecoveryScripts {
           .environment
           .network()
           .addRule(
-              (_, _, type) -> type.equals("RecoveryRequest") ? events.draw(CALL_DELAY) : 0,
+              (_, _, type) -> type.equals("RecoveryRequest") ? events.drawNanos(CALL_DELAY) : 0,
               RUN_TIMEOUT_NANOS);
     }
   }
@@ -158,7 +158,7 @@ final class RecoveryScripts {
       return;
     }
     startTraffic();
-    Step step = events.choose(List.of(Step.values()));
+    Step step = events.chooseElement(List.of(Step.values()));
     var label = new AtomicLong();
     cluster.watchSteps(
         (_, occurrence) -> {
@@ -167,7 +167,8 @@ final class RecoveryScripts {
             holdMessages();
             workload.sendBurst(8);
             events.schedule(
-                random.nextBoolean() ? 0 : events.draw(STEP_DELAY), () -> fail.accept(label.get()));
+                random.nextBoolean() ? 0 : events.drawNanos(STEP_DELAY),
+                () -> fail.accept(label.get()));
           }
         });
     boolean isReached = events.runUntil(() -> label.get() != 0, SECONDS.toNanos(3));
@@ -175,16 +176,16 @@ final class RecoveryScripts {
     if (!isReached) {
       holdMessages();
       workload.sendBurst(16);
-      events.runFor(events.draw(ORDER_INTERVAL));
-      fail.accept(events.choose(cluster.getCellPlacements()).groupId());
+      events.runFor(events.drawNanos(ORDER_INTERVAL));
+      fail.accept(events.chooseElement(cluster.getCellPlacements()).groupId());
     }
-    events.runFor(events.draw(BURST_INTERVAL));
+    events.runFor(events.drawNanos(BURST_INTERVAL));
   }
 
   /** Without handoffs the leaves stay, so the cells would accept the writes that arrive late. */
   private void failDuringWrites(LongConsumer fail) {
     workload.start(BURST_INTERVAL);
-    long releaseNanos = events.getNowNanos() + events.draw(HOLD_DURATION);
+    long releaseNanos = events.getNowNanos() + events.drawNanos(HOLD_DURATION);
     simulation.faults.addRule(
         (_, _, type) ->
             type.equals("CellWrite") && random.nextInt(4) > 0
@@ -192,15 +193,16 @@ final class RecoveryScripts {
                 : 0,
         releaseNanos - events.getNowNanos());
     workload.upsertAll();
-    events.runFor(events.draw(ORDER_INTERVAL));
-    fail.accept(events.choose(cluster.getCellPlacements()).groupId());
-    events.runFor(events.draw(BURST_INTERVAL));
+    events.runFor(events.drawNanos(ORDER_INTERVAL));
+    fail.accept(events.chooseElement(cluster.getCellPlacements()).groupId());
+    events.runFor(events.drawNanos(BURST_INTERVAL));
   }
 
   /** Keeps intents and handoffs open at the failure, and delivers their messages late. */
   private void holdMessages() {
     if (random.nextBoolean()) {
-      simulation.faults.holdMessages(events.choose(HELD_TYPES), events.draw(HOLD_DURATION));
+      simulation.faults.holdMessages(
+          events.chooseElement(HELD_TYPES), events.drawNanos(HOLD_DURATION));
       workload.upsertAll();
     }
   }
@@ -230,7 +232,7 @@ final class RecoveryScripts {
     do {
       Collections.shuffle(voters, random);
     } while (mayStopAll && losesBothKinds(targets) && ++attemptCount < 20);
-    simulation.environment.trace("lost " + Ids.formatGroup(groupId));
+    simulation.environment.writeTrace("lost " + Ids.formatGroup(groupId));
     // Voters that return together can form a majority of the old group.
     boolean areTogether = random.nextBoolean();
     long seed = random.nextLong();
@@ -257,7 +259,7 @@ final class RecoveryScripts {
     Fault fault = List.of(Fault.EMPTY_DISK, Fault.PAUSE, Fault.KILL).get(faultRandom.nextInt(3));
     // An emptied node would wait for the only seed, or become it.
     if (fault == Fault.EMPTY_DISK && cluster.getSeeds().indexOf(machine.getAddress()) != 0) {
-      durationNanos = events.draw(FAULT_DURATION);
+      durationNanos = events.drawNanos(FAULT_DURATION);
       machine.crash(durationNanos, /* isPowerLoss= */ false);
       erasedDisks.put(machine, machine.getDisk());
       machine.replaceDisk(new InMemoryDisk());
@@ -270,7 +272,7 @@ final class RecoveryScripts {
       machine.replaceDisk(machine.getDisk());
       delayEviction(machine, durationNanos);
     }
-    simulation.environment.trace(
+    simulation.environment.writeTrace(
         "victim address=%s fault=%s durationNanos=%d"
             .formatted(machine.getAddress(), fault, durationNanos));
     returnNanos = Math.max(returnNanos, events.getNowNanos() + durationNanos);
@@ -295,7 +297,7 @@ final class RecoveryScripts {
   private void haltReplica(long groupId) {
     SimulatedMachine machine = cluster.findLeader(groupId);
     if (machine != null) {
-      simulation.environment.trace("halted " + Ids.formatGroup(groupId));
+      simulation.environment.writeTrace("halted " + Ids.formatGroup(groupId));
       var call = new UpdateNode(new long[] {groupId}, List.of());
       simulation.operator.call(machine.getAddress(), new RecoveryRequest(0, 0, call), _ -> {});
     }
@@ -349,14 +351,14 @@ final class RecoveryScripts {
       return;
     }
     simulation.convergence.waitUntilConverged();
-    SimulatedMachine machine = events.choose(List.copyOf(erasedDisks.keySet()));
-    simulation.environment.trace("old disk address=" + machine.getAddress());
+    SimulatedMachine machine = events.chooseElement(List.copyOf(erasedDisks.keySet()));
+    simulation.environment.writeTrace("old disk address=" + machine.getAddress());
     coverage.increment("recovery_old_disks_returned");
     machine.crash(0, /* isPowerLoss= */ false);
     machine.replaceDisk(requireNonNull(erasedDisks.get(machine)));
     for (int count = 0; count < 10; count++) {
       workload.readAllFrom(machine);
-      events.runFor(events.draw(ORDER_INTERVAL));
+      events.runFor(events.drawNanos(ORDER_INTERVAL));
     }
   }
 
@@ -364,7 +366,7 @@ final class RecoveryScripts {
     RecoveryReport report = null;
     for (int count = 0; count < MAX_RUN_COUNT; count++) {
       report = runRecovery();
-      simulation.environment.trace("report=" + report);
+      simulation.environment.writeTrace("report=" + report);
       if (report != null && report.state() == State.SUCCEEDED) {
         return;
       }
@@ -381,9 +383,9 @@ final class RecoveryScripts {
     if (candidates.isEmpty()) {
       return null;
     }
-    SimulatedMachine coordinator = events.choose(candidates);
+    SimulatedMachine coordinator = events.chooseElement(candidates);
     long runId = random.nextLong();
-    simulation.environment.trace("recover address=" + coordinator.getAddress());
+    simulation.environment.writeTrace("recover address=" + coordinator.getAddress());
     boolean acceptsDataLoss = isDataAtRisk;
     Message request = new RecoverRequest(runId, false, trustsDisks, acceptsDataLoss);
     long deadlineNanos = events.getNowNanos() + RUN_TIMEOUT_NANOS;
@@ -434,12 +436,12 @@ final class RecoveryScripts {
     }
     remainingFaultCount--;
     events.schedule(
-        events.draw(FAULT_DELAY),
+        events.drawNanos(FAULT_DELAY),
         () -> {
           SimulatedMachine target = random.nextBoolean() ? coordinator : cluster.chooseMachine();
           if (!victims.contains(target)
-              && simulation.faults.inject(
-                  events.choose(FAULTS), target, events.draw(FAULT_DURATION))) {
+              && simulation.faults.injectFault(
+                  events.chooseElement(FAULTS), target, events.drawNanos(FAULT_DURATION))) {
             coverage.increment("faults_during_recovery");
           }
         });

@@ -40,19 +40,20 @@ final class ReplicaScripts {
   static void cutOffReplica(Simulation simulation) {
     EventQueue events = simulation.events;
     simulation.workload.start(BURST_INTERVAL);
-    events.runFor(events.draw(ORDER_INTERVAL));
-    Placement cell = events.choose(simulation.cluster.getCellPlacements());
+    events.runFor(events.drawNanos(ORDER_INTERVAL));
+    Placement cell = events.chooseElement(simulation.cluster.getCellPlacements());
     SimulatedMachine leader = simulation.cluster.findLeader(cell.groupId());
     SimulatedMachine target =
         leader != null && events.getRandom().nextBoolean()
             ? leader
-            : events.choose(simulation.cluster.getVoters(cell));
+            : events.chooseElement(simulation.cluster.getVoters(cell));
     simulation.workload.readAllFrom(target);
     events.runFor(MILLISECONDS.toNanos(30));
-    long durationNanos = events.draw(ABSENCE_DURATION);
-    simulation.faults.inject(Fault.ISOLATION, target, durationNanos);
+    long durationNanos = events.drawNanos(ABSENCE_DURATION);
+    simulation.faults.injectFault(Fault.ISOLATION, target, durationNanos);
     if (events.getRandom().nextBoolean()) {
-      simulation.faults.inject(Fault.PAUSE, target, events.getRandom().nextLong(durationNanos));
+      simulation.faults.injectFault(
+          Fault.PAUSE, target, events.getRandom().nextLong(durationNanos));
     }
     simulation.operator.start(HANDOFF_ORDERS, ORDER_INTERVAL);
     readUntilFaultsEnd(simulation, target);
@@ -64,7 +65,7 @@ final class ReplicaScripts {
     simulation.workload.start(BURST_INTERVAL);
     simulation.operator.start(List.of(Order.values()), ORDER_INTERVAL);
     for (SimulatedMachine target : simulation.cluster.getMachines()) {
-      long delayNanos = events.draw(LINK_DELAY);
+      long delayNanos = events.drawNanos(LINK_DELAY);
       simulation.faults.addRule(
           (_, destination, type) ->
               destination.equals(target.getAddress()) && type.equals("RaftBatch") ? delayNanos : 0,
@@ -78,15 +79,15 @@ final class ReplicaScripts {
   static void restartStaleReplica(Simulation simulation) {
     EventQueue events = simulation.events;
     SimulatedMachine target = simulation.cluster.chooseMachine();
-    events.runFor(events.draw(ORDER_INTERVAL));
-    simulation.faults.inject(Fault.KILL, target, events.draw(ABSENCE_DURATION));
+    events.runFor(events.drawNanos(ORDER_INTERVAL));
+    simulation.faults.injectFault(Fault.KILL, target, events.drawNanos(ABSENCE_DURATION));
     simulation.workload.deleteHalf();
     simulation.operator.start(HANDOFF_ORDERS, ORDER_INTERVAL);
     simulation.faults.waitUntilEnded();
     events.runUntil(target::isReady, SECONDS.toNanos(5));
     simulation.workload.readAllFrom(target);
     simulation.operator.sendOrder(Order.TRANSFER_LEADER);
-    events.runFor(events.draw(READ_INTERVAL));
+    events.runFor(events.drawNanos(READ_INTERVAL));
     simulation.workload.readAllFrom(target);
   }
 
@@ -97,8 +98,8 @@ final class ReplicaScripts {
    */
   static void loseDiskWhileReplicaLags(Simulation simulation) {
     Voters voters = writeWhileVoterLags(simulation);
-    simulation.faults.inject(
-        simulation.events.choose(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK)),
+    simulation.faults.injectFault(
+        simulation.events.chooseElement(List.of(Fault.EMPTY_DISK, Fault.OLD_DISK)),
         voters.target(),
         DOWNTIME_NANOS);
     dropRaftMessages(simulation, voters.current());
@@ -122,16 +123,18 @@ final class ReplicaScripts {
   static void restoreDiskWhileVoterIsAbsent(Simulation simulation) {
     EventQueue events = simulation.events;
     Voters voters = writeWhileVoterLags(simulation);
-    long outageNanos = events.draw(OUTAGE_DURATION);
-    simulation.faults.inject(
-        events.choose(List.of(Fault.PAUSE, Fault.ISOLATION, Fault.KILL, Fault.POWER_LOSS)),
+    long outageNanos = events.drawNanos(OUTAGE_DURATION);
+    simulation.faults.injectFault(
+        events.chooseElement(List.of(Fault.PAUSE, Fault.ISOLATION, Fault.KILL, Fault.POWER_LOSS)),
         voters.current(),
         outageNanos);
-    simulation.faults.inject(Fault.OLD_DISK, voters.target(), DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.OLD_DISK, voters.target(), DOWNTIME_NANOS);
     for (int restartCount = events.getRandom().nextInt(3); restartCount > 0; restartCount--) {
-      events.runFor(events.draw(READ_INTERVAL));
-      simulation.faults.inject(
-          events.choose(List.of(Fault.KILL, Fault.POWER_LOSS)), voters.target(), DOWNTIME_NANOS);
+      events.runFor(events.drawNanos(READ_INTERVAL));
+      simulation.faults.injectFault(
+          events.chooseElement(List.of(Fault.KILL, Fault.POWER_LOSS)),
+          voters.target(),
+          DOWNTIME_NANOS);
     }
     readUntilFaultsEnd(simulation, voters.lagging());
   }
@@ -145,8 +148,8 @@ final class ReplicaScripts {
     simulation.convergence.waitUntilConverged();
     var machines = new ArrayList<>(simulation.cluster.getMachines());
     Collections.shuffle(machines, events.getRandom());
-    simulation.faults.inject(
-        events.choose(List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE)),
+    simulation.faults.injectFault(
+        events.chooseElement(List.of(Fault.KILL, Fault.POWER_LOSS, Fault.PAUSE)),
         machines.get(0),
         3 * DEMOTION_NANOS);
     if (events.getRandom().nextBoolean()) {
@@ -154,11 +157,11 @@ final class ReplicaScripts {
     }
     events.runFor(DEMOTION_NANOS);
     Fault fault =
-        events.choose(
+        events.chooseElement(
             List.of(Fault.KILL, Fault.CLUSTER_POWER_LOSS, Fault.OLD_DISK, Fault.EMPTY_DISK));
     for (SimulatedMachine target :
         machines.subList(1, fault == Fault.CLUSTER_POWER_LOSS ? machines.size() : 2)) {
-      simulation.faults.inject(
+      simulation.faults.injectFault(
           fault == Fault.CLUSTER_POWER_LOSS ? Fault.POWER_LOSS : fault, target, DOWNTIME_NANOS);
     }
     events.runFor(DEMOTION_NANOS);
@@ -173,17 +176,17 @@ final class ReplicaScripts {
   static Voters writeWhileVoterLags(Simulation simulation) {
     simulation.convergence.waitUntilConverged();
     return writeWhileVoterLags(
-        simulation, simulation.events.choose(simulation.cluster.getCellPlacements()));
+        simulation, simulation.events.chooseElement(simulation.cluster.getCellPlacements()));
   }
 
   static Voters writeWhileVoterLags(Simulation simulation, Placement cell) {
     EventQueue events = simulation.events;
-    long lagNanos = events.choose(LAG_DURATIONS).toNanos();
+    long lagNanos = events.chooseElement(LAG_DURATIONS).toNanos();
     var machines = new ArrayList<>(simulation.cluster.getVoters(cell));
     Collections.shuffle(machines, events.getRandom());
     var voters = new Voters(machines.get(0), machines.get(1), machines.get(2));
 
-    simulation.faults.inject(Fault.ISOLATION, voters.lagging(), lagNanos);
+    simulation.faults.injectFault(Fault.ISOLATION, voters.lagging(), lagNanos);
     events.runFor(DOWNTIME_NANOS);
     simulation.faults.saveDisk(voters.target());
     simulation.workload.upsertAll();
@@ -195,7 +198,7 @@ final class ReplicaScripts {
     EventQueue events = simulation.events;
     while (events.getNowNanos() < simulation.faults.getEndNanos()) {
       simulation.workload.readAllFrom(machine);
-      events.runFor(events.draw(READ_INTERVAL));
+      events.runFor(events.drawNanos(READ_INTERVAL));
     }
   }
 }

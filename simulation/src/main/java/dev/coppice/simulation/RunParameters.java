@@ -42,13 +42,15 @@ record RunParameters(
 
   private static final int QUERY_LOOP_COUNT = 3;
 
-  static RunParameters draw(Scenario scenario, boolean isMultiCore, RandomGenerator random) {
+  static RunParameters drawParameters(
+      Scenario scenario, boolean isMultiCore, RandomGenerator random) {
     int nodeCount;
     do {
       nodeCount = NODE_COUNTS.get(random.nextInt(NODE_COUNTS.size()));
     } while (nodeCount < scenario.getMinNodeCount() && scenario.getMinNodeCount() < 7);
-    boolean isLarge = scenario.has(Requirement.PRODUCTION_SIZE);
-    int smallIdCount = scenario.has(Requirement.MANY_POINTS) ? 200 : 24 << random.nextInt(3);
+    boolean isLarge = scenario.hasRequirement(Requirement.PRODUCTION_SIZE);
+    int smallIdCount =
+        scenario.hasRequirement(Requirement.MANY_POINTS) ? 200 : 24 << random.nextInt(3);
     int idCount = isLarge ? 4 * scenario.getMinNodeCount() : smallIdCount;
     var settings =
         new ClusterSettings(
@@ -57,19 +59,20 @@ record RunParameters(
             isLarge ? 12 : Math.max(12, idCount / random.nextInt(1, 6)),
             true,
             random.nextBoolean(),
-            scenario.has(Requirement.DISK_TRUST));
-    boolean hasChurn = !scenario.has(Requirement.NO_PLANNER_CHURN) && random.nextInt(3) == 0;
-    boolean mayFail = !scenario.has(Requirement.AVAILABILITY);
+            scenario.hasRequirement(Requirement.DISK_TRUST));
+    boolean hasChurn =
+        !scenario.hasRequirement(Requirement.NO_PLANNER_CHURN) && random.nextInt(3) == 0;
+    boolean mayFail = !scenario.hasRequirement(Requirement.AVAILABILITY);
     return new RunParameters(
         Math.max(nodeCount, scenario.getMinNodeCount()),
         random.nextInt(1, 4),
         idCount,
-        scenario.has(Requirement.DRIFT)
+        scenario.hasRequirement(Requirement.DRIFT)
             ? VectorDistribution.DRIFTING
             : VectorDistribution.draw(random),
         Duration.ofSeconds(mayFail && random.nextBoolean() ? random.nextInt(2, 6) : 10),
         random.nextInt(4) == 0 ? MAX_CLOCK_DRIFT : 0.0005,
-        scenario.has(Requirement.EXPENSIVE_SCANS) ? MILLISECONDS.toNanos(1) / 5 : 1000,
+        scenario.hasRequirement(Requirement.EXPENSIVE_SCANS) ? MILLISECONDS.toNanos(1) / 5 : 1000,
         settings,
         drawTuning(scenario, random),
         PlannerOptions.createAccelerated()
@@ -79,7 +82,8 @@ record RunParameters(
 
   /** Keeps the production timeouts, and shrinks the sizes so that a short run exceeds them. */
   private static NodeTuning drawTuning(Scenario scenario, RandomGenerator random) {
-    long retainedBytes = scenario.has(Requirement.LONG_LOG) ? 1 << 20 : 256 << random.nextInt(7);
+    long retainedBytes =
+        scenario.hasRequirement(Requirement.LONG_LOG) ? 1 << 20 : 256 << random.nextInt(7);
     int walFileBytes = 2048 << random.nextInt(4);
     return new NodeTuning(
         NodeTuning.createDefault()

@@ -97,7 +97,7 @@ enum Scenario {
   }
 
   /** Returns the scenario of {@code seed}; each is as likely as its weight. */
-  static Scenario choose(long seed) {
+  static Scenario chooseScenario(long seed) {
     int totalWeight = Arrays.stream(values()).mapToInt(scenario -> scenario.weight).sum();
     int remainingWeight = new SplittableRandom(~seed).nextInt(totalWeight);
     int index = 0;
@@ -111,7 +111,7 @@ enum Scenario {
     return minNodeCount;
   }
 
-  boolean has(Requirement requirement) {
+  boolean hasRequirement(Requirement requirement) {
     return requirements.contains(requirement);
   }
 

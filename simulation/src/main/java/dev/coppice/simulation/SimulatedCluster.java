@@ -65,7 +65,7 @@ final class SimulatedCluster {
   }
 
   SimulatedMachine chooseMachine() {
-    return environment.events().choose(machines);
+    return environment.events().chooseElement(machines);
   }
 
   /** Returns the newest placement of each group that a ready node knows and that is not retired. */
@@ -135,11 +135,11 @@ final class SimulatedCluster {
   /** Traces every replica, and the placement that its node knows. */
   void traceState() {
     for (SimulatedMachine machine : getReadyMachines()) {
-      environment.trace(machine.getAddress() + " nodeId=" + machine.getNodeId());
+      environment.writeTrace(machine.getAddress() + " nodeId=" + machine.getNodeId());
       for (Replica replica : machine.getReplicas()) {
         Placement placement =
             machine.getNode().getContext().map().getPlacement(replica.getGroupId());
-        environment.trace(
+        environment.writeTrace(
             "  %s isLeader=%b isServing=%b isReconfiguring=%b hasUnfinishedWork=%b %s"
                 .formatted(
                     replica,
@@ -153,7 +153,8 @@ final class SimulatedCluster {
     getPlacements()
         .forEach(
             (groupId, placement) ->
-                environment.trace(Ids.formatGroup(groupId) + " " + describePlacement(placement)));
+                environment.writeTrace(
+                    Ids.formatGroup(groupId) + " " + describePlacement(placement)));
   }
 
   private static String describePlacement(Placement placement) {

@@ -215,7 +215,7 @@ final class SimulatedMachine {
     }
     isResetAllowed = false;
     environment.coverage().increment(counterName);
-    environment.trace(counterName + " address=" + getAddress());
+    environment.writeTrace(counterName + " address=" + getAddress());
     crash(0, /* isPowerLoss= */ false);
     try {
       Node.resetDisk(disk);

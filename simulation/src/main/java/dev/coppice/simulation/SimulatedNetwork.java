@@ -107,7 +107,7 @@ final class SimulatedNetwork {
       }
       delayNanos = Math.max(delayNanos, ruleDelayNanos);
     }
-    events.schedule(delayNanos + events.draw(LATENCY), onArrival);
+    events.schedule(delayNanos + events.drawNanos(LATENCY), onArrival);
   }
 
   private final class Endpoint implements Transport {

@@ -168,7 +168,7 @@ final class SimulatedProcess implements Loop {
   public Timer schedule(long delayNanos, Runnable task) {
     var timer = new CancellableTask(task);
     // The extra nanosecond keeps rounding from firing a timer before its deadline.
-    events.schedule((long) Math.ceil(delayNanos / clockRate) + 1, timer::fire);
+    events.schedule((long) Math.ceil(delayNanos / clockRate) + 1, timer::runUnlessCancelled);
     return timer;
   }
 
@@ -190,7 +190,7 @@ final class SimulatedProcess implements Loop {
       this.task = task;
     }
 
-    void fire() {
+    void runUnlessCancelled() {
       if (!isCancelled) {
         deliver(this);
       }

@@ -29,7 +29,7 @@ final class SimulatedWorkers implements Workers {
   }
 
   /** Starts no further task of {@code lane} for {@code durationNanos}. */
-  void stall(Lane lane, long durationNanos) {
+  void stallLane(Lane lane, long durationNanos) {
     idleNanosByLane.merge(lane, events.getNowNanos() + durationNanos, Math::max);
   }
 
@@ -44,8 +44,8 @@ final class SimulatedWorkers implements Workers {
         };
     long nowNanos = events.getNowNanos();
     long startNanos =
-        Math.max(nowNanos, idleNanosByLane.getOrDefault(lane, 0L)) + events.draw(range);
-    long durationNanos = events.draw(range);
+        Math.max(nowNanos, idleNanosByLane.getOrDefault(lane, 0L)) + events.drawNanos(range);
+    long durationNanos = events.drawNanos(range);
     idleNanosByLane.put(lane, startNanos + durationNanos);
     events.schedule(
         startNanos - nowNanos,

@@ -38,11 +38,12 @@ final class Simulation {
   Simulation(Scenario scenario, long seed, Consumer<String> traceOutput) {
     events = new EventQueue(seed);
     RunParameters parameters =
-        RunParameters.draw(scenario, seed % MULTI_CORE_SEED_PERIOD == 1, events.getRandom());
+        RunParameters.drawParameters(
+            scenario, seed % MULTI_CORE_SEED_PERIOD == 1, events.getRandom());
     environment =
         new Environment(
             parameters, events, new SimulatedNetwork(events), new Coverage(), traceOutput);
-    environment.trace(scenario + " " + parameters);
+    environment.writeTrace(scenario + " " + parameters);
     cluster = new SimulatedCluster(environment);
     if (scenario == Scenario.POWER_CUTS) {
       cutPowerDuringFounding();
@@ -86,8 +87,8 @@ final class Simulation {
 
   private void cutPowerDuringFounding() {
     for (int count = 0; count < 3; count++) {
-      events.runFor(events.draw(FOUNDING_DELAY));
-      cluster.chooseMachine().crash(events.draw(FOUNDING_DELAY), /* isPowerLoss= */ true);
+      events.runFor(events.drawNanos(FOUNDING_DELAY));
+      cluster.chooseMachine().crash(events.drawNanos(FOUNDING_DELAY), /* isPowerLoss= */ true);
     }
   }
 
@@ -99,12 +100,12 @@ final class Simulation {
     operator.stop();
     faults.waitUntilEnded();
     workload.stop();
-    environment.trace("all faults have ended");
-    if (scenario.has(Scenario.Requirement.AVAILABILITY)) {
+    environment.writeTrace("all faults have ended");
+    if (scenario.hasRequirement(Scenario.Requirement.AVAILABILITY)) {
       workload.requireSuccess("although every group had a majority");
     }
     workload.takeFailure();
-    if (scenario.has(Scenario.Requirement.LOW_LATENCY)) {
+    if (scenario.hasRequirement(Scenario.Requirement.LOW_LATENCY)) {
       workload.getHistory().checkLatency(MAX_LATENCY_NANOS);
     }
   }
@@ -118,7 +119,7 @@ final class Simulation {
     retryUntilSuccess("read after recovery", workload::readAll, deadlineNanos);
     retryUntilSuccess("upsert after recovery", workload::upsertAll, deadlineNanos);
     convergence.waitUntilConverged();
-    environment.trace("the cluster has converged");
+    environment.writeTrace("the cluster has converged");
     retryUntilSuccess("final read", workload::readAll, deadlineNanos);
     checkHistory();
     convergence.checkReplicas(deadlineNanos);
@@ -126,7 +127,7 @@ final class Simulation {
 
   private void retryUntilSuccess(String phase, Runnable sendRequests, long deadlineNanos) {
     while (true) {
-      environment.trace(phase);
+      environment.writeTrace(phase);
       long startNanos = events.getNowNanos();
       sendRequests.run();
       String failure = workload.takeFailure();
@@ -143,7 +144,7 @@ final class Simulation {
   }
 
   private void checkHistory() {
-    workload.getHistory().check(environment.coverage());
+    workload.getHistory().checkEvents(environment.coverage());
   }
 
   private Coverage collectCoverage(Scenario scenario) {

@@ -52,7 +52,7 @@ public final class SimulationRunner {
         new SimulationRunner(
             Long.parseLong(values.get(0)),
             Long.parseLong(values.get(1)),
-            values.size() == 3 ? _ -> Scenario.valueOf(values.get(2)) : Scenario::choose,
+            values.size() == 3 ? _ -> Scenario.valueOf(values.get(2)) : Scenario::chooseScenario,
             values.size() < args.length);
     System.exit(runner.runAll() ? 0 : 1);
   }

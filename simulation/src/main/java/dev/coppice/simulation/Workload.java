@@ -75,7 +75,7 @@ final class Workload {
   }
 
   SimulatedClient chooseClient() {
-    return events.choose(clients);
+    return events.chooseElement(clients);
   }
 
   /** Returns the vectors of the last {@link #upsertAll}. */
@@ -99,7 +99,7 @@ final class Workload {
 
   /** Sends up to {@code maxRequestCount} random requests in the next milliseconds. */
   void sendBurst(int maxRequestCount) {
-    long durationNanos = events.draw(BURST_DURATION);
+    long durationNanos = events.drawNanos(BURST_DURATION);
     for (int count = random.nextInt(maxRequestCount); count >= 0; count--) {
       events.schedule(
           random.nextLong(durationNanos),
@@ -204,7 +204,7 @@ final class Workload {
 
   private void scheduleBurst(DurationRange interval) {
     events.schedule(
-        events.draw(interval),
+        events.drawNanos(interval),
         () -> {
           if (isRunning) {
             sendBurst(8);

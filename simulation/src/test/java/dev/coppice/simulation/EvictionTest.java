@@ -24,7 +24,7 @@ final class EvictionTest {
   private static final int PARTITION_SECONDS = 240;
 
   private final ManualCluster cluster = new ManualCluster(1);
-  private final List<Server> servers = cluster.found(ADDRESSES, SEEDS.size());
+  private final List<Server> servers = cluster.foundCluster(ADDRESSES, SEEDS.size());
   private final List<Server> victims = servers.subList(0, 3);
   private final Server survivor = servers.getLast();
   private long runCount;

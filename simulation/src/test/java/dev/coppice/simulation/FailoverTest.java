@@ -65,7 +65,7 @@ final class FailoverTest {
       simulation.events.runFor(isIdle ? SECONDS.toNanos(2) : 0);
       SimulatedMachine leader = simulation.cluster.findLeader(groupId);
       SimulatedMachine target = leader == null ? simulation.cluster.chooseMachine() : leader;
-      simulation.faults.inject(fault, target, MILLISECONDS.toNanos(2500));
+      simulation.faults.injectFault(fault, target, MILLISECONDS.toNanos(2500));
       Latencies absent = sendRequests(MILLISECONDS.toNanos(2400));
       Latencies returned = sendRequests(SECONDS.toNanos(2));
       simulation.workload.requireSuccess("although every group had a majority");
@@ -77,7 +77,7 @@ final class FailoverTest {
       assertThat(returned.readMillis).as("returned read").isLessThan(MAX_UNDISTURBED_MILLIS);
       assertThat(returned.writeMillis).as("returned write").isLessThan(MAX_WRITE_MILLIS);
     }
-    simulation.workload.getHistory().check(simulation.environment.coverage());
+    simulation.workload.getHistory().checkEvents(simulation.environment.coverage());
   }
 
   @ParameterizedTest
@@ -87,9 +87,9 @@ final class FailoverTest {
     List<SimulatedMachine> voters =
         simulation.cluster.getVoters(
             simulation.cluster.getPlacements().get(Ids.getShardGroupId(0)));
-    simulation.faults.inject(Fault.KILL, voters.get(seed), SECONDS.toNanos(60));
+    simulation.faults.injectFault(Fault.KILL, voters.get(seed), SECONDS.toNanos(60));
     sendRequests(SECONDS.toNanos(2));
-    simulation.faults.inject(Fault.PAUSE, voters.get((seed + 1) % 3), SECONDS.toNanos(7));
+    simulation.faults.injectFault(Fault.PAUSE, voters.get((seed + 1) % 3), SECONDS.toNanos(7));
     sendRequests(SECONDS.toNanos(7));
     Latencies resumed = sendRequests(SECONDS.toNanos(2));
     simulation.workload.waitForRequests();
@@ -123,7 +123,8 @@ final class FailoverTest {
               simulation.events.schedule(
                   isDone ? 0 : MILLISECONDS.toNanos(50),
                   isDone
-                      ? () -> simulation.faults.inject(Fault.KILL, machine, SECONDS.toNanos(10))
+                      ? () ->
+                          simulation.faults.injectFault(Fault.KILL, machine, SECONDS.toNanos(10))
                       : () -> stopAfterHandOver(machine));
             });
   }

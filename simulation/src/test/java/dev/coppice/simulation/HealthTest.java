@@ -43,7 +43,7 @@ final class HealthTest {
   @MethodSource("listFaults")
   void reportsLostMajorityOfCell(Fault fault, int seed) {
     startCluster(seed);
-    stopVoters(simulation.events.choose(simulation.cluster.getCellPlacements()), 2, fault);
+    stopVoters(simulation.events.chooseElement(simulation.cluster.getCellPlacements()), 2, fault);
     checkReport(Kind.GROUPS_UNAVAILABLE);
   }
 
@@ -88,7 +88,7 @@ final class HealthTest {
     var voters = new ArrayList<>(simulation.cluster.getVoters(group));
     Collections.shuffle(voters, simulation.events.getRandom());
     for (SimulatedMachine voter : voters.subList(0, voterCount)) {
-      assertThat(simulation.faults.inject(fault, voter, OUTAGE_NANOS)).isTrue();
+      assertThat(simulation.faults.injectFault(fault, voter, OUTAGE_NANOS)).isTrue();
       survivors.remove(voter);
     }
   }

@@ -51,7 +51,7 @@ final class IdentityTest {
   void seedsWithReplacedDisksRejoin(int seedCount, boolean areMembersDown) {
     List<String> addresses = createAddresses("a", 5);
     List<String> seeds = addresses.subList(0, seedCount);
-    List<Server> servers = cluster.found(addresses, seedCount);
+    List<Server> servers = cluster.foundCluster(addresses, seedCount);
     long clusterId = servers.getFirst().node.getClusterId();
     servers.subList(0, areMembersDown ? servers.size() : seedCount).forEach(Server::kill);
 
@@ -69,16 +69,17 @@ final class IdentityTest {
   @Test
   void replacedNodeReturnsAlthoughTheDirectoryWaitsForIt() {
     List<String> seeds = createAddresses("a", 3);
-    List<Server> servers = cluster.found(seeds, 3);
+    List<Server> servers = cluster.foundCluster(seeds, 3);
     Server survivor = servers.getLast();
     var map = survivor.node.getContext().map();
     var replaced = map.getNode(servers.getFirst().getNodeId()).withState(NodeState.REPLACED);
     servers.subList(0, 2).forEach(Server::kill);
-    survivor.process.execute(() -> map.learn(List.of(replaced)));
+    survivor.process.execute(() -> map.learnFacts(List.of(replaced)));
     servers.set(1, cluster.start(seeds.get(1), seeds, servers.get(1).disk));
     Server restarted = servers.get(1);
     cluster.waitUntil(restarted.node::isReady);
-    restarted.process.execute(() -> restarted.node.getContext().map().learn(List.of(replaced)));
+    restarted.process.execute(
+        () -> restarted.node.getContext().map().learnFacts(List.of(replaced)));
 
     servers.set(0, cluster.start(seeds.getFirst(), seeds, servers.getFirst().disk));
 
@@ -89,11 +90,11 @@ final class IdentityTest {
   @Test
   void clientsAndNodesRejectASeedOfAnotherCluster() {
     List<String> seeds = createAddresses("a", 3);
-    List<Server> servers = cluster.found(seeds, 3);
+    List<Server> servers = cluster.foundCluster(seeds, 3);
     ClientCore earlyClient = cluster.connect(seeds);
     servers.getFirst().kill();
     List<String> foreignSeeds = seeds.subList(0, 1);
-    cluster.found(foreignSeeds, 1);
+    cluster.foundCluster(foreignSeeds, 1);
 
     for (int id = 0; id < 10; id++) {
       long[] ids = {id};
@@ -124,7 +125,7 @@ final class IdentityTest {
       })
   void clusterRecoversAtNewAddresses(String newAddresses) {
     List<String> oldAddresses = createAddresses("a", 5);
-    List<Server> servers = cluster.found(oldAddresses, 3);
+    List<Server> servers = cluster.foundCluster(oldAddresses, 3);
     List<Long> nodeIds = servers.stream().map(Server::getNodeId).toList();
     ClientCore writer = cluster.connect(oldAddresses);
     cluster.await(() -> writer.upsert(new long[] {POINT_ID}, new float[] {1}, null));
@@ -155,7 +156,7 @@ final class IdentityTest {
   @Test
   void copyOfARunningNodeStopsBeforeItServes() {
     List<String> seeds = createAddresses("a", 3);
-    Server original = cluster.found(seeds, 3).getLast();
+    Server original = cluster.foundCluster(seeds, 3).getLast();
     assertThatThrownBy(
             () ->
                 cluster.waitUntil(cluster.start("b0:1", seeds, original.disk.copy()).node::isReady))
@@ -166,7 +167,7 @@ final class IdentityTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void drainedNodeIsForgottenOnceItIsDown(boolean isStoppedFirst) {
-    List<Server> servers = cluster.found(createAddresses("a", 4), 3);
+    List<Server> servers = cluster.foundCluster(createAddresses("a", 4), 3);
     Server removed = servers.getLast();
     Supplier<NodeState> getState =
         () -> getMap(servers.getFirst()).getNode(removed.getNodeId()).state();
@@ -209,7 +210,7 @@ final class IdentityTest {
   @ValueSource(ints = {2, 3})
   void earlierReleaseIsRefusedOnceAllNodesAreUpgraded(int upgradedCount) {
     List<String> seeds = createAddresses("a", 3);
-    List<Server> servers = cluster.found(seeds, 3);
+    List<Server> servers = cluster.foundCluster(seeds, 3);
     servers.stream().skip(1).forEach(Server::kill);
     ClusterMap map = getMap(servers.getFirst());
     List<NodeRecord> upgradedNodes =
@@ -227,7 +228,7 @@ final class IdentityTest {
                         "",
                         FeatureLevel.CURRENT + 1))
             .toList();
-    servers.getFirst().process.execute(() -> map.learn(upgradedNodes));
+    servers.getFirst().process.execute(() -> map.learnFacts(upgradedNodes));
     Runnable join =
         () ->
             cluster.waitUntil(

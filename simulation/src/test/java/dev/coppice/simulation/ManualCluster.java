@@ -70,7 +70,7 @@ final class ManualCluster {
     events = new EventQueue(seed);
     network = new SimulatedNetwork(events);
     RunParameters parameters =
-        RunParameters.draw(Scenario.STEADY_STATE, isMultiCore, events.getRandom());
+        RunParameters.drawParameters(Scenario.STEADY_STATE, isMultiCore, events.getRandom());
     environment = new Environment(parameters, events, network, new Coverage(), _ -> {});
     clientProcess = new SimulatedProcess(environment);
   }
@@ -84,7 +84,7 @@ final class ManualCluster {
   /**
    * Founds a cluster whose first {@code seedCount} nodes are its seeds, and waits until it is idle.
    */
-  List<Server> found(List<String> addresses, int seedCount) {
+  List<Server> foundCluster(List<String> addresses, int seedCount) {
     var servers = new ArrayList<Server>();
     for (String address : addresses) {
       InMemoryDisk disk = servers.isEmpty() ? createFoundingDisk() : new InMemoryDisk();

@@ -226,7 +226,7 @@ final class MeteredCluster {
   /** Sends a query that no {@link Second} includes, from a measured client or from another one. */
   void searchUnmeasured(Query query, boolean isClientShared, Runnable onAnswer) {
     send(
-        events.choose(isClientShared ? clients : otherClients),
+        events.chooseElement(isClientShared ? clients : otherClients),
         core -> core.search(query),
         onAnswer,
         () -> {});
@@ -239,7 +239,7 @@ final class MeteredCluster {
   void search(Query query) {
     long startNanos = events.getNowNanos();
     send(
-        events.choose(clients),
+        events.chooseElement(clients),
         core -> core.search(query),
         () -> latencyNanos.recordValue(events.getNowNanos() - startNanos),
         () -> failedQueryCount++);
@@ -270,7 +270,7 @@ final class MeteredCluster {
       System.arraycopy(drawVector(centers[cluster], 1), 0, vectors, row * DIMENSION, DIMENSION);
     }
     send(
-        events.choose(clients),
+        events.chooseElement(clients),
         core -> core.upsert(ids, vectors, null),
         () -> {},
         () -> failedWriteCount++);

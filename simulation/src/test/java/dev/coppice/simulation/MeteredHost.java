@@ -113,7 +113,7 @@ final class MeteredHost implements Transport, Workers {
   }
 
   /** Clients have as much CPU as they need. */
-  private void charge(long costNanos) {
+  private void chargeCpu(long costNanos) {
     long nanos = role == Role.NODE ? costNanos * network.costFactor : 0;
     cpuNanos += nanos;
     busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos()) + nanos;
@@ -133,7 +133,7 @@ final class MeteredHost implements Transport, Workers {
     for (int count = 0;
         count < NettyTransport.MAX_ACCEPT_COUNT_PER_TURN && !listenQueue.isEmpty();
         count++) {
-      charge(HANDSHAKE_NANOS);
+      chargeCpu(HANDSHAKE_NANOS);
       Socket socket = listenQueue.remove();
       socket.isAccepted = true;
       socket.read();
@@ -219,7 +219,7 @@ final class MeteredHost implements Transport, Workers {
 
   @Override
   public long readWorkClockNanos(long vectorCount) {
-    scanningCore.charge(
+    scanningCore.chargeCpu(
         vectorCount == 0 ? 0 : SCAN_TASK_NANOS + vectorCount * SCANNED_VECTOR_NANOS);
     return scanningCore.cpuNanos;
   }
@@ -248,7 +248,7 @@ final class MeteredHost implements Transport, Workers {
       long nowNanos = events.getNowNanos();
       boolean isFirst = !isOpen;
       isOpen = true;
-      charge(
+      chargeCpu(
           getCostNanos(envelope.message())
               + (lastWriteNanos == nowNanos ? 0 : SOCKET_CALL_NANOS)
               + (isFirst ? HANDSHAKE_NANOS : 0));
@@ -277,9 +277,9 @@ final class MeteredHost implements Transport, Workers {
       if (!isAccepted || isPaused || input.isEmpty()) {
         return;
       }
-      charge(SOCKET_CALL_NANOS);
+      chargeCpu(SOCKET_CALL_NANOS);
       for (Envelope envelope : input) {
-        charge(getCostNanos(envelope.message()));
+        chargeCpu(getCostNanos(envelope.message()));
         listener.onEnvelope(this, envelope);
       }
       input.clear();

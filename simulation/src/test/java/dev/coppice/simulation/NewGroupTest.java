@@ -56,7 +56,7 @@ final class NewGroupTest {
 
   @Test
   void voterIsPreparedOnlyWhileNoOtherKnowsTheGroup() {
-    List<Server> servers = cluster.found(ADDRESSES, 3);
+    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     Placement placement = createPlacement(servers);
     assertThat(call(servers.get(0), new PrepareGroup(placement))).isInstanceOf(FounderReply.class);
 
@@ -67,7 +67,7 @@ final class NewGroupTest {
 
   @Test
   void voterIsNotPreparedWhileAnotherIsDown() {
-    List<Server> servers = cluster.found(ADDRESSES, 3);
+    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     servers.get(2).kill();
     assertThat(call(servers.get(0), new PrepareGroup(createPlacement(servers))))
         .isInstanceOf(ErrorReply.class);
@@ -75,7 +75,7 @@ final class NewGroupTest {
 
   @Test
   void cellWithoutLeavesRetiresWithoutThePlanner() {
-    List<Server> servers = cluster.found(ADDRESSES, 3);
+    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     createCell(servers);
     cluster.network.addRule(
         (_, _, type) -> type.equals("NodeReport") ? SimulatedNetwork.Rule.DROP : 0,
@@ -90,7 +90,7 @@ final class NewGroupTest {
 
   @Test
   void haltedReplicaOfARetiredCellIsRemoved() {
-    List<Server> servers = cluster.found(ADDRESSES, 3);
+    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     createCell(servers);
     Server halted = servers.getLast();
     cluster.network.addRule(

@@ -38,7 +38,7 @@ final class PauseTest {
   PauseTest(boolean isMultiCore) {
     this.isMultiCore = isMultiCore;
     cluster = new ManualCluster(1, isMultiCore);
-    servers = cluster.found(SEEDS, SEEDS.size());
+    servers = cluster.foundCluster(SEEDS, SEEDS.size());
     leader = findLeader(Ids.getShardGroupId(0));
     follower =
         servers.stream()

@@ -23,7 +23,8 @@ class QueryLoopTest {
   private final EventQueue events = new EventQueue(1);
   private final Environment environment =
       new Environment(
-          RunParameters.draw(Scenario.STEADY_STATE, /* isMultiCore= */ true, events.getRandom()),
+          RunParameters.drawParameters(
+              Scenario.STEADY_STATE, /* isMultiCore= */ true, events.getRandom()),
           events,
           new SimulatedNetwork(events),
           new Coverage(),

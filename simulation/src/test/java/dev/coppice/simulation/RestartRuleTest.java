@@ -38,11 +38,11 @@ final class RestartRuleTest {
     for (int round = 0; round < 5; round++) {
       simulation.faults.saveDisk(target);
       writePoints();
-      assertThat(simulation.faults.inject(fault, target, DOWNTIME_NANOS)).isTrue();
+      assertThat(simulation.faults.injectFault(fault, target, DOWNTIME_NANOS)).isTrue();
       assertThat(simulation.events.runUntil(target::isRecovered, SECONDS.toNanos(3))).isTrue();
       assertThat(target.getNodeId()).isEqualTo(nodeId);
     }
-    simulation.faults.inject(Fault.KILL, absent, OUTAGE_NANOS);
+    simulation.faults.injectFault(Fault.KILL, absent, OUTAGE_NANOS);
     checkService();
   }
 
@@ -50,8 +50,8 @@ final class RestartRuleTest {
   @ValueSource(ints = {0, 1, 2})
   void restartSoonAfterAnotherFailureWaitsAndNamesTheAbsentNode(int seed) {
     startCluster(Scenario.LOST_DISK, seed);
-    simulation.faults.inject(Fault.KILL, absent, OUTAGE_NANOS);
-    simulation.faults.inject(Fault.KILL, target, DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.KILL, absent, OUTAGE_NANOS);
+    simulation.faults.injectFault(Fault.KILL, target, DOWNTIME_NANOS);
     simulation.events.runFor(SECONDS.toNanos(10));
 
     assertThat(target.isReady()).isTrue();
@@ -96,7 +96,7 @@ final class RestartRuleTest {
   @ValueSource(ints = {0, 1, 2})
   void oldAndEmptyDiskTogetherStopTheirGroups(int seed) {
     startCluster(Scenario.LOST_DISK, seed);
-    simulation.faults.inject(Fault.ISOLATION, other, SECONDS.toNanos(3));
+    simulation.faults.injectFault(Fault.ISOLATION, other, SECONDS.toNanos(3));
     InMemoryDisk oldDisk = target.getDisk().copy();
     simulation.workload.upsertAll();
     simulation.faults.waitUntilEnded();
@@ -113,14 +113,14 @@ final class RestartRuleTest {
   void divergedGroupsHaltAndTheirNodesKeepRunning(int seed) {
     startCluster(Scenario.TRUSTED_DISKS, seed);
     ReplicaScripts.Voters voters = ReplicaScripts.writeWhileVoterLags(simulation);
-    simulation.faults.inject(Fault.PAUSE, voters.current(), SECONDS.toNanos(8));
-    simulation.faults.inject(Fault.OLD_DISK, voters.target(), DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.PAUSE, voters.current(), SECONDS.toNanos(8));
+    simulation.faults.injectFault(Fault.OLD_DISK, voters.target(), DOWNTIME_NANOS);
     simulation.events.runFor(SECONDS.toNanos(15));
     List<Long> haltedGroupIds = getHaltedGroupIds(voters.current());
     assertThat(haltedGroupIds).isNotEmpty();
     assertThat(getHaltedGroupIds(voters.lagging())).isEqualTo(haltedGroupIds);
 
-    simulation.faults.inject(Fault.CLUSTER_POWER_LOSS, voters.current(), DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.CLUSTER_POWER_LOSS, voters.current(), DOWNTIME_NANOS);
     simulation.events.runFor(SECONDS.toNanos(5));
     assertThat(getHaltedGroupIds(voters.current())).isEqualTo(haltedGroupIds);
     assertThat(readAndGetFailure())
@@ -149,9 +149,9 @@ final class RestartRuleTest {
   }
 
   private void restartAllButOne() {
-    simulation.faults.inject(Fault.KILL, absent, OUTAGE_NANOS);
-    simulation.faults.inject(Fault.KILL, target, DOWNTIME_NANOS);
-    simulation.faults.inject(Fault.KILL, other, DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.KILL, absent, OUTAGE_NANOS);
+    simulation.faults.injectFault(Fault.KILL, target, DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.KILL, other, DOWNTIME_NANOS);
     simulation.events.runFor(SECONDS.toNanos(3));
   }
 
@@ -174,14 +174,14 @@ final class RestartRuleTest {
     simulation.workload.readAll();
     simulation.workload.requireSuccess("although every group has a quorum");
     writePoints();
-    simulation.workload.getHistory().check(simulation.environment.coverage());
+    simulation.workload.getHistory().checkEvents(simulation.environment.coverage());
   }
 
   private @Nullable String readAndGetFailure() {
     simulation.workload.takeFailure();
     simulation.workload.readAll();
     String failure = simulation.workload.takeFailure();
-    simulation.workload.getHistory().check(simulation.environment.coverage());
+    simulation.workload.getHistory().checkEvents(simulation.environment.coverage());
     return failure;
   }
 }

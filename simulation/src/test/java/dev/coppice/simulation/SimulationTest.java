@@ -68,7 +68,7 @@ final class SimulationTest {
   @Test
   void seedDeterminesRun() {
     for (long seed = 0; seed < 8; seed++) {
-      Scenario scenario = Scenario.choose(seed);
+      Scenario scenario = Scenario.chooseScenario(seed);
       assertThat(runSeed(scenario, seed)).isEqualTo(runSeed(scenario, seed));
     }
   }

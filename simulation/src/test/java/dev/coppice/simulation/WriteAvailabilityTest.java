@@ -68,7 +68,7 @@ final class WriteAvailabilityTest {
             .orElseThrow();
     // A node whose disk is full ignores the transfer, but in an idle group it has synced
     // everything.
-    simulation.faults.inject(Fault.FULL_DISK, target, SECONDS.toNanos(30));
+    simulation.faults.injectFault(Fault.FULL_DISK, target, SECONDS.toNanos(30));
     simulation.operator.sendOrder(Operator.Order.SPLIT);
     simulation.events.runFor(SECONDS.toNanos(2));
     var order =

@@ -29,13 +29,13 @@ public final class HistoryWriter implements Closeable {
     return System.nanoTime() + clockOffsetNanos;
   }
 
-  /** Appends {@code event}. {@link #finish} reports a failure to do so. */
+  /** Appends {@code event}. {@link #finishFile} reports a failure to do so. */
   public void add(HistoryEvent event) {
     writeLine(Json.MAPPER.writeValueAsString(event));
   }
 
   /** Marks the history as complete. Call it when every request has ended and has been added. */
-  public synchronized void finish() throws IOException {
+  public synchronized void finishFile() throws IOException {
     writeLine(HistoryFile.TRAILER);
     if (failure != null) {
       throw failure;

@@ -54,7 +54,7 @@ final class ReadChecker {
     for (int row = 0; row < export.ids().length; row++) {
       long id = export.ids()[row];
       if (!exportedIds.add(id)) {
-        report(Promise.DURABILITY, export, "id=%s is a duplicate".formatted(formatId(id)));
+        reportViolation(Promise.DURABILITY, export, "id=%s is a duplicate".formatted(formatId(id)));
       }
       float[] vector = Arrays.copyOfRange(export.vectors(), row * dimension, (row + 1) * dimension);
       checkState(Promise.DURABILITY, export, id, vector);
@@ -140,7 +140,7 @@ final class ReadChecker {
     Answer answer = createFullAnswer(search);
     boolean showsRefusedWrite =
         refusedUpserts.stream().anyMatch(write -> Neighbors.containsState(answer, write));
-    report(
+    reportViolation(
         search.partial() || showsRefusedWrite ? Promise.EXPLICIT_FAILURE : Promise.EXACT_QUERIES,
         search,
         "search with k=%d: %s".formatted(search.k(), defect));
@@ -153,7 +153,7 @@ final class ReadChecker {
     boolean showsRefusedWrite =
         refusedUpserts.stream()
             .anyMatch(write -> write.id() == id && Arrays.equals(write.vector(), vector));
-    report(
+    reportViolation(
         showsRefusedWrite ? Promise.EXPLICIT_FAILURE : promise,
         read,
         "id=%s is %s, but its possible states are %s"
@@ -169,7 +169,7 @@ final class ReadChecker {
     return !writes.containsId(id);
   }
 
-  private void report(Promise promise, HistoryEvent event, String description) {
+  private void reportViolation(Promise promise, HistoryEvent event, String description) {
     onViolation.accept(Violation.create(promise, event, description));
   }
 

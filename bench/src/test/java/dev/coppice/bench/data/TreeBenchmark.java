@@ -83,13 +83,13 @@ final class TreeBenchmark {
       RoutingTree tree =
           switch (mode) {
             case "bulk" -> benchmark.planImport();
-            case "random" -> benchmark.grow(benchmark.dataset.shuffledBase());
-            case "drifting" -> benchmark.grow(benchmark.dataset.orderedBase());
+            case "random" -> benchmark.growTree(benchmark.dataset.shuffledBase());
+            case "drifting" -> benchmark.growTree(benchmark.dataset.orderedBase());
             default -> throw new IllegalArgumentException("unknown mode=" + mode);
           };
       System.out.printf(
           "%s %s: buildS=%.0f %s%n",
-          prefix, mode, (System.nanoTime() - startNanos) / 1e9, benchmark.measure(tree));
+          prefix, mode, (System.nanoTime() - startNanos) / 1e9, benchmark.measureTree(tree));
     }
   }
 
@@ -116,7 +116,7 @@ final class TreeBenchmark {
     int targetCellSize = (int) (BulkPlanner.PLANNED_FILL * maxCellSize);
     float[] sample = base.readRows(0, BulkPlanner.getSampleSize(base.count(), targetCellSize));
     BulkPlan plan =
-        BulkPlanner.plan(
+        BulkPlanner.createPlan(
             DIMENSION,
             sample,
             base.count(),
@@ -133,7 +133,7 @@ final class TreeBenchmark {
   }
 
   /** Grows with rebuilds, and then repairs with other queries than those that are measured. */
-  private RoutingTree grow(Rows arrivals) {
+  private RoutingTree growTree(Rows arrivals) {
     ModelCluster cluster = new ModelCluster(DIMENSION, maxCellSize, seed);
     for (long row = 1; row <= arrivals.count(); row++) {
       cluster.insert(arrivals.readRow(row - 1));
@@ -151,7 +151,7 @@ final class TreeBenchmark {
     return cluster.getTree();
   }
 
-  private String measure(RoutingTree tree) {
+  private String measureTree(RoutingTree tree) {
     long[] leafCount = {0};
     int[] visits = new int[queries.size() / 2];
     for (int index = 0; index < visits.length; index++) {

@@ -39,7 +39,7 @@ class HistoryFileTest {
     Path path = directory.resolve("history.jsonl");
     try (var writer = new HistoryWriter(path)) {
       events.forEach(writer::add);
-      writer.finish();
+      writer.finishFile();
     }
     var readEvents = new ArrayList<HistoryEvent>();
     new HistoryFile(path).readEvents(readEvents::add);

@@ -172,7 +172,7 @@ public final class LocalCluster implements Closeable {
       NodeProcess.permitFounding(nodes.getFirst().getDataDirectory());
     }
     for (LocalNode node : stoppedNodes) {
-      node.spawn();
+      node.spawnProcess();
       // After each node, so that an interrupted start leaves no process unrecorded.
       ClusterFiles.writeFiles(directory, options, nodes);
     }

@@ -140,7 +140,7 @@ public final class LocalNode {
     }
   }
 
-  synchronized void spawn() throws IOException {
+  synchronized void spawnProcess() throws IOException {
     var builder = new ProcessBuilder(createCommand());
     if (hostsFile != null) {
       String option = " \"-Djdk.net.hosts.file=%s\"".formatted(hostsFile);

@@ -75,7 +75,7 @@ final class FaultTestCluster implements AutoCloseable {
     try (proxied;
         history) {
       recorder.client().close();
-      history.finish();
+      history.finishFile();
     }
     assertThat(
             HistoryChecker.checkHistories(List.of(new HistoryFile(historyPath)), Duration.ZERO)

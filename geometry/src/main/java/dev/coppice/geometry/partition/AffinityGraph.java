@@ -37,7 +37,7 @@ final class AffinityGraph {
    * @param cost the share of probes that straddle the sides, per share of weight on the first side
    */
   record Bipartition(List<Region> first, List<Region> second, double cost) {
-    Bipartition swap() {
+    Bipartition swapVertices() {
       return new Bipartition(second, first, cost);
     }
   }
@@ -169,7 +169,7 @@ final class AffinityGraph {
   private List<List<Region>> sortByLinkage() {
     var linkage = new LinkageOrder(units.size());
     edges.forEach(edge -> linkage.addEdge(edge.home(), edge.visited(), edge.probeCount()));
-    return linkage.compute().intStream().mapToObj(units::get).toList();
+    return linkage.computeOrder().intStream().mapToObj(units::get).toList();
   }
 
   /** Joins units along the strongest edges into blocks, and returns them in {@link #order}. */

@@ -13,9 +13,9 @@ import java.util.function.LongUnaryOperator;
  */
 public record BulkPlan(List<TreeNode> nodes, List<long[]> leafGroups) {
   /**
-   * Returns this plan, as {@link BulkPlanner#plan} made it, as a refinement of {@code leaf}. The
-   * root becomes the next version of {@code leaf}, the other {@code nodes().size() - 1} nodes get
-   * consecutive ids from {@code firstFreeNodeId}, and {@code label} owns all of them.
+   * Returns this plan, as {@link BulkPlanner#createPlan} made it, as a refinement of {@code leaf}.
+   * The root becomes the next version of {@code leaf}, the other {@code nodes().size() - 1} nodes
+   * get consecutive ids from {@code firstFreeNodeId}, and {@code label} owns all of them.
    */
   public BulkPlan rebase(TreeNode leaf, long label, long firstFreeNodeId) {
     LongUnaryOperator mapId = id -> id == TreeNode.ROOT_ID ? leaf.id() : firstFreeNodeId + id - 1;

@@ -55,7 +55,7 @@ public final class BulkPlanner {
    * @param maxCellSize the size at which a cell splits. A cluster may come close to it, and so
    *     exceed {@code targetCellSize}, because most of its queries would need all of its parts.
    */
-  public static BulkPlan plan(
+  public static BulkPlan createPlan(
       int dimension,
       float[] sample,
       long totalCount,
@@ -132,7 +132,8 @@ public final class BulkPlanner {
     List<List<Region>> parts = new ArrayList<>();
     Separator separator = Separator.createForImport(probes, capacity);
     separator.encloseGroups(draft, maxNewGroupShare);
-    for (List<Region> unit : separator.createCenterSeparator().separate(draft.listLeaves())) {
+    for (List<Region> unit :
+        separator.createCenterSeparator().separateCenters(draft.listLeaves())) {
       boolean hasFewParts = Region.computeWeight(unit) <= MAX_BINARY_PART_COUNT * capacity;
       cutToCapacity(unit, hasFewParts ? clusterCapacity : capacity, true, parts, random);
     }

@@ -49,7 +49,7 @@ final class CenterSeparator {
   }
 
   /** Divides the leaves that several clusters visit, and returns the new leaves by cluster. */
-  List<List<Region>> separate(List<Region> regions) {
+  List<List<Region>> separateCenters(List<Region> regions) {
     divideLeaves(regions);
     return groupLeaves(regions);
   }

@@ -34,17 +34,17 @@ final class ClusterCutter {
     List<Probe> training = sampleMembers(leaves, MAX_TRAINING_COUNT, random);
     List<Candidate> candidates = new ArrayList<>();
     for (int index = 0; index < CANDIDATE_COUNT; index++) {
-      candidates.add(evaluate(fitBisector(training, share, random), training, share));
+      candidates.add(evaluateDivision(fitBisector(training, share, random), training, share));
     }
     if (candidates.stream().allMatch(candidate -> candidate.shareError() > SHARE_TOLERANCE)) {
       for (int index = 0; index < CANDIDATE_COUNT; index++) {
-        candidates.add(evaluate(fitBall(training, share, random), training, share));
+        candidates.add(evaluateDivision(fitBall(training, share, random), training, share));
       }
     }
     candidates.sort(
         Comparator.<Candidate>comparingDouble(each -> Math.max(each.shareError(), SHARE_TOLERANCE))
             .thenComparingInt(Candidate::visitCount));
-    return apply(leaves, candidates.getFirst().division());
+    return applyDivision(leaves, candidates.getFirst().division());
   }
 
   /** Cuts {@code leaves} by k-means centers, and returns the leaves of each part. */
@@ -52,10 +52,10 @@ final class ClusterCutter {
     int trainingCount = Math.max(MAX_TRAINING_COUNT, TRAINING_COUNT_PER_CENTER * partCount);
     List<float[]> points = Probe.listCenters(sampleMembers(leaves, trainingCount, random));
     float[] centers = Vectors.concatenate(KMeans.findCenters(points, partCount, random));
-    return apply(leaves, new Division.NearestCenter(centers, partCount));
+    return applyDivision(leaves, new Division.NearestCenter(centers, partCount));
   }
 
-  private static List<List<Region>> apply(List<Region> leaves, Division division) {
+  private static List<List<Region>> applyDivision(List<Region> leaves, Division division) {
     List<List<Region>> parts = new ArrayList<>();
     for (int part = 0; part < division.getChildCount(); part++) {
       parts.add(new ArrayList<>());
@@ -64,7 +64,7 @@ final class ClusterCutter {
     int heaviestWeight = leaves.stream().mapToInt(Region::computeWeight).max().orElse(0);
     for (Region leaf : leaves) {
       if (leaf.computeWeight() < Math.min(MIN_LEAF_SHARE * weight, 0.1 * heaviestWeight)) {
-        parts.get(findBusiestPart(distribute(leaf.visitors, division))).add(leaf);
+        parts.get(findBusiestPart(distributeProbes(leaf.visitors, division))).add(leaf);
         continue;
       }
       Region bounded = leaf;
@@ -97,7 +97,7 @@ final class ClusterCutter {
   }
 
   /** Routes probes through a division without changing the draft. */
-  private static List<Region> distribute(List<Probe> probes, Division division) {
+  private static List<Region> distributeProbes(List<Probe> probes, Division division) {
     Region region = new Region();
     region.members.addAll(probes);
     region.visitors.addAll(probes);
@@ -178,8 +178,8 @@ final class ClusterCutter {
     return threshold;
   }
 
-  private static Candidate evaluate(Division division, List<Probe> probes, double share) {
-    List<Region> children = distribute(probes, division);
+  private static Candidate evaluateDivision(Division division, List<Probe> probes, double share) {
+    List<Region> children = distributeProbes(probes, division);
     int firstCount = children.getFirst().members.size();
     boolean isOneSided = firstCount == 0 || firstCount == probes.size();
     return new Candidate(

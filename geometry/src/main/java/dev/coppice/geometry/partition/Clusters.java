@@ -17,7 +17,7 @@ record Clusters(List<List<Probe>> members, List<Enclosure> balls, double minNest
    *
    * @param capacity the probes of one cell
    */
-  static Clusters collect(List<Probe> probes, double capacity) {
+  static Clusters collectClusters(List<Probe> probes, double capacity) {
     List<List<Probe>> members = new ArrayList<>();
     for (Probe probe : probes) {
       while (members.size() <= probe.cluster()) {

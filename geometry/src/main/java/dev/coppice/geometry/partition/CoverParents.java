@@ -54,7 +54,8 @@ final class CoverParents {
     List<float[]> centers = new ArrayList<>();
     children.forEach(child -> centers.add(clusters.balls().get(child).center()));
     Collections.shuffle(centers, new SplittableRandom(centers.size()));
-    List<Enclosure> seeds = Clusters.collect(ClusterFinder.createProbes(centers, true), 0).balls();
+    List<Enclosure> seeds =
+        Clusters.collectClusters(ClusterFinder.createProbes(centers, true), 0).balls();
     if (seeds.isEmpty()) {
       return List.of();
     }

@@ -28,7 +28,7 @@ public final class FanOutRepair {
    * @param tree the complete routing tree, which the calling thread must own
    * @return empty unless queries that the refinements were not fitted to show a gain
    */
-  public static Optional<RepairPlan> plan(
+  public static Optional<RepairPlan> planRepair(
       CellSample sample,
       RoutingTree tree,
       long label,
@@ -53,7 +53,7 @@ public final class FanOutRepair {
     if (refinements.isEmpty()) {
       return Optional.empty();
     }
-    CellSample refined = refine(sample, refinements, selectHalf(sample.queries(), 1));
+    CellSample refined = refineLeaves(sample, refinements, selectHalf(sample.queries(), 1));
     return new FragmentRepair(refined, points, selectHalf(routes, 1), label, maxCellSize)
         .findBestPlan()
         .map(
@@ -77,7 +77,7 @@ public final class FanOutRepair {
         refinements.stream().filter(node -> keptIds.contains(node.id())).toList(), movedLeafIds);
   }
 
-  private static CellSample refine(
+  private static CellSample refineLeaves(
       CellSample sample, List<TreeNode> refinements, List<QueryBall> queries) {
     RoutingTree tree = sample.createTree();
     LongSet leafIds = new LongLinkedOpenHashSet(sample.leafIds());

@@ -118,7 +118,7 @@ final class FragmentRepair {
         .sorted(Comparator.comparingInt(entry -> -entry.getIntValue()))
         .limit(RECIPIENT_COUNT)
         .map(Long2IntMap.Entry::getLongKey)
-        .flatMap(recipient -> Stream.of(balls, leaves).map(parts -> plan(parts, recipient)))
+        .flatMap(recipient -> Stream.of(balls, leaves).map(parts -> planRepair(parts, recipient)))
         .flatMap(Optional::stream)
         .max(Comparator.comparingInt(Candidate::gain))
         .map(Candidate::plan);
@@ -143,7 +143,7 @@ final class FragmentRepair {
     return partsByKey.values().stream().map(Part::unite).toList();
   }
 
-  private Optional<Candidate> plan(List<Part> parts, long recipient) {
+  private Optional<Candidate> planRepair(List<Part> parts, long recipient) {
     BitSet sharedQueries = new BitSet();
     for (int query = 0; query < routes.size(); query++) {
       sharedQueries.set(query, routes.get(query).visitedLabels().contains(recipient));

@@ -44,7 +44,7 @@ final class LinkageOrder {
     links.add(new Link(first, second, weights[first].get(second)));
   }
 
-  IntList compute() {
+  IntList computeOrder() {
     while (!links.isEmpty()) {
       Link link = links.remove();
       int first = sets.findRoot(link.first());
@@ -55,7 +55,7 @@ final class LinkageOrder {
         if (density < link.density()) {
           links.add(new Link(first, second, density));
         } else {
-          join(first, second);
+          joinClusters(first, second);
         }
       }
     }
@@ -64,7 +64,7 @@ final class LinkageOrder {
     return order;
   }
 
-  private void join(int first, int second) {
+  private void joinClusters(int first, int second) {
     int root = sets.unite(first, second);
     int absorbed = first + second - root;
     sequences[root].addAll(sequences[absorbed]);

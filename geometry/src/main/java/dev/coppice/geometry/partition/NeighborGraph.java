@@ -96,7 +96,7 @@ final class NeighborGraph {
     double[] projections = new double[size];
     for (int index = 0; index < size; index++) {
       float[] point = points.get(order[range.start() + index]);
-      projections[index] = estimate(point, first) - estimate(point, second);
+      projections[index] = estimateDistance(point, first) - estimateDistance(point, second);
     }
     double median =
         random
@@ -142,7 +142,8 @@ final class NeighborGraph {
                 for (int next = 0; next < NEIGHBOR_COUNT && neighbor != NO_NEIGHBOR; next++) {
                   int other = known[neighbor * NEIGHBOR_COUNT + next];
                   if (other != NO_NEIGHBOR) {
-                    offerNeighbor(point, other, estimate(points.get(point), points.get(other)));
+                    offerNeighbor(
+                        point, other, estimateDistance(points.get(point), points.get(other)));
                   }
                 }
               }
@@ -168,7 +169,7 @@ final class NeighborGraph {
     neighbors[slot] = other;
   }
 
-  private static double estimate(float[] first, float[] second) {
+  private static double estimateDistance(float[] first, float[] second) {
     return DistanceEstimator.estimateSquaredDistance(first, second, 0);
   }
 }

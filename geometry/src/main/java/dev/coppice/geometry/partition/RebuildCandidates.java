@@ -60,7 +60,7 @@ public final class RebuildCandidates {
    * @param getSize returns the size of a cell
    * @param getWrittenSize returns the size of a cell's writes since the previous call
    */
-  public List<Candidate> update(
+  public List<Candidate> updateCandidates(
       RoutingTree tree, LongToDoubleFunction getSize, LongToDoubleFunction getWrittenSize) {
     List<TreeNode> nodes = tree.getNodes();
     Long2IntOpenHashMap leafCounts = new Long2IntOpenHashMap();

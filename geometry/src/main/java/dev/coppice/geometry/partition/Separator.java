@@ -13,7 +13,7 @@ import java.util.List;
 sealed interface Separator permits CoverSeparator, OrderedBallSeparator {
   /** Returns a separator for a split, whose plan every node and client must soon hold. */
   static Separator createForSplit(List<Probe> probes) {
-    Clusters clusters = Clusters.collect(probes, probes.size());
+    Clusters clusters = Clusters.collectClusters(probes, probes.size());
     return isOrdered()
         ? OrderedBallSeparator.createForSplit(clusters)
         : CoverSeparator.createForSplit(clusters);
@@ -22,8 +22,8 @@ sealed interface Separator permits CoverSeparator, OrderedBallSeparator {
   /** Returns a separator that resolves every cluster, for cells of {@code capacity} probes. */
   static Separator createForImport(List<Probe> probes, double capacity) {
     return isOrdered()
-        ? OrderedBallSeparator.createForImport(Clusters.collect(probes, 0))
-        : CoverSeparator.createForImport(Clusters.collect(probes, capacity));
+        ? OrderedBallSeparator.createForImport(Clusters.collectClusters(probes, 0))
+        : CoverSeparator.createForImport(Clusters.collectClusters(probes, capacity));
   }
 
   private static boolean isOrdered() {

@@ -75,7 +75,7 @@ public final class SplitPlanner {
     if (undivided.isPresent() && undivided.get().cost() <= MAX_UNDIVIDED_COST) {
       return undivided;
     }
-    List<List<Region>> units = centerSeparator.separate(draft.listLeaves());
+    List<List<Region>> units = centerSeparator.separateCenters(draft.listLeaves());
     Optional<Bipartition> uncut = new AffinityGraph(units).findBipartition(minShare, maxShare);
     int totalWeight = Region.computeWeight(draft.listLeaves());
     if (totalWeight < 2 || (uncut.isPresent() && uncut.get().cost() <= ACCEPTABLE_COST)) {

@@ -18,7 +18,7 @@ final class LinkageOrderTest {
       order.addEdge(first, (first + 1) % vertexCount, 3);
     }
 
-    IntList result = order.compute();
+    IntList result = order.computeOrder();
 
     assertThat(result.toIntArray()).hasSize(vertexCount + 1).doesNotHaveDuplicates();
     for (int index = 0; index < vertexCount; index++) {

@@ -138,7 +138,7 @@ public final class ModelCluster {
   void importPoints(List<float[]> points, int targetCellSize) {
     int sampleSize = BulkPlanner.getSampleSize(points.size(), targetCellSize);
     BulkPlan plan =
-        BulkPlanner.plan(
+        BulkPlanner.createPlan(
                 dimension,
                 samplePoints(points, sampleSize),
                 points.size(),
@@ -177,7 +177,7 @@ public final class ModelCluster {
               .toList();
       CellSample sample = sampleCell(label, balls);
       Optional<RepairPlan> repair =
-          FanOutRepair.plan(sample, tree, label, nextNodeId, maxCellSize, random);
+          FanOutRepair.planRepair(sample, tree, label, nextNodeId, maxCellSize, random);
       if (repair.isPresent()) {
         applyRepair(label, repair.get());
         repairCount++;
@@ -207,7 +207,7 @@ public final class ModelCluster {
   /** Attributes the writes so far to the subtrees, as the planner does every second. */
   public List<RebuildCandidates.Candidate> updateCandidates() {
     List<RebuildCandidates.Candidate> due =
-        candidates.update(
+        candidates.updateCandidates(
             tree,
             label -> (double) getCellSize(label) / maxCellSize,
             label -> (double) writeCounts.get(label) / maxCellSize);

@@ -131,7 +131,8 @@ class PlannerTest {
     SyntheticData data = new SyntheticData(SyntheticData.Family.DRIVES, 300, random);
     float[] sample = Vectors.concatenate(generate(30_000, () -> data.samplePoint(random)));
     BulkPlan plan =
-        BulkPlanner.plan(SyntheticData.DIMENSION, sample, 15_000_000, 91_000, 130_000, random);
+        BulkPlanner.createPlan(
+            SyntheticData.DIMENSION, sample, 15_000_000, 91_000, 130_000, random);
     assertThat(plan.nodes()).hasSizeLessThan(5 * 300);
     assertThat(plan.leafGroups()).hasSizeBetween(140, 200);
   }

@@ -94,12 +94,12 @@ class RebuildTest {
                 TreeNode.createLeaf(1, 1),
                 TreeNode.createLeaf(2, 2)));
     RebuildCandidates candidates = new RebuildCandidates();
-    assertThat(candidates.update(tree, _ -> 1, _ -> 0.2)).isEmpty();
-    assertThat(candidates.update(tree, _ -> RebuildEstimate.MAX_SIZE, _ -> 9)).isEmpty();
-    List<Candidate> due = candidates.update(tree, label -> label / 2.0, _ -> 0);
+    assertThat(candidates.updateCandidates(tree, _ -> 1, _ -> 0.2)).isEmpty();
+    assertThat(candidates.updateCandidates(tree, _ -> RebuildEstimate.MAX_SIZE, _ -> 9)).isEmpty();
+    List<Candidate> due = candidates.updateCandidates(tree, label -> label / 2.0, _ -> 0);
     assertThat(due).map(Candidate::collectorLabel).containsExactly(2L);
     candidates.recordEstimate(tree, due.getFirst());
-    assertThat(candidates.update(tree, _ -> 1, _ -> 0)).isEmpty();
+    assertThat(candidates.updateCandidates(tree, _ -> 1, _ -> 0)).isEmpty();
   }
 
   /** The first ball overlaps the second, which another cell owns and which holds the points. */

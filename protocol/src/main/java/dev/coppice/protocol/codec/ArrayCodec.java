@@ -32,7 +32,7 @@ enum ArrayCodec implements ValueCodec {
       return;
     }
     int byteCount = Math.multiplyExact(length, elementBytes);
-    ByteBuffer target = output.reserve(byteCount);
+    ByteBuffer target = output.reserveBytes(byteCount);
     int end = target.position() + byteCount;
     switch (this) {
       case BOOLEANS -> {
@@ -57,7 +57,7 @@ enum ArrayCodec implements ValueCodec {
     if (length == 0) {
       return emptyArray;
     }
-    ByteBuffer source = input.require((long) length * elementBytes);
+    ByteBuffer source = input.requireBytes((long) length * elementBytes);
     int end = source.position() + length * elementBytes;
     Object value = createArray(length);
     switch (this) {

@@ -32,7 +32,7 @@ final class Input {
   }
 
   /** Returns the buffer, from which the caller must consume exactly {@code byteCount} bytes. */
-  ByteBuffer require(long byteCount) {
+  ByteBuffer requireBytes(long byteCount) {
     if (byteCount > bytes.remaining()) {
       throw new MalformedDataException(
           "expected %d bytes at offset=%d, but %d remain"
@@ -42,35 +42,35 @@ final class Input {
   }
 
   byte readByte() {
-    return require(Byte.BYTES).get();
+    return requireBytes(Byte.BYTES).get();
   }
 
   short readShort() {
-    return require(Short.BYTES).getShort();
+    return requireBytes(Short.BYTES).getShort();
   }
 
   char readChar() {
-    return require(Character.BYTES).getChar();
+    return requireBytes(Character.BYTES).getChar();
   }
 
   int readInt() {
-    return require(Integer.BYTES).getInt();
+    return requireBytes(Integer.BYTES).getInt();
   }
 
   int peekInt() {
-    return require(Integer.BYTES).getInt(bytes.position());
+    return requireBytes(Integer.BYTES).getInt(bytes.position());
   }
 
   long readLong() {
-    return require(Long.BYTES).getLong();
+    return requireBytes(Long.BYTES).getLong();
   }
 
   float readFloat() {
-    return require(Float.BYTES).getFloat();
+    return requireBytes(Float.BYTES).getFloat();
   }
 
   double readDouble() {
-    return require(Double.BYTES).getDouble();
+    return requireBytes(Double.BYTES).getDouble();
   }
 
   boolean readBoolean() {
@@ -101,7 +101,7 @@ final class Input {
   /** Reads the size of a list. Nested lists share one limit, which bounds their total memory. */
   int readElementCount() {
     int elementCount = readLength();
-    require(elementCount);
+    requireBytes(elementCount);
     if (elementCount > remainingElementCount) {
       throw new MalformedDataException(
           "elementCount=%d exceeds the remaining limit of %d list elements"
@@ -117,7 +117,7 @@ final class Input {
   void skipAddedComponents(int componentCount, String typeName) {
     for (int index = 0; index < componentCount; index++) {
       long byteCount = Integer.toUnsignedLong(readInt());
-      int end = require(byteCount).position() + (int) byteCount;
+      int end = requireBytes(byteCount).position() + (int) byteCount;
       while (!isMessage && bytes.position() < end) {
         if (bytes.get() != 0) {
           throw new MalformedDataException(

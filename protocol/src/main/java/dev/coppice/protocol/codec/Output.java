@@ -33,15 +33,15 @@ final class Output {
   }
 
   /** Returns a view with room for {@code byteCount} bytes at its position. */
-  ByteBuffer reserve(int byteCount) {
+  ByteBuffer reserveBytes(int byteCount) {
     if (view.remaining() < byteCount) {
-      grow(byteCount);
+      growBuffer(byteCount);
     }
     return view;
   }
 
   /** Doubles the capacity: above 4 MiB Netty grows it linearly, which takes quadratic time. */
-  private void grow(int byteCount) {
+  private void growBuffer(int byteCount) {
     finish();
     long capacity =
         Math.max((long) target.writerIndex() + byteCount + HEADROOM_BYTES, 2L * target.capacity());
@@ -73,30 +73,30 @@ final class Output {
   }
 
   void writeByte(byte value) {
-    reserve(Byte.BYTES).put(value);
+    reserveBytes(Byte.BYTES).put(value);
   }
 
   void writeShort(short value) {
-    reserve(Short.BYTES).putShort(value);
+    reserveBytes(Short.BYTES).putShort(value);
   }
 
   void writeChar(char value) {
-    reserve(Character.BYTES).putChar(value);
+    reserveBytes(Character.BYTES).putChar(value);
   }
 
   void writeInt(int value) {
-    reserve(Integer.BYTES).putInt(value);
+    reserveBytes(Integer.BYTES).putInt(value);
   }
 
   void writeLong(long value) {
-    reserve(Long.BYTES).putLong(value);
+    reserveBytes(Long.BYTES).putLong(value);
   }
 
   void writeFloat(float value) {
-    reserve(Float.BYTES).putFloat(value);
+    reserveBytes(Float.BYTES).putFloat(value);
   }
 
   void writeDouble(double value) {
-    reserve(Double.BYTES).putDouble(value);
+    reserveBytes(Double.BYTES).putDouble(value);
   }
 }

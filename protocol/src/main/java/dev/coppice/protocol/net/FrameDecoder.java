@@ -56,7 +56,8 @@ final class FrameDecoder {
       partialFrame = Unpooled.buffer(LENGTH_BYTES);
     }
     ByteBuf frame = partialFrame;
-    if (!fill(frame, input, LENGTH_BYTES) || !fill(frame, input, getPrefixedLength(frame))) {
+    if (!fillFrame(frame, input, LENGTH_BYTES)
+        || !fillFrame(frame, input, getPrefixedLength(frame))) {
       return null;
     }
     discardPartialFrame();
@@ -84,7 +85,7 @@ final class FrameDecoder {
   /**
    * Moves bytes from {@code input}, and returns whether {@code frame} has at least {@code size}.
    */
-  private boolean fill(ByteBuf frame, ByteBuf input, int size) {
+  private boolean fillFrame(ByteBuf frame, ByteBuf input, int size) {
     int byteCount = Math.clamp(size - frame.writerIndex(), 0, input.readableBytes());
     if (byteCount > frame.writableBytes()) {
       int capacity =

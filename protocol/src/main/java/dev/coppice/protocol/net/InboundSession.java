@@ -34,12 +34,12 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
         .getSecurity()
         .getBinaryServerContext()
         .ifPresent(context -> channel.pipeline().addLast(new OptionalSslHandler(context)));
-    attach(channel);
+    attachChannel(channel);
   }
 
   @Override
   public void send(Envelope envelope) {
-    enqueue(envelope);
+    enqueueEnvelope(envelope);
   }
 
   @Override

@@ -48,17 +48,17 @@ final class OutboundSession extends Session {
     try {
       endpoint = HostAndPort.parse(address);
     } catch (IllegalArgumentException invalid) {
-      reject(ErrorCode.INVALID_ARGUMENT, String.valueOf(invalid.getMessage()));
+      rejectPeer(ErrorCode.INVALID_ARGUMENT, String.valueOf(invalid.getMessage()));
       return;
     }
     if (NetUtil.isValidIpV4Address(endpoint.host())) {
-      resolve(endpoint, 0).run();
+      resolveEndpoint(endpoint, 0).run();
       return;
     }
     RESOLVER.execute(
         () -> {
           try {
-            loop.execute(resolve(endpoint, addressIndex));
+            loop.execute(resolveEndpoint(endpoint, addressIndex));
           } catch (RejectedExecutionException _) {
             LOGGER.debug("The event loop was closed while resolving {}", endpoint);
           }
@@ -66,7 +66,7 @@ final class OutboundSession extends Session {
   }
 
   /** Looks up the host, and returns what the owner thread must do next. */
-  private Runnable resolve(HostAndPort endpoint, int addressIndex) {
+  private Runnable resolveEndpoint(HostAndPort endpoint, int addressIndex) {
     try {
       InetSocketAddress address = endpoint.resolve(addressIndex);
       return () -> connect(address);
@@ -87,7 +87,7 @@ final class OutboundSession extends Session {
       close(failure.toString());
       return;
     }
-    attach(channel);
+    attachChannel(channel);
     loop.awaitOperation(loop.getIoLoop().register(channel));
     var _ =
         channel
@@ -116,7 +116,7 @@ final class OutboundSession extends Session {
 
   void send(Envelope envelope) {
     wasUsed = true;
-    enqueue(envelope);
+    enqueueEnvelope(envelope);
   }
 
   @Override
@@ -163,20 +163,20 @@ final class OutboundSession extends Session {
       LOGGER.warn("Closing the connection to {}: {}", connection, error.message());
       close(error.message());
     } else if (error.code() == ErrorCode.TOO_LARGE) {
-      reject(
+      rejectPeer(
           ErrorCode.INVALID_ARGUMENT,
           "the peer does not use the Coppice binary protocol; is this its HTTP port?");
     } else {
-      reject(error.code(), error.message());
+      rejectPeer(error.code(), error.message());
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!isOpen() && cause.getCause() instanceof NotSslRecordException) {
-      reject(ErrorCode.UNAUTHENTICATED, "the node does not use TLS");
+      rejectPeer(ErrorCode.UNAUTHENTICATED, "the node does not use TLS");
     } else if (!isOpen() && cause.getCause() instanceof SSLHandshakeException failure) {
-      reject(
+      rejectPeer(
           ErrorCode.UNAUTHENTICATED,
           "the TLS handshake failed; are the credentials from this cluster? "
               + failure.getMessage());
@@ -185,7 +185,7 @@ final class OutboundSession extends Session {
     }
   }
 
-  private void reject(ErrorCode code, String message) {
+  private void rejectPeer(ErrorCode code, String message) {
     rejection = new ErrorReply(code, "cannot connect to %s: %s".formatted(connection, message));
     close(message);
   }

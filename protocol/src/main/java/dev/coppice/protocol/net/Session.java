@@ -84,7 +84,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   abstract void onEnd(boolean wasOpen);
 
   /** Makes this the last handler of {@code newChannel}. */
-  final void attach(Channel newChannel) {
+  final void attachChannel(Channel newChannel) {
     channel = newChannel;
     Sockets.configure(newChannel);
     newChannel.pipeline().addLast(this);
@@ -110,7 +110,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   }
 
   /** Encodes {@code envelope} into the output of this turn. */
-  final void enqueue(Envelope envelope) {
+  final void enqueueEnvelope(Envelope envelope) {
     loop.checkOwnerThread();
     if (isEnded() || getQueuedBytes() >= transport.getLimits().maxQueuedBytes()) {
       return;
@@ -151,7 +151,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
     LOGGER.error("Cannot send to {}: {}", getConnection(), message);
     Envelope reply = createReply(envelope, new ErrorReply(ErrorCode.TOO_LARGE, message));
     if (envelope.isReply()) {
-      enqueue(reply);
+      enqueueEnvelope(reply);
     } else if (envelope.requestId() != 0) {
       loop.schedule(0, () -> transport.deliverEnvelope(getConnection(), reply));
     }
@@ -179,7 +179,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
 
   /** Ends the session and closes the socket. */
   final void close(String reason) {
-    end(reason);
+    endSession(reason);
     if (channel != null && channel.isRegistered()) {
       var _ = channel.close();
     }
@@ -189,10 +189,10 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   final void closeAfterLinger(String reason) {
     getChannel().config().setAutoRead(false);
     loop.schedule(LINGER_NANOS, () -> close(reason));
-    end(reason);
+    endSession(reason);
   }
 
-  private void end(String reason) {
+  private void endSession(String reason) {
     if (isEnded()) {
       return;
     }
@@ -217,7 +217,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
       for (ByteBuf frame; !isEnded() && (frame = decoder.readFrame(input)) != null; ) {
         progressBytes = MIN_PROGRESS_BYTES;
         if (isOpen()) {
-          dispatch(transport.getCodec().read(frame));
+          dispatchEnvelope(transport.getCodec().read(frame));
         } else {
           onHandshakeFrame(frame);
         }
@@ -236,14 +236,14 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   }
 
   /** A message of a later release fails its own request, and leaves the connection open. */
-  private void dispatch(Envelope envelope) {
+  private void dispatchEnvelope(Envelope envelope) {
     if (!(envelope.message() instanceof UnsupportedMessage(String reason))) {
       onEnvelope(envelope);
     } else if (envelope.isReply()) {
       // An ErrorReply would claim that the request had no effect, so the call times out instead.
       LOGGER.warn("Ignoring a reply from {}: {}", getConnection(), reason);
     } else if (envelope.requestId() != 0) {
-      enqueue(createReply(envelope, new ErrorReply(ErrorCode.INVALID_ARGUMENT, reason)));
+      enqueueEnvelope(createReply(envelope, new ErrorReply(ErrorCode.INVALID_ARGUMENT, reason)));
     }
   }
 

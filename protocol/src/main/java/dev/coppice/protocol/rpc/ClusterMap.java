@@ -220,12 +220,12 @@ public final class ClusterMap {
   }
 
   /** Merges facts that the directory may not have published. A region comes with its ancestors. */
-  public void learn(List<? extends Fact> facts) {
+  public void learnFacts(List<? extends Fact> facts) {
     mergeFacts(facts, _ -> UNPUBLISHED);
   }
 
   /** Merges facts under the next version. Only the directory's own map does this. */
-  public void publish(List<? extends Fact> facts) {
+  public void publishFacts(List<? extends Fact> facts) {
     long newVersion = ++version;
     mergeFacts(facts, _ -> newVersion);
   }

@@ -67,7 +67,7 @@ public final class GroupCaller {
   public void callLeader(
       long groupId, Supplier<Message> createRequest, long deadlineNanos, Consumer<Outcome> onDone) {
     var call = new LeaderCall(this, groupId, createRequest, deadlineNanos, onDone);
-    scheduler.defer(call::attempt);
+    scheduler.defer(call::startAttempt);
   }
 
   /**
@@ -177,7 +177,7 @@ public final class GroupCaller {
   public void learnRedirect(RedirectReply redirect, String address) {
     Placement placement = redirect.placement();
     if (placement != null && map.isNewer(placement)) {
-      map.learn(List.of(placement));
+      map.learnFacts(List.of(placement));
       synchronizer.refresh(address);
     }
   }
@@ -192,7 +192,7 @@ public final class GroupCaller {
     if (peer.isConnected && !peer.isUnresponsive(scheduler.nanoTime())) {
       return true;
     }
-    rpc.ping(peer);
+    rpc.pingPeer(peer);
     return false;
   }
 

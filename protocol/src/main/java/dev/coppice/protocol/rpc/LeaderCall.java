@@ -72,15 +72,16 @@ final class LeaderCall {
     this.onDone = onDone;
   }
 
-  void attempt() {
+  void startAttempt() {
     long remainingNanos = deadlineNanos - caller.scheduler.nanoTime();
     if (caller.isRetired(groupId)) {
-      finish(new RedirectReply(0, caller.map.getPlacement(groupId)), null);
+      finishCall(new RedirectReply(0, caller.map.getPlacement(groupId)), null);
       return;
     }
     boolean isRefused = lastOverload != null && !hasUnansweredAttempt;
     if (remainingNanos <= 0 || (isRefused && remainingNanos < minOverloadRetryNanos)) {
-      finish(lastOverload != null ? lastOverload : caller.createTimeoutError(groupId, true), null);
+      finishCall(
+          lastOverload != null ? lastOverload : caller.createTimeoutError(groupId, true), null);
       return;
     }
     long hint = caller.leaderHints.get(groupId);
@@ -95,7 +96,7 @@ final class LeaderCall {
     if (address == null) {
       retryAfterBackoff();
     } else {
-      send(nodeId, address, createRequest.get(), remainingNanos);
+      sendRequest(nodeId, address, createRequest.get(), remainingNanos);
     }
   }
 
@@ -108,11 +109,11 @@ final class LeaderCall {
     String relayAddress =
         requireNonNullElseGet(hintSourceAddress, caller.synchronizer::chooseAnyAddress);
     hintSourceAddress = null;
-    send(nodeId, relayAddress, request, remainingNanos);
+    sendRequest(nodeId, relayAddress, request, remainingNanos);
     return true;
   }
 
-  private void send(long nodeId, String address, Message request, long remainingNanos) {
+  private void sendRequest(long nodeId, String address, Message request, long remainingNanos) {
     long timeoutNanos = Math.min(remainingNanos, MAX_ATTEMPT_NANOS << Math.min(noReplyCount, 3));
     caller.rpc.call(
         address, request, timeoutNanos, noReplyCount, reply -> handleReply(nodeId, address, reply));
@@ -161,7 +162,7 @@ final class LeaderCall {
       case RedirectReply redirect -> {
         caller.learnRedirect(redirect, address);
         if (caller.isRetired(groupId)) {
-          finish(redirect, address);
+          finishCall(redirect, address);
           return;
         }
         forgetHint(nodeId);
@@ -189,7 +190,7 @@ final class LeaderCall {
       }
       default -> {
         caller.leaderHints.put(groupId, nodeId);
-        finish(reply, address);
+        finishCall(reply, address);
       }
     }
   }
@@ -206,10 +207,10 @@ final class LeaderCall {
     if (delayNanos > MAX_BACKOFF_NANOS / 4) {
       caller.synchronizer.refresh(null);
     }
-    caller.scheduler.schedule(delayNanos, this::attempt);
+    caller.scheduler.schedule(delayNanos, this::startAttempt);
   }
 
-  private void finish(Message reply, @Nullable String address) {
+  private void finishCall(Message reply, @Nullable String address) {
     onDone.accept(new GroupCaller.Outcome(reply, address, hasUnansweredAttempt));
   }
 }

@@ -177,7 +177,7 @@ public final class MapSynchronizer {
         if (!peer.isUnresponsive(scheduler.nanoTime())) {
           return node.address();
         }
-        rpc.ping(peer);
+        rpc.pingPeer(peer);
       }
     }
     return seeds.get(scheduler.getRandom().nextInt(seeds.size()));

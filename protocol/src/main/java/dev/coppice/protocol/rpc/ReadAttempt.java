@@ -57,7 +57,7 @@ final class ReadAttempt {
   }
 
   /** Returns the credits, adjusts their windows to {@code reply}, and sends waiting reads. */
-  void finish(Message reply, long nowNanos) {
+  void finishAttempt(Message reply, long nowNanos) {
     releaseCredit();
     updateWindow(window, reply, nowNanos);
     queue.useCredits(peer, nowNanos);

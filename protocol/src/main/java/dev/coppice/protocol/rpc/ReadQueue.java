@@ -79,7 +79,7 @@ final class ReadQueue {
       ReplicaCall call = queue.pollWaiter(peer, nowNanos);
       if (call != null) {
         window.waitingQueues.add(queue);
-        call.send(peer, /* isProxy= */ false, nowNanos);
+        call.sendAttempt(peer, /* isProxy= */ false, nowNanos);
       }
     }
     long pauseNanos = window.getValidFromNanos() - nowNanos;

@@ -92,7 +92,7 @@ final class ReplicaCall {
   boolean tryLeaveQueue(long nowNanos) {
     ReadRouter.Choice choice = router.chooseNode(refusalCount > 0, nowNanos);
     if (choice instanceof ReadRouter.Destination destination) {
-      send(destination.peer(), destination.isProxy(), nowNanos);
+      sendAttempt(destination.peer(), destination.isProxy(), nowNanos);
     } else if (choice == ReadRouter.NoDestination.ROUND_ENDED) {
       setTimer(0, this::startNextRound);
     }
@@ -109,12 +109,12 @@ final class ReplicaCall {
     ReadRouter.Destination destination =
         router.chooseHedge(isPeerLost, openAttempts.size() == 1, nowNanos);
     if (destination != null) {
-      send(destination.peer(), destination.isProxy(), nowNanos);
+      sendAttempt(destination.peer(), destination.isProxy(), nowNanos);
     }
     return destination != null;
   }
 
-  void send(PeerState peer, boolean isProxy, long nowNanos) {
+  void sendAttempt(PeerState peer, boolean isProxy, long nowNanos) {
     Message request =
         requestFactory.createRequest(
             target == ReadTarget.RANDOM_NODE ? 1 : queue.takeDemandCount(),
@@ -134,7 +134,7 @@ final class ReplicaCall {
   private void checkAttempts() {
     long nowNanos = caller.scheduler.nanoTime();
     if (isPastDeadline(nowNanos)) {
-      finish(caller.createTimeoutError(queue.groupId, false), null);
+      finishCall(caller.createTimeoutError(queue.groupId, false), null);
       return;
     }
     List.copyOf(openAttempts).forEach(attempt -> attempt.releaseIdleCredits(nowNanos));
@@ -164,14 +164,14 @@ final class ReplicaCall {
   private void handleReply(ReadAttempt attempt, Message reply) {
     long nowNanos = caller.scheduler.nanoTime();
     openAttempts.remove(attempt);
-    attempt.finish(reply, nowNanos);
+    attempt.finishAttempt(reply, nowNanos);
     if (isDone) {
       return;
     }
     if (reply instanceof BusyReply busy && !busy.isReplicaUnready()) {
       retryAfterRefusal(nowNanos);
     } else if (!shouldRetry(attempt, reply, nowNanos)) {
-      finish(reply, attempt.peer.address);
+      finishCall(reply, attempt.peer.address);
     } else if (openAttempts.isEmpty()) {
       sendOrWait(nowNanos);
     } else {
@@ -228,7 +228,7 @@ final class ReplicaCall {
 
   /** Ends a read that got no credit in time. */
   void failAfterWait(boolean isCongested) {
-    finish(
+    finishCall(
         isCongested ? queue.getOverloadError() : caller.createTimeoutError(queue.groupId, true),
         null);
   }
@@ -236,9 +236,9 @@ final class ReplicaCall {
   private void startNextRound() {
     long nowNanos = caller.scheduler.nanoTime();
     if (isRetired()) {
-      finish(new RedirectReply(0, caller.map.getPlacement(queue.groupId)), null);
+      finishCall(new RedirectReply(0, caller.map.getPlacement(queue.groupId)), null);
     } else if (isPastDeadline(nowNanos)) {
-      finish(caller.createTimeoutError(queue.groupId, true), null);
+      finishCall(caller.createTimeoutError(queue.groupId, true), null);
     } else {
       caller.synchronizer.refresh(null);
       router.startRound();
@@ -266,7 +266,7 @@ final class ReplicaCall {
     }
   }
 
-  private void finish(Message reply, @Nullable String address) {
+  private void finishCall(Message reply, @Nullable String address) {
     isDone = true;
     cancelTimer();
     onDone.accept(

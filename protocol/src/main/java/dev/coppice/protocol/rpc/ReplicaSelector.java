@@ -74,7 +74,7 @@ public final class ReplicaSelector {
     if (isUnresponsive
         || (peer.getUnansweredNanos(nowNanos) > HedgePolicy.MIN_DELAY_NANOS
             && peer.calls.isEmpty())) {
-      rpc.ping(peer);
+      rpc.pingPeer(peer);
     }
     return isUnresponsive ? null : peer;
   }
@@ -85,10 +85,10 @@ public final class ReplicaSelector {
   }
 
   /** Connects to {@code peer} in the background, unless this process has just opened many. */
-  public void dial(PeerState peer, long nowNanos) {
+  public void connectToPeer(PeerState peer, long nowNanos) {
     dialTokens.refill(DIALS_PER_SECOND, nowNanos);
     if (!peer.isAwaited() && dialTokens.tryAcquireToken()) {
-      rpc.ping(peer);
+      rpc.pingPeer(peer);
     }
   }
 
@@ -139,7 +139,7 @@ public final class ReplicaSelector {
             : hasAnswersForDial;
     if (isDialAllowed && (candidates.isEmpty() || best.isBusy(nowNanos))) {
       queue.answerCountSinceDial = 0;
-      dial(chooseDialTarget(unconnected.subList(0, dialableCount)), nowNanos);
+      connectToPeer(chooseDialTarget(unconnected.subList(0, dialableCount)), nowNanos);
     }
     return best;
   }
@@ -148,7 +148,7 @@ public final class ReplicaSelector {
   void dialReplica(ReadQueue queue, long nowNanos) {
     PeerState replica = chooseReplica(queue, List.of(), true, nowNanos);
     if (replica != null && !isConnected(replica, nowNanos)) {
-      dial(replica, nowNanos);
+      connectToPeer(replica, nowNanos);
     }
   }
 

@@ -174,7 +174,7 @@ public final class Rpc implements Transport.Listener {
     if (isLocal(address)) {
       scheduler.defer(() -> requestHandler.accept(new LocalRequest(message, _ -> {})));
     } else {
-      transmit(getPeer(address), 0, message);
+      transmitRequest(getPeer(address), 0, message);
     }
   }
 
@@ -204,18 +204,18 @@ public final class Rpc implements Transport.Listener {
     watcher.watch(peer);
     if (isLocal(address)) {
       Consumer<Message> onLocalReply =
-          reply -> scheduler.defer(() -> complete(peer, requestId, reply));
+          reply -> scheduler.defer(() -> completeCall(peer, requestId, reply));
       scheduler.defer(() -> handleRequest(new LocalRequest(request, onLocalReply)));
     } else {
       peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
       peer.lastCallNanos = nowNanos;
       peer.unreportedRequestCount++;
-      transmit(peer, requestId, request);
+      transmitRequest(peer, requestId, request);
     }
   }
 
   /** See {@link PeerWatcher#ping}. */
-  public void ping(PeerState peer) {
+  public void pingPeer(PeerState peer) {
     watcher.ping(peer);
   }
 
@@ -243,7 +243,7 @@ public final class Rpc implements Transport.Listener {
   void sendPing(PeerState peer, long nowNanos) {
     peer.lastPingNanos = nowNanos;
     peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, nowNanos);
-    transmit(peer, PING_REQUEST_ID, new PingRequest());
+    transmitRequest(peer, PING_REQUEST_ID, new PingRequest());
   }
 
   @Override
@@ -273,7 +273,7 @@ public final class Rpc implements Transport.Listener {
       }
       peer.isDisconnected = false;
       lastRejection = null;
-      complete(peer, envelope.requestId(), envelope.message());
+      completeCall(peer, envelope.requestId(), envelope.message());
     }
   }
 
@@ -324,7 +324,7 @@ public final class Rpc implements Transport.Listener {
     }
   }
 
-  private void transmit(PeerState peer, long requestId, Message message) {
+  private void transmitRequest(PeerState peer, long requestId, Message message) {
     if (!peer.wasDialed) {
       peer.wasDialed = true;
       dialedPeerCount++;
@@ -334,7 +334,7 @@ public final class Rpc implements Transport.Listener {
         .send(new Envelope(requestId, false, clusterId, 0, scheduler.currentTimeMillis(), message));
   }
 
-  private static void complete(PeerState peer, long requestId, Message reply) {
+  private static void completeCall(PeerState peer, long requestId, Message reply) {
     Call call = peer.calls.remove(requestId);
     if (call != null) {
       call.onReply().accept(reply);
@@ -348,7 +348,7 @@ public final class Rpc implements Transport.Listener {
         requestIds.add(entry.getLongKey());
       }
     }
-    requestIds.forEach((long requestId) -> complete(peer, requestId, new NoReply()));
+    requestIds.forEach((long requestId) -> completeCall(peer, requestId, new NoReply()));
   }
 
   private record LocalRequest(Message message, Consumer<Message> onReply) implements Request {

@@ -30,7 +30,7 @@ class MapServerTest {
     ClusterMap source = SyntheticMap.create("unused:1", 3, 4, 4);
     var server = new MapServer(source, loop);
     assertThat(server.getPage(MapPageRequest.FIRST).nextRequest()).isNull();
-    source.publish(List.of(Placement.createRetired(2)));
+    source.publishFacts(List.of(Placement.createRetired(2)));
 
     assertEqualMaps(ClusterMap.create(server.getPage(MapPageRequest.FIRST)), source);
   }
@@ -59,7 +59,7 @@ class MapServerTest {
     var otherServer = new MapServer(source, loop);
     for (long label = 2; copy.getNextPageRequest() != null; label++) {
       copy.mergePage(otherServer.getPage(copy.getNextPageRequest()));
-      source.publish(List.of(Placement.createRetired(label)));
+      source.publishFacts(List.of(Placement.createRetired(label)));
     }
     copy.merge(source.createDelta(copy.getVersion()));
 
@@ -72,7 +72,7 @@ class MapServerTest {
     long version = source.getVersion();
     Fact outdated = requireNonNull(source.getPlacement(2));
     List<MapDelta> pages = MapServer.splitMap(source);
-    source.publish(List.of(Placement.createRetired(2)));
+    source.publishFacts(List.of(Placement.createRetired(2)));
 
     ClusterMap copy = ClusterMap.create(pages.getFirst());
     pages.forEach(copy::merge);
@@ -98,11 +98,11 @@ class MapServerTest {
     var server = new MapServer(source, loop);
     Fact first = Placement.createRetired(2);
     Fact second = Placement.createRetired(3);
-    source.learn(List.of(first));
+    source.learnFacts(List.of(first));
     SyncReply reply = server.getDelta(new SyncRequest(source.getVersion(), MapCursor.NONE));
     assertThat(reply.delta().facts()).containsExactly(first);
     assertThat(reply.delta().publishedVersions()).containsExactly(0);
-    source.learn(List.of(first, second));
+    source.learnFacts(List.of(first, second));
     var nextRequest = new SyncRequest(source.getVersion(), reply.cursor());
 
     assertThat(server.getDelta(nextRequest).delta().facts()).containsExactly(second);
@@ -114,7 +114,7 @@ class MapServerTest {
   void refusesSecondLargeDeltaButReportsEvictions() {
     ClusterMap source = SyntheticMap.create("unused:1", 10, 245, 245);
     Fact evicted = source.getNodes().iterator().next().createEvicted();
-    source.publish(List.of(evicted));
+    source.publishFacts(List.of(evicted));
     var server = new MapServer(source, loop);
     var request = new SyncRequest(0, MapCursor.NONE);
     MapDelta first = server.getDelta(request).delta();

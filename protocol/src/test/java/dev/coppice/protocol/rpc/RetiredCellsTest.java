@@ -16,10 +16,10 @@ final class RetiredCellsTest {
   void thousandsOfRetiredCellsTakeAFewFacts() {
     ClusterMap nodeMap = new ClusterMap(1, SETTINGS);
     for (long label = 1; label <= 3000; label++) {
-      directoryMap.publish(List.of(createPlacement(label)));
+      directoryMap.publishFacts(List.of(createPlacement(label)));
       nodeMap.merge(directoryMap.createDelta(nodeMap.getVersion()));
       if (label != 77) {
-        nodeMap.learn(List.of(Placement.createRetired(label)));
+        nodeMap.learnFacts(List.of(Placement.createRetired(label)));
         retire(directoryMap, label);
       }
     }
@@ -39,7 +39,7 @@ final class RetiredCellsTest {
   void oldFactsDoNotBringARetiredCellBack() {
     retire(directoryMap, 5);
 
-    directoryMap.learn(List.of(createPlacement(5), Placement.createRetired(5)));
+    directoryMap.learnFacts(List.of(createPlacement(5), Placement.createRetired(5)));
 
     assertThat(directoryMap.getPlacement(5).isRetired()).isTrue();
     assertThat(directoryMap.createDelta(0).facts()).hasSize(1);
@@ -58,8 +58,8 @@ final class RetiredCellsTest {
   }
 
   private static void retire(ClusterMap map, long label) {
-    map.publish(List.of(Placement.createRetired(label)));
-    map.publish(map.summarizeRetiredCells());
+    map.publishFacts(List.of(Placement.createRetired(label)));
+    map.publishFacts(map.summarizeRetiredCells());
   }
 
   private static Placement createPlacement(long label) {

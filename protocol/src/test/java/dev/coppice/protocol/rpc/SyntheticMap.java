@@ -24,10 +24,10 @@ final class SyntheticMap {
     var random = new SplittableRandom(1);
     var map = new ClusterMap(1, new ClusterSettings(DIMENSION, 1, 130_000, true, true));
     for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
-      map.publish(List.of(new NodeRecord(nodeId, 1, address, "", "", NodeState.UP)));
+      map.publishFacts(List.of(new NodeRecord(nodeId, 1, address, "", "", NodeState.UP)));
     }
-    map.publish(List.of(createPlacement(Ids.getShardGroupId(0), nodeCount, random)));
-    map.publish(List.of(createInnerNode(TreeNode.ROOT_ID, 1, rootChildCount, random)));
+    map.publishFacts(List.of(createPlacement(Ids.getShardGroupId(0), nodeCount, random)));
+    map.publishFacts(List.of(createInnerNode(TreeNode.ROOT_ID, 1, rootChildCount, random)));
     long leafId = rootChildCount + 1L;
     for (int childId = 1; childId <= rootChildCount; childId++) {
       var facts = new ArrayList<Fact>();
@@ -37,7 +37,7 @@ final class SyntheticMap {
         facts.add(new Region(TreeNode.createLeaf(leafId, label)));
         facts.add(createPlacement(label, nodeCount, random));
       }
-      map.publish(facts);
+      map.publishFacts(facts);
     }
     return map;
   }

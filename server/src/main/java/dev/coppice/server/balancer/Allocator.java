@@ -35,7 +35,7 @@ final class Allocator {
 
   /** Returns the pressure of {@code amount}, which is in cells or groups. */
   static double computePressure(double amount, double mean) {
-    return cube((amount - mean) / Math.max(1, TOLERANCE * mean));
+    return computeCube((amount - mean) / Math.max(1, TOLERANCE * mean));
   }
 
   /** Returns a rank of the zones and machines that {@code node} shares with other voters. */
@@ -97,7 +97,7 @@ final class Allocator {
     double score = getAffinity(node) - computeStoragePressure(group, node, false);
     if (group.isCell()) {
       double excess = node.steadyCores / node.getCores() - model.meanSteadyUtilization;
-      score -= cube(Math.max(0, excess) / model.loadMargin);
+      score -= computeCube(Math.max(0, excess) / model.loadMargin);
     }
     return model.nowNanos < node.suspectUntilNanos ? score - Integer.MAX_VALUE : score;
   }
@@ -147,7 +147,7 @@ final class Allocator {
     }
   }
 
-  private static double cube(double value) {
+  private static double computeCube(double value) {
     return value * value * value;
   }
 }

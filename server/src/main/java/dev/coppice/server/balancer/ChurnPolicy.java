@@ -36,7 +36,7 @@ final class ChurnPolicy {
     this.treePolicy = treePolicy;
   }
 
-  void plan(ClusterView view) {
+  void planChurn(ClusterView view) {
     long intervalNanos = model.options.churnIntervalNanos();
     if (intervalNanos == 0
         || model.nowNanos - lastOperationNanos < intervalNanos
@@ -76,7 +76,7 @@ final class ChurnPolicy {
     if (!voter.isServing() || voter.node.equals(group.leader)) {
       return false;
     }
-    tracker.reconfigure(
+    tracker.orderReconfiguration(
         group, group.members, voter.node, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, REASON);
     return true;
   }
@@ -93,7 +93,7 @@ final class ChurnPolicy {
         kind == EventKind.MOVE
             ? members.remove(pickRandom(members.voters())).addVoter(added)
             : members.addLearner(added);
-    tracker.reconfigure(group, target, null, kind, Priority.OPTIONAL, REASON);
+    tracker.orderReconfiguration(group, target, null, kind, Priority.OPTIONAL, REASON);
     return true;
   }
 

@@ -145,7 +145,7 @@ final class ClusterModel {
     }
   }
 
-  void refresh(ClusterView view, long newNowNanos) {
+  void refreshFromView(ClusterView view, long newNowNanos) {
     elapsedNanos = newNowNanos - nowNanos;
     nowNanos = newNowNanos;
     round++;

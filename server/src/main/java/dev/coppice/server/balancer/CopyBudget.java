@@ -29,7 +29,7 @@ final class CopyBudget {
   }
 
   /** Charges one copy of {@code group} to {@code destination}; a small one counts in proportion. */
-  void charge(Priority priority, GroupModel group, NodeModel destination) {
+  void chargeCopy(Priority priority, GroupModel group, NodeModel destination) {
     double cost =
         Math.clamp(
             model.getRelativeSize(group) / ClusterModel.SMALL_CELL_SIZE,

@@ -115,7 +115,7 @@ final class HotSet {
   }
 
   /** Returns whether the demand fits on the nodes below {@code utilization}. */
-  boolean fits(double utilization) {
+  boolean fitsUtilization(double utilization) {
     return Arrays.stream(sumShares(utilization)).allMatch(share -> share >= 1);
   }
 

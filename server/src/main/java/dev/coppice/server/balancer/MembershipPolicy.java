@@ -43,7 +43,7 @@ final class MembershipPolicy {
     this.allocator = allocator;
   }
 
-  void plan() {
+  void planRepairs() {
     // The groups that are closest to losing their majority go first, and ID shards before cells.
     List<GroupModel> dueGroups =
         model.groups.stream()
@@ -245,7 +245,7 @@ final class MembershipPolicy {
             .formatted(cause, describeVoters(members.voters()), describeVoters(target.voters()));
     EventKind kind =
         firstDefect == null || firstDefect == Defect.DRAINING ? EventKind.MOVE : EventKind.REPAIR;
-    tracker.reconfigure(group, target, null, kind, Priority.REPAIR, reason);
+    tracker.orderReconfiguration(group, target, null, kind, Priority.REPAIR, reason);
     return true;
   }
 

@@ -29,7 +29,7 @@ final class MergePolicy {
     this.budget = budget;
   }
 
-  void plan(RoutingTree tree) {
+  void planMerges(RoutingTree tree) {
     List<GroupModel> donors = new ArrayList<>();
     for (GroupModel cell : model.cells) {
       boolean isSmallAndCold =

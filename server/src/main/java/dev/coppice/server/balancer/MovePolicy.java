@@ -186,7 +186,7 @@ final class MovePolicy {
       }
       budget.chargeOptimization();
     }
-    tracker.reconfigure(
+    tracker.orderReconfiguration(
         group,
         group
             .members
@@ -237,7 +237,7 @@ final class MovePolicy {
             group.isCell() ? "cells" : "ID shards",
             successor.address,
             successor.getLeaderCount(group));
-    tracker.reconfigure(
+    tracker.orderReconfiguration(
         group, group.members, successor, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, reason);
   }
 }

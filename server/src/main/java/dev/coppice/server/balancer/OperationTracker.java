@@ -84,7 +84,7 @@ final class OperationTracker {
     if (group.leader == null
         && model.nowNanos - group.lastProbeNanos >= options.retryIntervalNanos()) {
       group.lastProbeNanos = model.nowNanos;
-      send(group, createReconfigure(group, null), null, "No leader is known.");
+      sendOrder(group, createReconfigure(group, null), null, "No leader is known.");
     }
     return group.leader != null;
   }
@@ -94,7 +94,7 @@ final class OperationTracker {
    *
    * @param newLeader the voter that must lead afterwards, or null for any
    */
-  void reconfigure(
+  void orderReconfiguration(
       GroupModel group,
       Membership target,
       @Nullable NodeModel newLeader,
@@ -104,7 +104,7 @@ final class OperationTracker {
     PendingReconfiguration operation =
         startReconfiguration(group, target, newLeader, kind, priority);
     operation.chargeCopies(budget);
-    send(group, operation.message, kind, reason);
+    sendOrder(group, operation.message, kind, reason);
   }
 
   /** Starts a handoff and locks both cells. The donor's leader must be known. */
@@ -115,7 +115,7 @@ final class OperationTracker {
     }
     operations.add(handoff);
     handoff.chargeCopies(budget);
-    send(handoff.group, handoff.message, kind, reason);
+    sendOrder(handoff.group, handoff.message, kind, reason);
   }
 
   private PendingReconfiguration startReconfiguration(
@@ -158,9 +158,9 @@ final class OperationTracker {
         group.repairBackoff.reset(model.nowNanos);
       }
       group.reconfigureBackoff.reset(model.nowNanos);
-      end(operation);
+      endOperation(operation);
     } else if (operation.isRepairObsolete()) {
-      end(operation);
+      endOperation(operation);
       rollBack(operation, "The voter has returned.");
     } else if (!failedMembers.isEmpty()
         && group.target.learners().containsAll(failedMembers)
@@ -169,11 +169,11 @@ final class OperationTracker {
     } else if (!failedMembers.isEmpty()
         || operation.wouldRemoveRecoveredVoter()
         || model.nowNanos - operation.getLastProgressNanos() > timeoutNanos) {
-      cancel(operation);
+      cancelOperation(operation);
     } else if (model.nowNanos - operation.lastSendNanos >= options.retryIntervalNanos()
         && group.members.hasLiveMajority()) {
       operation.lastSendNanos = model.nowNanos;
-      send(group, operation.message, null, "The membership change is not complete.");
+      sendOrder(group, operation.message, null, "The membership change is not complete.");
     }
   }
 
@@ -196,7 +196,7 @@ final class OperationTracker {
       member.node.suspectUntilNanos = model.nowNanos + options.operationTimeoutNanos();
       target = target.remove(member);
     }
-    send(
+    sendOrder(
         group,
         startReconfiguration(group, target, null, operation.kind, operation.priority).message,
         null,
@@ -204,9 +204,9 @@ final class OperationTracker {
   }
 
   /** Gives up a membership change, and orders the leader to stop the copies that it started. */
-  private void cancel(PendingReconfiguration operation) {
+  private void cancelOperation(PendingReconfiguration operation) {
     GroupModel group = operation.group;
-    end(operation);
+    endOperation(operation);
     group.reconfigureBackoff.recordFailure(
         model.nowNanos, options.retryIntervalNanos(), options.operationTimeoutNanos());
     if (operation.priority == Priority.REPAIR) {
@@ -228,9 +228,9 @@ final class OperationTracker {
     GroupModel group = operation.group;
     Membership rollback = operation.computeRollback();
     if (rollback.hasSameMembers(group.members)) {
-      send(group, createReconfigure(group, null), null, reason);
+      sendOrder(group, createReconfigure(group, null), null, reason);
     } else {
-      send(
+      sendOrder(
           group,
           startReconfiguration(group, rollback, null, EventKind.REPAIR, Priority.OPTIONAL).message,
           null,
@@ -253,17 +253,18 @@ final class OperationTracker {
             ? (isOver || handoff.areReportsCurrent()) && leafOwners.ownsLeaf(recipient, tree)
             : isDonorRetired;
     if (isOver || isSuccess) {
-      end(handoff);
+      endOperation(handoff);
       handoff.listener.onEnd(isSuccess);
     }
   }
 
-  private void end(PendingOperation operation) {
+  private void endOperation(PendingOperation operation) {
     operations.remove(operation);
     operation.release();
   }
 
-  private void send(GroupModel group, Operation message, @Nullable EventKind kind, String reason) {
+  private void sendOrder(
+      GroupModel group, Operation message, @Nullable EventKind kind, String reason) {
     NodeModel recipient = group.leader;
     if (recipient == null) {
       List<ReplicaModel> liveVoters =

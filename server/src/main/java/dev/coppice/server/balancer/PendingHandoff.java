@@ -70,18 +70,18 @@ final class PendingHandoff extends PendingOperation {
   @Override
   void chargeCopies(CopyBudget budget) {
     GroupModel destination = recipient == null ? group : recipient;
-    destination.target.voters().forEach(member -> budget.charge(priority, group, member.node));
+    destination.target.voters().forEach(member -> budget.chargeCopy(priority, group, member.node));
   }
 
   @Override
   void release() {
-    unlock(group);
+    unlockCell(group);
     if (recipient != null) {
-      unlock(recipient);
+      unlockCell(recipient);
     }
   }
 
-  private static void unlock(GroupModel cell) {
+  private static void unlockCell(GroupModel cell) {
     cell.handoff = null;
     if (cell.reconfiguration == null) {
       cell.setTarget(cell.members, cell.leader, cell.weight);

@@ -92,6 +92,6 @@ final class PendingReconfiguration extends PendingOperation {
   void chargeCopies(CopyBudget budget) {
     addedMembers.stream()
         .filter(member -> !member.isServing())
-        .forEach(member -> budget.charge(priority, group, member.node));
+        .forEach(member -> budget.chargeCopy(priority, group, member.node));
   }
 }

@@ -72,14 +72,14 @@ public final class Planner {
   }
 
   /** Returns the operations to send now. Call it every 100 ms. */
-  public List<Decision> plan(ClusterView view, long nowNanos) {
+  public List<Decision> planRound(ClusterView view, long nowNanos) {
     long modelNanos = toModelTime(nowNanos);
     long intervalNanos = MIN_ROUND_INTERVAL_NANOS_PER_GROUP * model.groups.size();
     if (modelNanos - model.nowNanos < (isRoundUrgent ? intervalNanos / 4 : intervalNanos)) {
       return List.of();
     }
     isRoundUrgent = false;
-    model.refresh(view, modelNanos);
+    model.refreshFromView(view, modelNanos);
     isWarm =
         isWarm
             || model.hasAllReports()
@@ -115,7 +115,7 @@ public final class Planner {
     return orders;
   }
 
-  /** Returns the state of a group as of the last call to {@link #plan}. */
+  /** Returns the state of a group as of the last call to {@link #planRound}. */
   public GroupLoad getGroupLoad(long groupId) {
     GroupModel group = model.findGroup(groupId);
     return group == null ? GroupLoad.UNKNOWN : group.toGroupLoad();
@@ -127,20 +127,20 @@ public final class Planner {
   private void runPolicies(ClusterView view) {
     tracker.startRound(view.getTree());
     model.removeReleasedCells();
-    membershipPolicy.plan();
+    membershipPolicy.planRepairs();
     if (model.settings.isBalancerEnabled()) {
       readReplicaPolicy.planAdditions();
     }
-    splitPolicy.plan(view);
+    splitPolicy.planSplits(view);
     if (model.isMassFailure()) {
       return;
     }
     readReplicaPolicy.planRemovals();
-    mergePolicy.plan(view.getTree());
-    treePolicy.plan(view.getTree());
+    mergePolicy.planMerges(view.getTree());
+    treePolicy.planTreeChanges(view.getTree());
     movePolicy.planMoves();
     movePolicy.planLeaderTransfers();
-    churnPolicy.plan(view);
+    churnPolicy.planChurn(view);
   }
 
   private long toModelTime(long nowNanos) {

@@ -77,7 +77,7 @@ public final class PlannerRunner {
         Workers.Lane.COPY,
         () -> {
           mapCopy.merge(delta);
-          return planner.plan(view, nowNanos);
+          return planner.planRound(view, nowNanos);
         },
         decisions -> {
           nextLabel = view.nextLabel;
@@ -90,7 +90,7 @@ public final class PlannerRunner {
    * Passes the planner and its copy of the map to {@code read} on a worker, in place of a round,
    * and runs the result on the owner thread. Call it from {@code onDecisions}.
    */
-  public void inspect(BiFunction<Planner, ClusterMap, Runnable> read) {
+  public void inspectPlanner(BiFunction<Planner, ClusterMap, Runnable> read) {
     Invariants.checkState(!isRoundRunning, "a round of the planner is running");
     isRoundRunning = true;
     workers.submit(

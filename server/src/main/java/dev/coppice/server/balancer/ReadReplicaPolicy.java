@@ -73,7 +73,7 @@ final class ReadReplicaPolicy {
         boolean isDue = isHotspot(set) || isSustained(set);
         if (cell.isAddingReadReplicas() || isDue) {
           examinedCells.addAll(set.cells);
-          expand(set, isDue);
+          addReadReplicas(set, isDue);
         }
       }
     }
@@ -136,20 +136,20 @@ final class ReadReplicaPolicy {
         && first.members.streamMembers().anyMatch(member -> member.node.isOverloadSustained);
   }
 
-  private void expand(HotSet set, boolean mayAdd) {
+  private void addReadReplicas(HotSet set, boolean mayAdd) {
     GroupModel first = set.cells.getFirst();
     set.withdrawDemand();
     double utilization = model.getTargetUtilization();
     // Waiting clients reveal their demand gradually, and further replicas join the running copy.
     boolean needsMargin = first.isAddingReadReplicas();
-    if (mayAdd && !set.fits(needsMargin ? utilization : model.getLimitUtilization())) {
+    if (mayAdd && !set.fitsUtilization(needsMargin ? utilization : model.getLimitUtilization())) {
       double maxNodeCount =
           Math.min(
               set.getDemandCores() / (MIN_SCAN_TO_WRITE_RATIO * set.getWriteCores()),
               estimateMaxSize(first));
       Map<GroupModel, Membership> targets = new LinkedHashMap<>();
       for (NodeModel node : ReadReplicaDestinations.rankNodes(model, budget, set, utilization)) {
-        if (set.fits(utilization) || set.getNodeCount() >= maxNodeCount) {
+        if (set.fitsUtilization(utilization) || set.getNodeCount() >= maxNodeCount) {
           break;
         }
         for (GroupModel cell : set.addNode(node)) {
@@ -197,7 +197,7 @@ final class ReadReplicaPolicy {
             100 * model.meanUtilization,
             cell.target.getSize(),
             target.getSize());
-    tracker.reconfigure(
+    tracker.orderReconfiguration(
         cell,
         target,
         null,
@@ -234,7 +234,7 @@ final class ReadReplicaPolicy {
             cell.members.learners().size());
     cell.provisionedCores = demandCores;
     cell.surplusTimer.reset();
-    tracker.reconfigure(
+    tracker.orderReconfiguration(
         cell,
         new Membership(cell.members.voters(), cell.members.learners().subList(0, keptCount)),
         null,

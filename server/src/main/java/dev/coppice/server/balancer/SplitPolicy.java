@@ -39,7 +39,7 @@ final class SplitPolicy {
     this.allocator = allocator;
   }
 
-  void plan(ClusterView view) {
+  void planSplits(ClusterView view) {
     remainingSelections = allocator.getSelectionLimit();
     sortedNodes = List.of();
     List<GroupModel> dueCells =

@@ -65,7 +65,7 @@ final class TreePolicy {
     this.budget = budget;
   }
 
-  void plan(RoutingTree tree) {
+  void planTreeChanges(RoutingTree tree) {
     GroupModel cellToRepair = null;
     GroupModel cellToCheck = null;
     for (GroupModel cell : model.cells) {
@@ -99,7 +99,7 @@ final class TreePolicy {
   void startRebuild(GroupModel collector, RebuildSubtree order, long[] ownerLabels, String reason) {
     List<GroupModel> owners = findCells(ownerLabels);
     owners.forEach(owner -> owner.treeHistory.isInRebuild = true);
-    send(
+    sendOrder(
         collector,
         order,
         EventKind.REBUILD,
@@ -111,7 +111,7 @@ final class TreePolicy {
   void startCheck(GroupModel cell, String reason) {
     cell.treeHistory.remainingCheckCount--;
     cell.treeHistory.lastCheckNanos = model.nowNanos;
-    send(cell, new DropUnusedBalls(cell.id), EventKind.REBUILD, _ -> {}, reason);
+    sendOrder(cell, new DropUnusedBalls(cell.id), EventKind.REBUILD, _ -> {}, reason);
   }
 
   private boolean tryReserve(GroupModel cell) {
@@ -122,7 +122,7 @@ final class TreePolicy {
     return true;
   }
 
-  private void send(
+  private void sendOrder(
       GroupModel cell,
       Operation order,
       EventKind kind,
@@ -167,7 +167,7 @@ final class TreePolicy {
     history.emptyScanRatioAtRepair = getEmptyScanRatio(cell);
     history.repairBackoff.recordFailure(
         model.nowNanos, model.options.cooldownNanos(), Long.MAX_VALUE);
-    send(
+    sendOrder(
         cell,
         new RepairFanOut(cell.id),
         EventKind.FAN_OUT_REPAIR,
@@ -229,7 +229,7 @@ final class TreePolicy {
     }
     lastSearchNanos = model.nowNanos;
     List<Candidate> due =
-        candidates.update(
+        candidates.updateCandidates(
             tree,
             label -> getRelativeCount(label, cell -> cell.pointCount),
             label -> getRelativeCount(label, cell -> cell.treeHistory.unsearchedWriteCount));

@@ -119,7 +119,7 @@ public final class Cell implements StateMachine {
     handoffs =
         new CellHandoffs(
             context, stores.isEmpty() ? context.createStore(true) : stores.get(1), metadata);
-    regions = metadata.regions().compact();
+    regions = metadata.regions().compactPaths();
     watermarks.merge(metadata.watermarks());
     isRetired = metadata.isRetired();
     activationGate =
@@ -223,10 +223,10 @@ public final class Cell implements StateMachine {
       case Abort abort -> endOutgoing(abort.handoffId(), false);
       case Finish finish -> endOutgoing(finish.handoffId(), true);
       case Retire _ -> retireIfEmpty();
-      case Stage stage -> new HandoffReply(handoffs.stage(stage.attempt(), isRetired));
+      case Stage stage -> new HandoffReply(handoffs.stageAttempt(stage.attempt(), isRetired));
       case StageChunk chunk -> new HandoffReply(handoffs.stageChunk(chunk));
       case Activate activate -> new HandoffReply(applyActivate(activate));
-      case Discard discard -> new HandoffReply(handoffs.discard(discard.attempt()));
+      case Discard discard -> new HandoffReply(handoffs.discardAttempt(discard.attempt()));
     };
   }
 
@@ -275,7 +275,7 @@ public final class Cell implements StateMachine {
   }
 
   private void beginOutgoing(OutgoingHandoff handoff) {
-    handoffs.begin(
+    handoffs.beginHandoff(
         handoff,
         new MovingPoints(context, points, regions, handoff.movedLeafIds(), stagger, onCorruptFile));
   }
@@ -313,7 +313,7 @@ public final class Cell implements StateMachine {
   }
 
   private boolean isWritable(long leafId) {
-    return regions.owns(leafId) && !handoffs.isReadOnly(leafId);
+    return regions.ownsLeaf(leafId) && !handoffs.isReadOnly(leafId);
   }
 
   private Message applyReshape(Reshape reshape) {
@@ -329,9 +329,10 @@ public final class Cell implements StateMachine {
       return REFUSED;
     }
     long[] movedLeafIds = Arrays.stream(begin.movedLeafIds()).sorted().toArray();
-    regions = regions.merge(label, LeafPaths.of(begin.refinements()), regions.plannedGroups());
+    regions =
+        regions.mergeChanges(label, LeafPaths.of(begin.refinements()), regions.plannedGroups());
     checkState(
-        Arrays.stream(movedLeafIds).allMatch(regions::owns),
+        Arrays.stream(movedLeafIds).allMatch(regions::ownsLeaf),
         "a moved leaf is not owned (label, movedLeafIds)",
         label,
         movedLeafIds);
@@ -344,7 +345,7 @@ public final class Cell implements StateMachine {
     if (handoffs.findOutgoing(handoffId, false) == null) {
       return REFUSED;
     }
-    handoffs.freeze();
+    handoffs.freezeHandoff();
     return ACCEPTED;
   }
 
@@ -358,7 +359,7 @@ public final class Cell implements StateMachine {
         regions.createTransferredPaths(handoff.movedLeafIds(), handoff.recipient().groupId());
     List<long[]> movedGroups =
         regions.plannedGroups().stream()
-            .filter(group -> Arrays.stream(group).allMatch(handoff::moves))
+            .filter(group -> Arrays.stream(group).allMatch(handoff::movesLeaf))
             .toList();
     return new LeafTransfer(paths, watermarks.toList(), movedGroups);
   }
@@ -368,7 +369,7 @@ public final class Cell implements StateMachine {
       return REFUSED;
     }
     LeafTransfer transfer = createTransfer();
-    handoffs.seal(transfer);
+    handoffs.sealHandoff(transfer);
     changeRegions(transfer.getPaths(), regions.plannedGroups());
     load.clearSample();
     return ACCEPTED;
@@ -409,9 +410,10 @@ public final class Cell implements StateMachine {
             .toArray();
     if (!handoffs.tryActivate(
         new IncomingHandoff(activate.attempt(), activate.chunkCount(), readOnlyLeafIds), points)) {
-      return handoffs.reject(activate.attempt());
+      return handoffs.rejectAttempt(activate.attempt());
     }
-    departures.acquire(activate.departures(), regions.leafIds().length > 0, context.nanoTime());
+    departures.importHistory(
+        activate.departures(), regions.leafIds().length > 0, context.nanoTime());
     watermarks.merge(transfer.watermarks());
     changeRegions(
         transfer.getPaths(), regions.leafIds().length == 0 ? transfer.plannedGroups() : List.of());
@@ -421,7 +423,7 @@ public final class Cell implements StateMachine {
   }
 
   private void changeRegions(LeafPaths changes, List<long[]> plannedGroups) {
-    regions = regions.merge(label, changes, plannedGroups);
+    regions = regions.mergeChanges(label, changes, plannedGroups);
     publishFacts();
   }
 

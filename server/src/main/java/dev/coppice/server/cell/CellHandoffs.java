@@ -69,7 +69,7 @@ final class CellHandoffs {
     return outgoing != null || incoming != null;
   }
 
-  void begin(OutgoingHandoff handoff, MovingPoints points) {
+  void beginHandoff(OutgoingHandoff handoff, MovingPoints points) {
     outgoing = handoff;
     movingPoints = points;
   }
@@ -83,11 +83,11 @@ final class CellHandoffs {
 
   /** Returns whether a handoff keeps the cell from taking writes to a leaf that it owns. */
   boolean isReadOnly(long leafId) {
-    return (outgoing != null && outgoing.isFrozen() && outgoing.moves(leafId))
+    return (outgoing != null && outgoing.isFrozen() && outgoing.movesLeaf(leafId))
         || (incoming != null && Arrays.binarySearch(incoming.readOnlyLeafIds(), leafId) >= 0);
   }
 
-  void freeze() {
+  void freezeHandoff() {
     OutgoingHandoff handoff = requireNonNull(outgoing);
     outgoing =
         new OutgoingHandoff(
@@ -95,9 +95,9 @@ final class CellHandoffs {
   }
 
   /** Takes the moving points out of the cell's main store. */
-  void seal(LeafTransfer transfer) {
+  void sealHandoff(LeafTransfer transfer) {
     OutgoingHandoff handoff = requireNonNull(outgoing);
-    replaceStore(requireNonNull(movingPoints).extract());
+    replaceStore(requireNonNull(movingPoints).extractPoints());
     releaseMovingPoints();
     outgoing =
         new OutgoingHandoff(
@@ -115,9 +115,9 @@ final class CellHandoffs {
   }
 
   /** Starts to stage {@code attempt}, which replaces an attempt of an earlier term. */
-  HandoffStatus stage(HandoffAttempt attempt, boolean isRetired) {
+  HandoffStatus stageAttempt(HandoffAttempt attempt, boolean isRetired) {
     if (isActivated(attempt) || isRetired || outgoing != null) {
-      return reject(attempt);
+      return rejectAttempt(attempt);
     }
     if (incoming != null) {
       HandoffAttempt current = incoming.attempt();
@@ -139,7 +139,7 @@ final class CellHandoffs {
         || incoming.isActivated()
         || !incoming.attempt().equals(chunk.attempt())
         || chunk.chunkIndex() > incoming.chunkCount()) {
-      return reject(chunk.attempt());
+      return rejectAttempt(chunk.attempt());
     }
     if (chunk.chunkIndex() == incoming.chunkCount()) {
       chunk.changes().applyTo(store);
@@ -163,7 +163,7 @@ final class CellHandoffs {
     return true;
   }
 
-  HandoffStatus discard(HandoffAttempt attempt) {
+  HandoffStatus discardAttempt(HandoffAttempt attempt) {
     if (incoming == null || !incoming.attempt().isSameHandoff(attempt)) {
       return HandoffStatus.REFUSED;
     }
@@ -176,7 +176,7 @@ final class CellHandoffs {
   }
 
   /** Returns the answer to a command of {@code attempt} that has no effect. */
-  HandoffStatus reject(HandoffAttempt attempt) {
+  HandoffStatus rejectAttempt(HandoffAttempt attempt) {
     return isActivated(attempt) ? HandoffStatus.ACTIVATED : HandoffStatus.REFUSED;
   }
 

@@ -36,14 +36,14 @@ public final class CellLeader implements LeaderRole {
   }
 
   @Override
-  public void handle(Request request) {
+  public void handleRequest(Request request) {
     switch (request.getMessage()) {
       case CellWrite write -> proposeWrite(new Write(write.watermarks(), write.changes()), request);
       case QuerySampleUpdate update -> {
         cell.getLoad().completeSample(update.queries());
         request.reply(new OkReply());
       }
-      default -> operations.handle(request);
+      default -> operations.handleRequest(request);
     }
   }
 

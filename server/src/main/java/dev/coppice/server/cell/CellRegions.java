@@ -41,7 +41,7 @@ public record CellRegions(
         List.of());
   }
 
-  public boolean owns(long leafId) {
+  public boolean ownsLeaf(long leafId) {
     return Arrays.binarySearch(leafIds, leafId) >= 0;
   }
 
@@ -72,7 +72,7 @@ public record CellRegions(
   }
 
   /** Returns these regions without the surplus centers that version 0.3.0 stored. */
-  CellRegions compact() {
+  CellRegions compactPaths() {
     LeafPaths paths = getPaths().select(_ -> true);
     return new CellRegions(
         epoch, paths.nodes(), leafIds, nextNodeId, plannedGroups, paths.partialNodes());
@@ -82,7 +82,7 @@ public record CellRegions(
    * Returns the regions after {@code changes} are merged, with the planned groups that remain
    * whole.
    */
-  CellRegions merge(long label, LeafPaths changes, List<long[]> groups) {
+  CellRegions mergeChanges(long label, LeafPaths changes, List<long[]> groups) {
     LeafPaths paths = getPaths().merge(changes, leaf -> leaf.owner() == label);
     long[] newLeafIds = paths.getLeafIds();
     long newNextNodeId = nextNodeId;

@@ -79,7 +79,8 @@ public final class DepartureLog {
    * @param history null in a log entry of release 0.1.0
    * @param hadLeaves whether the cell's own horizon still applies
    */
-  synchronized void acquire(@Nullable DepartureHistory history, boolean hadLeaves, long nowNanos) {
+  synchronized void importHistory(
+      @Nullable DepartureHistory history, boolean hadLeaves, long nowNanos) {
     if (history == null) {
       horizonNanos = nowNanos;
       return;

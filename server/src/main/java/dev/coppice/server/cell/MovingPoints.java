@@ -77,11 +77,11 @@ public final class MovingPoints {
     return stage == Stage.PREPARED;
   }
 
-  PointStore extract() {
+  PointStore extractPoints() {
     return store.extract(selection);
   }
 
-  /** Ends the preparation. The early compaction takes effect only after {@link #extract}. */
+  /** Ends the preparation. The early compaction takes effect only after {@link #extractPoints}. */
   void release() {
     isReleased = true;
     if (!isSelectionInUse) {
@@ -102,7 +102,7 @@ public final class MovingPoints {
     isSelectionInUse = true;
     // A merge from before the handoff replaces segments, which then need classifying again.
     boolean areSegmentsFinal = !store.isLargeRewriteRunning();
-    runTask(Workers.Lane.PLANNING, current::precompute, () -> onClassified(areSegmentsFinal));
+    runTask(Workers.Lane.PLANNING, current::precomputeRows, () -> onClassified(areSegmentsFinal));
   }
 
   private void onClassified(boolean areSegmentsFinal) {

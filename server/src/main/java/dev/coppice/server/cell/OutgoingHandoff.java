@@ -27,7 +27,7 @@ public record OutgoingHandoff(
     return transfer != null;
   }
 
-  public boolean moves(long leafId) {
+  public boolean movesLeaf(long leafId) {
     return Arrays.binarySearch(movedLeafIds, leafId) >= 0;
   }
 }

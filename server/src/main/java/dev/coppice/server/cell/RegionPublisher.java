@@ -34,7 +34,7 @@ final class RegionPublisher {
     var facts = new ArrayList<Fact>();
     paths.forEach(each -> each.nodes().forEach(node -> facts.add(new Region(node))));
     facts.addAll(otherFacts);
-    context.map().learn(facts);
+    context.map().learnFacts(facts);
     if (paths.stream().anyMatch(this::isIncompleteInMap)) {
       retryTimer =
           context.scheduler().schedule(RETRY_INTERVAL_NANOS, () -> publish(paths, List.of()));

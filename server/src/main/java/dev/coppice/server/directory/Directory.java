@@ -84,7 +84,7 @@ public final class Directory implements StateMachine {
           && Ids.isCell(placement.groupId())
           && map.isNewer(placement)) {
         countChange(placement);
-        map.publish(List.of(placement));
+        map.publishFacts(List.of(placement));
         hasRetiredCell |= placement.isRetired();
       }
     }
@@ -93,7 +93,7 @@ public final class Directory implements StateMachine {
       if (hasRetiredCell) {
         facts.addAll(map.summarizeRetiredCells());
       }
-      map.publish(facts);
+      map.publishFacts(facts);
     }
     labelLimit = Math.max(labelLimit, update.labelLimit());
     drainingNodeIds = Objects.requireNonNullElse(update.drainingNodeIds(), drainingNodeIds);

@@ -89,14 +89,14 @@ public final class DirectoryLeader implements LeaderRole {
     failureDetector = new FailureDetector(context.nanoTime());
     directory.map.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
     drainingNodeIds = new LongLinkedOpenHashSet(directory.drainingNodeIds);
-    context.scheduler().defer(this::plan);
+    context.scheduler().defer(this::runPlanner);
   }
 
   @Override
-  public void handle(Request request) {
+  public void handleRequest(Request request) {
     switch (request.getMessage()) {
       case NodeReport report -> request.reply(recordReport(report));
-      case DirectoryRequest(DrainRequest drain) -> drain(drain, request);
+      case DirectoryRequest(DrainRequest drain) -> drainNode(drain, request);
       case DirectoryRequest(StatusRequest(boolean isSummary)) ->
           status.addRequest(isSummary, request::reply);
       default ->
@@ -122,7 +122,7 @@ public final class DirectoryLeader implements LeaderRole {
         addPendingFact(fact);
       }
     }
-    register(report.node());
+    registerNode(report.node());
     failureDetector.recordReport(nodeId);
     status.recordReport(nodeId, report.load(), report.health());
     long nowNanos = context.nanoTime();
@@ -141,7 +141,7 @@ public final class DirectoryLeader implements LeaderRole {
         status.getHealth());
   }
 
-  private void register(NodeRecord reported) {
+  private void registerNode(NodeRecord reported) {
     NodeRecord known = nodes.get(reported.nodeId());
     NodeState state =
         drainingNodeIds.contains(reported.nodeId()) ? NodeState.DRAINING : NodeState.UP;
@@ -149,14 +149,14 @@ public final class DirectoryLeader implements LeaderRole {
       return;
     }
     if (known == null || known.state() == NodeState.REPLACED) {
-      admit(known == null ? reported.withVersion(1, state) : known.withState(state));
+      admitNode(known == null ? reported.withVersion(1, state) : known.withState(state));
     } else if (known.state() != state) {
       updateNode(known.withState(state));
     }
   }
 
   /** Lists a new node, which replaces any other at its address. */
-  private void admit(NodeRecord node) {
+  private void admitNode(NodeRecord node) {
     List<NodeRecord> predecessors = findNodes(node.address());
     // A delayed report must not displace the node that now reports from this address.
     if (predecessors.stream().allMatch(other -> other.state() == NodeState.DOWN)
@@ -224,7 +224,7 @@ public final class DirectoryLeader implements LeaderRole {
         new ClusterStatus.Event(context.scheduler().currentTimeMillis(), kind, groupId, reason));
   }
 
-  private void drain(DrainRequest drain, Request request) {
+  private void drainNode(DrainRequest drain, Request request) {
     Optional<NodeRecord> node = findNodes(drain.address()).stream().findFirst();
     if (node.isEmpty()) {
       request.replyError(ErrorCode.NOT_FOUND, "no node has address=" + drain.address());
@@ -241,11 +241,11 @@ public final class DirectoryLeader implements LeaderRole {
         request::reply);
   }
 
-  private void plan() {
+  private void runPlanner() {
     if (isClosed) {
       return;
     }
-    context.scheduler().schedule(PLAN_INTERVAL_NANOS, this::plan);
+    context.scheduler().schedule(PLAN_INTERVAL_NANOS, this::runPlanner);
     long nowNanos = context.nanoTime();
     failureDetector.advanceClock(nowNanos);
     for (NodeRecord node : List.copyOf(nodes.values())) {

@@ -40,7 +40,7 @@ final class BallDropper {
   }
 
   void start() {
-    collector.collapse(() -> plan(UnusedBalls::planOverlaps, this::requestOverlaps));
+    collector.collapseSubtree(() -> planDrop(UnusedBalls::planOverlaps, this::requestOverlaps));
   }
 
   private void requestOverlaps(SortedMap<Long, List<BallOverlap>> overlapsByDonor) {
@@ -53,7 +53,7 @@ final class BallDropper {
   private void sendNextRequest() {
     OverlapTransferRequest request = requests.poll();
     if (request == null) {
-      plan(UnusedBalls::planReturns, onEnded);
+      planDrop(UnusedBalls::planReturns, onEnded);
       return;
     }
     collector.requestLeaves(
@@ -68,10 +68,10 @@ final class BallDropper {
         });
   }
 
-  private <T> void plan(Function<UnusedBalls, T> planner, Consumer<T> onPlanned) {
+  private <T> void planDrop(Function<UnusedBalls, T> planner, Consumer<T> onPlanned) {
     var sampler = new CellSampler(collector.context(), cell);
     var createTree = sampler.captureTree();
-    sampler.<T>submit(
+    sampler.<T>submitTask(
         Workers.Lane.PLANNING,
         SAMPLE_SIZE,
         (sample, _, _) ->

@@ -36,7 +36,7 @@ record CellSampler(NodeContext context, Cell cell) {
    * the node's map still lacks the cell's paths, or if the task reads a damaged row; the replica is
    * then repaired.
    */
-  <T> void submit(
+  <T> void submitTask(
       Workers.Lane lane, int maxPointCount, Task<T> task, Consumer<Optional<T>> onDone) {
     CellRegions regions = cell.getRegions();
     Optional<List<TreeNode>> pathNodes = regions.findCompletePaths(context.map().getTree());

@@ -134,16 +134,16 @@ final class DonorDriver {
             this::handleCorruptFile);
     cell.setChangeListener(this::recordChanges);
     warmUp = new HandoffWarmUp(context, cell, handoff.recipient(), learnerNodeIds);
-    stage();
+    sendStage();
   }
 
   /** Ends a handoff that an earlier leader began. */
-  void recover() {
+  void recoverHandoff() {
     if (isStopped) {
       return;
     }
     if (handoff.canAbort()) {
-      end(new Abort(handoff.handoffId()));
+      endHandoff(new Abort(handoff.handoffId()));
       return;
     }
     isFreezeProposed = true;
@@ -153,7 +153,7 @@ final class DonorDriver {
     replica.whenReportable(
         () -> {
           openFrozenStream();
-          stage();
+          sendStage();
         });
   }
 
@@ -189,18 +189,18 @@ final class DonorDriver {
       openFrozenStream();
       copyPoints();
     } else {
-      end(new Abort(handoff.handoffId()));
+      endHandoff(new Abort(handoff.handoffId()));
     }
   }
 
   private void recordChanges(PointChanges changes) {
     for (PointChanges.Insertion insertion : changes.insertions()) {
-      if (handoff.moves(insertion.leafId())) {
+      if (handoff.movesLeaf(insertion.leafId())) {
         getOpenTailChunk().insertions().add(insertion);
       }
     }
     for (PointChanges.Removal removal : changes.removals()) {
-      if (handoff.moves(removal.leafId())) {
+      if (handoff.movesLeaf(removal.leafId())) {
         getOpenTailChunk()
             .removals()
             .add(new PointChanges.Removal(removal.id(), removal.version(), removal.leafId(), null));
@@ -216,7 +216,7 @@ final class DonorDriver {
     return tail.getLast();
   }
 
-  private void stage() {
+  private void sendStage() {
     pipeline.send(new HandoffStage(recipientLabel, attempt));
     pipeline.whenPendingBelow(1, this::copyPoints);
   }
@@ -263,7 +263,7 @@ final class DonorDriver {
     }
     Runnable pollLater =
         () -> context.scheduler().schedule(WARM_UP_POLL_NANOS, this::waitForWarmUp);
-    if (warmUp == null || warmUp.advance(chunkCount - MAX_READY_LAG_CHUNK_COUNT)) {
+    if (warmUp == null || warmUp.advanceWarmUp(chunkCount - MAX_READY_LAG_CHUNK_COUNT)) {
       copyTail();
     } else if (tail.isEmpty()) {
       pollLater.run();
@@ -280,7 +280,9 @@ final class DonorDriver {
     if (!isFrozen && tail.size() <= 1) {
       // An empty chunk shows that the recipient can commit now, which keeps the pause short.
       sendChunks(
-          List.of(tail.isEmpty() ? PointChanges.createMutable() : tail.remove()), 1, this::freeze);
+          List.of(tail.isEmpty() ? PointChanges.createMutable() : tail.remove()),
+          1,
+          this::proposeFreeze);
     } else if (!tail.isEmpty()) {
       sendChunks(List.of(tail.remove()), MAX_PENDING_CHUNK_COUNT, this::copyTail);
     } else {
@@ -297,7 +299,7 @@ final class DonorDriver {
     }
   }
 
-  private void freeze() {
+  private void proposeFreeze() {
     if (tail.size() > MAX_PENDING_CHUNK_COUNT) {
       // The tail has grown during the wait for the recipient. Writes pause for at most one window.
       copyTail();
@@ -327,7 +329,7 @@ final class DonorDriver {
     if (!isFrozen
         && (context.nanoTime() - startNanos > MAX_COPY_NANOS
             || tail.size() > MAX_TAIL_CHUNK_COUNT)) {
-      end(new Abort(handoff.handoffId()));
+      endHandoff(new Abort(handoff.handoffId()));
       return;
     }
     chunks.forEach(chunk -> pipeline.send(createChunkRequest(chunk)));
@@ -362,32 +364,32 @@ final class DonorDriver {
 
   private void handleFinalReply(Message reply) {
     if (!isFreezeProposed) {
-      end(new Abort(handoff.handoffId()));
+      endHandoff(new Abort(handoff.handoffId()));
     } else if (isFrozen
         && (hasStatus(reply, HandoffStatus.ACTIVATED) || reply instanceof RedirectReply)) {
       // A recipient cannot retire while it stages a frozen handoff, so a retired one has activated
       // it.
-      seal();
+      proposeSeal();
     } else {
       // A refusal means that a later leader has taken over; this one soon learns that.
-      context.scheduler().schedule(RETRY_DELAY_NANOS, pipeline::resend);
+      context.scheduler().schedule(RETRY_DELAY_NANOS, pipeline::resendRequests);
     }
   }
 
   /** The reply to the seal, even to a repeated one, shows that no replica serves the leaves. */
-  private void seal() {
+  private void proposeSeal() {
     replica.propose(
         new Seal(handoff.handoffId()).encode(),
         reply -> {
           if (!isStopped && reply instanceof HandoffReply) {
             // If this call fails, the recipient learns of the end from its inquiry.
             callRecipient(new HandoffRelease(recipientLabel, attempt), _ -> {});
-            end(new Finish(handoff.handoffId()));
+            endHandoff(new Finish(handoff.handoffId()));
           }
         });
   }
 
-  private void end(CellCommand command) {
+  private void endHandoff(CellCommand command) {
     stop();
     LOGGER.info(
         "Handoff from cell {} to cell {}: {} after {} chunks and {} ms, {} ms of them since the"

@@ -73,7 +73,7 @@ public final class HandoffLeader implements CellLeader.Operations {
     OutgoingHandoff inherited = cell.getOutgoing();
     if (inherited != null) {
       driver = new DonorDriver(context, replica, inherited, this::onHandoffEnded);
-      context.scheduler().defer(driver::recover);
+      context.scheduler().defer(driver::recoverHandoff);
     }
   }
 
@@ -88,7 +88,7 @@ public final class HandoffLeader implements CellLeader.Operations {
   }
 
   @Override
-  public void handle(Request request) {
+  public void handleRequest(Request request) {
     switch (request.getMessage()) {
       case HandoffStage stage -> proposeStaging(new Stage(stage.attempt()), request);
       case HandoffChunk chunk ->
@@ -124,7 +124,7 @@ public final class HandoffLeader implements CellLeader.Operations {
     if (incoming != null
         && !isInquiring
         && context.nanoTime() - lastStagingNanos > INQUIRY_DELAY_NANOS) {
-      inquire(incoming.attempt());
+      queryAttemptState(incoming.attempt());
     }
     if (cell.isAbandoned() && !isBusy()) {
       starter.startRetirement();
@@ -215,7 +215,7 @@ public final class HandoffLeader implements CellLeader.Operations {
 
   private void proposePartition(PartitionRequest partition, Request request) {
     CellRegions regions = cell.getRegions();
-    if (!regions.owns(TreeNode.ROOT_ID)) {
+    if (!regions.ownsLeaf(TreeNode.ROOT_ID)) {
       request.reply(new OkReply());
       return;
     }
@@ -241,7 +241,7 @@ public final class HandoffLeader implements CellLeader.Operations {
    * activation, and once its seal is reportable. A handoff that is closed there was therefore
    * aborted if it is still staged here, and may take writes if it is activated.
    */
-  private void inquire(HandoffAttempt attempt) {
+  private void queryAttemptState(HandoffAttempt attempt) {
     isInquiring = true;
     context
         .caller()

@@ -79,16 +79,16 @@ public final class HandoffWarmUp {
    *
    * @param minChunkCount the chunks that a ready replica of the recipient has staged
    */
-  boolean advance(int minChunkCount) {
+  boolean advanceWarmUp(int minChunkCount) {
     deadlineNanos = Math.min(deadlineNanos, context.nanoTime() + TIMEOUT_NANOS);
     boolean isOver = context.nanoTime() >= deadlineNanos || !isNeeded();
     var probe = new HandoffReadiness(recipient.groupId(), minChunkCount);
-    if (!areLearnersOrdered && (isOver || recipientPoll.advance(probe))) {
+    if (!areLearnersOrdered && (isOver || recipientPoll.sendProbe(probe))) {
       areLearnersOrdered = true;
       deadlineNanos = isOver ? deadlineNanos : context.nanoTime() + TIMEOUT_NANOS;
       orderLearners();
     }
-    return isOver || (areLearnersOrdered && recipientPoll.advance(probe) && isDonorReady());
+    return isOver || (areLearnersOrdered && recipientPoll.sendProbe(probe) && isDonorReady());
   }
 
   private boolean isDonorReady() {
@@ -97,7 +97,7 @@ public final class HandoffWarmUp {
       donorPoll.addNodes(placement.voterNodeIds());
       donorPoll.addNodes(placement.learnerNodeIds());
     }
-    return donorPoll.advance(new HandoffReadiness(donor.getLabel(), 0));
+    return donorPoll.sendProbe(new HandoffReadiness(donor.getLabel(), 0));
   }
 
   /**

@@ -37,30 +37,31 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
    */
   void requestLeaves(LeaderRequest request, Consumer<Boolean> onDone) {
     long epoch = cell.getRegions().epoch();
-    call(request, _ -> waitForHandoff(epoch, MAX_POLL_COUNT, onDone));
+    callLeader(request, _ -> waitForHandoff(epoch, MAX_POLL_COUNT, onDone));
   }
 
   /**
    * Runs {@code next} once the cell's subtrees are collapsed. The last activation has proposed the
    * same change, perhaps not yet committed; one of the two takes effect.
    */
-  void collapse(Runnable next) {
+  void collapseSubtree(Runnable next) {
     CellRegions regions = cell.getRegions();
     List<TreeNode> nodes = planCollapse(context, cell);
     if (nodes.isEmpty()) {
       next.run();
     } else {
       // The regions may include an activation that some lease holder has not applied yet.
-      replica.whenReportable(() -> reshape(new Reshape(regions.epoch(), nodes, List.of()), next));
+      replica.whenReportable(
+          () -> reshapeSubtree(new Reshape(regions.epoch(), nodes, List.of()), next));
     }
   }
 
   /** Plans the cells that this one splits into, and then runs {@code next} in any case. */
-  void repartition(Runnable next) {
+  void repartitionSubtree(Runnable next) {
     CellRegions regions = cell.getRegions();
     int maxCellSize = context.getSettings().maxCellSize();
     new CellSampler(context, cell)
-        .<BulkPlan>submit(
+        .<BulkPlan>submitTask(
             Workers.Lane.PLANNING,
             getSampleSize(context, cell),
             (sample, _, random) ->
@@ -71,7 +72,7 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
             result ->
                 result.ifPresentOrElse(
                     plan ->
-                        reshape(
+                        reshapeSubtree(
                             new Reshape(regions.epoch(), plan.nodes(), plan.leafGroups()), next),
                     () -> runIfOpen(next)));
   }
@@ -93,12 +94,12 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
   }
 
   /** Proposes {@code command}, and runs {@code next} whether or not it takes effect. */
-  void reshape(Reshape command, Runnable next) {
+  void reshapeSubtree(Reshape command, Runnable next) {
     runIfOpen(() -> replica.propose(command.encode(), _ -> runIfOpen(next)));
   }
 
   /** Calls the leader of another cell. The reply is an error if that does not answer. */
-  void call(LeaderRequest request, Consumer<Message> onReply) {
+  void callLeader(LeaderRequest request, Consumer<Message> onReply) {
     context
         .caller()
         .callLeader(
@@ -118,7 +119,7 @@ record LeafCollector(NodeContext context, Replica replica, Cell cell, BooleanSup
     boolean hasChanged = cell.getRegions().epoch() != startEpoch;
     if (cell.getIncoming() == null && (hasChanged || remainingPollCount <= 0)) {
       // An activation is followed by a collapse, which must not pass for the next handoff.
-      collapse(() -> onDone.accept(hasChanged));
+      collapseSubtree(() -> onDone.accept(hasChanged));
     } else {
       context
           .scheduler()

@@ -82,34 +82,35 @@ final class OperationStarter {
     isBusy = true;
     CellRegions regions = cell.getRegions();
     if (regions.leafIds().length == 0) {
-      end();
+      endOperation();
       return;
     }
     switch (operation) {
       case Split split when isRepartitionDue(split, regions) ->
-          collector.repartition(() -> startSplit(split, cell.getRegions()));
+          collector.repartitionSubtree(() -> startSplit(split, cell.getRegions()));
       case Split split -> startSplit(split, regions);
       case Merge merge ->
           beginToExistingCell(
               regions, new SplitPlan(List.of(), regions.leafIds()), merge.recipientLabel());
       case RepairFanOut _ -> startFanOutRepair(regions);
-      case RebuildSubtree rebuild -> new SubtreeRebuilder(collector, rebuild, this::end).start();
+      case RebuildSubtree rebuild ->
+          new SubtreeRebuilder(collector, rebuild, this::endOperation).start();
       case DropUnusedBalls _ ->
           new BallDropper(
                   collector,
                   plans -> {
                     queuedPlans.addAll(plans);
-                    end();
+                    endOperation();
                   })
               .start();
-      case Reconfigure _ -> end();
+      case Reconfigure _ -> endOperation();
     }
   }
 
   /** Retires a cell that has no leaves, unless a handoff reaches it first. */
   void startRetirement() {
     isBusy = true;
-    propose(new Retire());
+    proposeCommand(new Retire());
   }
 
   /** Starts the next handoff of the last order, and returns whether there was one. */
@@ -126,11 +127,12 @@ final class OperationStarter {
     isBusy = true;
     CellRegions regions = cell.getRegions();
     boolean isCurrent =
-        !plan.refinements().isEmpty() || Arrays.stream(plan.movedLeafIds()).allMatch(regions::owns);
+        !plan.refinements().isEmpty()
+            || Arrays.stream(plan.movedLeafIds()).allMatch(regions::ownsLeaf);
     if (isCurrent && plan.movedLeafIds().length > 0) {
       beginToExistingCell(regions, plan, recipientLabel);
     } else {
-      end();
+      endOperation();
     }
   }
 
@@ -146,7 +148,7 @@ final class OperationStarter {
     List<long[]> groups = regions.plannedGroups();
     if (context.map().getPlacement(split.newLabel()) != null
         || (split.cause() == SplitCause.PLANNED && groups.size() < 2)) {
-      end();
+      endOperation();
     } else if (groups.size() >= 2) {
       long[] movedLeafIds =
           groups.subList((groups.size() + 1) / 2, groups.size()).stream()
@@ -163,7 +165,8 @@ final class OperationStarter {
                   sample, cell.getLabel(), regions.nextNodeId(), maxCellSize, random),
           plan -> {
             unsplittablePointCount = plan.isPresent() ? 0 : pointCount;
-            plan.ifPresentOrElse(found -> beginToNewCell(regions, found, split), this::end);
+            plan.ifPresentOrElse(
+                found -> beginToNewCell(regions, found, split), this::endOperation);
           });
     }
   }
@@ -174,7 +177,7 @@ final class OperationStarter {
     planInBackground(
         Workers.Lane.BACKGROUND,
         (sample, random) ->
-            FanOutRepair.plan(
+            FanOutRepair.planRepair(
                 sample,
                 createTree.get(),
                 cell.getLabel(),
@@ -184,7 +187,7 @@ final class OperationStarter {
         repair ->
             repair.ifPresentOrElse(
                 found -> beginToExistingCell(regions, found.plan(), found.recipientLabel()),
-                this::end));
+                this::endOperation));
   }
 
   /** Only a split for size is urgent enough to compete with queries at their priority. */
@@ -193,7 +196,7 @@ final class OperationStarter {
       BiFunction<CellSample, RandomGenerator, Optional<T>> plan,
       Consumer<Optional<T>> onPlanned) {
     new CellSampler(context, cell)
-        .<T>submit(
+        .<T>submitTask(
             lane,
             Math.min(
                 CellSample.MAX_POINT_COUNT,
@@ -216,9 +219,10 @@ final class OperationStarter {
             return;
           }
           if (isPrepared) {
-            propose(new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
+            proposeCommand(
+                new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
           } else {
-            end();
+            endOperation();
           }
         });
   }
@@ -226,22 +230,23 @@ final class OperationStarter {
   private void beginToExistingCell(CellRegions regions, SplitPlan plan, long recipientLabel) {
     Placement recipient = context.map().getPlacement(recipientLabel);
     if (recipient == null || recipient.isRetired() || recipientLabel == cell.getLabel()) {
-      end();
+      endOperation();
     } else {
-      propose(new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
+      proposeCommand(
+          new Begin(regions.epoch(), plan.refinements(), plan.movedLeafIds(), recipient));
     }
   }
 
   /** A recovery relies on the owners of all leaves staying as they are. */
-  private void propose(CellCommand command) {
+  private void proposeCommand(CellCommand command) {
     if (context.map().getRecovery().isRunning()) {
-      end();
+      endOperation();
     } else {
-      replica.propose(command.encode(), _ -> end());
+      replica.propose(command.encode(), _ -> endOperation());
     }
   }
 
-  private void end() {
+  private void endOperation() {
     isBusy = false;
     onEnded.run();
   }

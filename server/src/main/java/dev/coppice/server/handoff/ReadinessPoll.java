@@ -36,7 +36,7 @@ final class ReadinessPoll {
   }
 
   /** Sends {@code probe} to the next unready nodes, and returns whether none is left. */
-  boolean advance(HandoffReadiness probe) {
+  boolean sendProbe(HandoffReadiness probe) {
     while (probeCount < MAX_PROBE_COUNT && !unreadyNodeIds.isEmpty()) {
       probeNextNode(probe);
     }

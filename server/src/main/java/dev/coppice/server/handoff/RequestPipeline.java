@@ -37,7 +37,7 @@ final class RequestPipeline {
   /**
    * @param transport sends a request, and passes one reply to its callback in a later turn
    * @param onFinalReply receives a final reply other than {@code ACCEPTED}; the pipeline then
-   *     pauses until {@link #resend}
+   *     pauses until {@link #resendRequests}
    */
   RequestPipeline(
       BiConsumer<Message, Consumer<Message>> transport, Consumer<Message> onFinalReply) {
@@ -48,7 +48,7 @@ final class RequestPipeline {
   void send(Message request) {
     var pending = new Pending(request);
     pendingRequests.add(pending);
-    transmit(pending);
+    transmitRequest(pending);
   }
 
   /** Runs {@code task}, possibly at once, when fewer than {@code limit} requests are pending. */
@@ -59,11 +59,11 @@ final class RequestPipeline {
   }
 
   /** Sends every request again that has been answered and not accepted. */
-  void resend() {
+  void resendRequests() {
     isPaused = false;
     for (Pending pending : List.copyOf(pendingRequests)) {
       if (pending.reply != null && !isAccepted(pending)) {
-        transmit(pending);
+        transmitRequest(pending);
       }
     }
   }
@@ -72,18 +72,18 @@ final class RequestPipeline {
     return pending.reply != null && DonorDriver.hasStatus(pending.reply, HandoffStatus.ACCEPTED);
   }
 
-  private void transmit(Pending pending) {
+  private void transmitRequest(Pending pending) {
     pending.reply = null;
     pending.wasSentFirst = pending.equals(pendingRequests.peek());
     transport.accept(
         pending.request,
         reply -> {
           pending.reply = reply;
-          advance();
+          deliverReplies();
         });
   }
 
-  private void advance() {
+  private void deliverReplies() {
     while (!pendingRequests.isEmpty() && isAccepted(pendingRequests.element())) {
       pendingRequests.remove();
     }
@@ -92,7 +92,7 @@ final class RequestPipeline {
       runContinuation();
     } else if (!first.wasSentFirst
         && !DonorDriver.hasStatus(first.reply, HandoffStatus.ACTIVATED)) {
-      resend();
+      resendRequests();
     } else if (!isPaused) {
       isPaused = true;
       onFinalReply.accept(first.reply);

@@ -64,7 +64,7 @@ final class SubtreeRebuilder {
   static void sendSample(NodeContext context, Cell cell, long subtreeId, Request request) {
     int maxCellSize = context.getSettings().maxCellSize();
     new CellSampler(context, cell)
-        .<Message>submit(
+        .<Message>submitTask(
             Workers.Lane.PLANNING,
             LeafCollector.getSampleSize(context, cell),
             (sample, snapshot, random) -> {
@@ -100,7 +100,7 @@ final class SubtreeRebuilder {
       estimateGain();
       return;
     }
-    collector.call(
+    collector.callLeader(
         new SubtreeSampleRequest(ownerLabels[samples.size()], order.subtreeId()),
         reply -> {
           if (reply instanceof SubtreeSampleReply(SubtreeSample sample)) {
@@ -132,10 +132,10 @@ final class SubtreeRebuilder {
                     samples,
                     maxCellSize,
                     random),
-            estimate -> collector.runIfOpen(() -> decide(estimate)));
+            estimate -> collector.runIfOpen(() -> decideRebuild(estimate)));
   }
 
-  private void decide(RebuildEstimate estimate) {
+  private void decideRebuild(RebuildEstimate estimate) {
     boolean isAccepted = estimate.hasGain() || order.isForced();
     LOGGER.info(
         "Cell {} {} the rebuild of subtree {}: {}",
@@ -159,7 +159,7 @@ final class SubtreeRebuilder {
         || cell.getPoints().getRowCount()
             > RebuildEstimate.MAX_SIZE * context.getSettings().maxCellSize()) {
       context.counters().increment(Counter.SUBTREE_COLLECTIONS);
-      collector.repartition(onEnded);
+      collector.repartitionSubtree(onEnded);
       return;
     }
     long donorLabel = donorLabels[--remainingRequestCount % donorLabels.length];

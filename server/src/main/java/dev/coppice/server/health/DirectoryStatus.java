@@ -101,7 +101,7 @@ public final class DirectoryStatus {
           next.put(groupId, sinceNanos);
           return nowNanos - sinceNanos >= ELECTION_TIMEOUT_NANOS;
         };
-    plannerRunner.inspect(
+    plannerRunner.inspectPlanner(
         (planner, mapCopy) -> {
           var view =
               new DirectoryView(
@@ -136,7 +136,7 @@ public final class DirectoryStatus {
       } else if (node.nodeId() != context.nodeId()
           && nowNanos - reportNanosByNodeId.get(node.nodeId()) > MAX_REPORT_INTERVAL_NANOS) {
         PeerState peer = context.rpc().getPeer(node.address());
-        context.rpc().ping(peer);
+        context.rpc().pingPeer(peer);
         if (peer.isUnresponsive(nowNanos)) {
           unresponsiveNodeIds.add(node.nodeId());
         }

@@ -61,7 +61,7 @@ public final class StatusSurvey {
             }
             if (observations.byNodeId().size() + observations.unresponsiveNodeIds().size()
                 == nodes.size()) {
-              evaluate(nodes, observations);
+              evaluateHealth(nodes, observations);
             }
           };
       if (address == null) {
@@ -73,7 +73,7 @@ public final class StatusSurvey {
   }
 
   /** The worker gets a copy of the map without the tree, so the cells are not in tree order. */
-  private void evaluate(List<NodeRecord> nodes, Observations observations) {
+  private void evaluateHealth(List<NodeRecord> nodes, Observations observations) {
     StatusBatch batch = requests;
     requests = new StatusBatch();
     List<Placement> placements = context.map().getActivePlacements();
@@ -85,8 +85,8 @@ public final class StatusSurvey {
         .submit(
             Workers.Lane.COPY,
             () -> {
-              mapCopy.learn(nodes);
-              mapCopy.learn(placements);
+              mapCopy.learnFacts(nodes);
+              mapCopy.learnFacts(placements);
               return batch.prepareReplies(
                   new StatusBuilder(
                       mapCopy, treeNodeCount, observations, DirectoryView.NONE, problem));

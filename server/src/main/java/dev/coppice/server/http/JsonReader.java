@@ -91,7 +91,8 @@ final class JsonReader {
       int fieldIndex = fieldNames.indexOf(field);
       if (fieldIndex < 0) {
         throw createInvalidArgument(
-            "field '%s' is unknown; expected one of %s".formatted(abbreviate(field), fieldNames));
+            "field '%s' is unknown; expected one of %s"
+                .formatted(abbreviateText(field), fieldNames));
       }
       if ((seenMask & (1 << fieldIndex)) != 0) {
         throw createInvalidArgument("field '%s' appears twice".formatted(field));
@@ -127,7 +128,7 @@ final class JsonReader {
       if (!Float.isFinite(component)) {
         throw createInvalidArgument(
             "vector[%d]=%s is not a finite float32"
-                .formatted(length, abbreviate(parser.getString())));
+                .formatted(length, abbreviateText(parser.getString())));
       }
       if (length == Limits.MAX_DIMENSION) {
         throw createInvalidArgument(
@@ -163,7 +164,7 @@ final class JsonReader {
     }
     throw createInvalidArgument(
         "%s=%s is not an integer in the range %d to %d"
-            .formatted(name, abbreviate(text), min, max));
+            .formatted(name, abbreviateText(text), min, max));
   }
 
   String readStringOrInteger(String name) {
@@ -198,8 +199,8 @@ final class JsonReader {
         switch (parser.currentToken()) {
           case START_OBJECT -> "an object";
           case START_ARRAY -> "an array";
-          case VALUE_STRING -> "the string '%s'".formatted(abbreviate(parser.getString()));
-          default -> abbreviate(parser.getString());
+          case VALUE_STRING -> "the string '%s'".formatted(abbreviateText(parser.getString()));
+          default -> abbreviateText(parser.getString());
         };
     return createInvalidArgument("%s must be %s, not %s".formatted(name, expectedType, actual));
   }
@@ -207,10 +208,10 @@ final class JsonReader {
   private static CoppiceException createInvalidId(String name, String text) {
     return createInvalidArgument(
         "%s=%s is not an integer in the range 0 to %s"
-            .formatted(name, abbreviate(text), Long.toUnsignedString(-1)));
+            .formatted(name, abbreviateText(text), Long.toUnsignedString(-1)));
   }
 
-  private static String abbreviate(String text) {
+  private static String abbreviateText(String text) {
     return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
   }
 }

@@ -89,7 +89,7 @@ final class AdmissionRound {
   }
 
   /** Admits or refuses rows of {@code write}. Returns false if some must wait for a later round. */
-  boolean offer(PendingWrite write) {
+  boolean offerWrite(PendingWrite write) {
     boolean isProbing = write.pollProbes();
     boolean isPartialAdmissionDue = write.pollPartialAdmission();
     WriteRequest message = write.message;

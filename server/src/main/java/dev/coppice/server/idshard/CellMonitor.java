@@ -38,7 +38,7 @@ final class CellMonitor {
   /** The sources of evidence about a cell. */
   interface Prober {
     /** Asks the cell's leader to confirm its quorum. {@code onDone} runs in a later turn. */
-    void probe(long label, long timeoutNanos, Consumer<ProbeResult> onDone);
+    void probeCell(long label, long timeoutNanos, Consumer<ProbeResult> onDone);
 
     /** Returns whether a majority of the voters' nodes sent Raft traffic in the interval. */
     boolean hasActiveMajority(long label, long intervalNanos);
@@ -106,7 +106,7 @@ final class CellMonitor {
     }
     if (!state.isProbing) {
       state.isProbing = true;
-      prober.probe(label, PROBE_TIMEOUT_NANOS, result -> finishProbe(state, nowNanos, result));
+      prober.probeCell(label, PROBE_TIMEOUT_NANOS, result -> finishProbe(state, nowNanos, result));
     }
     state.listeners.add(onProbeEnded);
     return nowNanos < state.failedUntilNanos

@@ -68,11 +68,11 @@ public final class CellWriter {
   }
 
   /** Queues the task's current step. */
-  void submit(IntentTask task) {
+  void submitTask(IntentTask task) {
     if (task.owner.isClosed()) {
       return;
     }
-    long label = task.route(context.map().getTree());
+    long label = task.routeSteps(context.map().getTree());
     Destination destination = destinations.computeIfAbsent(label, (long _) -> new Destination());
     destination.tasks.add(task);
     scheduleSend(label, destination);
@@ -89,11 +89,11 @@ public final class CellWriter {
                 ? MAX_PARTIAL_CALL_COUNT
                 : MAX_CALL_COUNT)) {
       destination.isSendScheduled = true;
-      context.scheduler().defer(() -> send(label, destination));
+      context.scheduler().defer(() -> sendBatch(label, destination));
     }
   }
 
-  private void send(long label, Destination destination) {
+  private void sendBatch(long label, Destination destination) {
     destination.isSendScheduled = false;
     var tasks = new ArrayList<IntentTask>();
     PointChanges changes = PointChanges.createMutable();
@@ -140,8 +140,8 @@ public final class CellWriter {
       for (IntentTask task : tasks) {
         if (unownedLeafIds.contains(requireNonNull(task.leaf).id())) {
           failedTasks.add(task);
-        } else if (task.advance()) {
-          submit(task);
+        } else if (task.runNextStep()) {
+          submitTask(task);
         } else {
           task.complete();
         }
@@ -151,7 +151,7 @@ public final class CellWriter {
       context.counters().increment(Counter.WRITE_STALE_ROUTES);
       List<IntentTask> retriedTasks = failedTasks;
       retriedTasks.forEach(task -> task.leaf = null);
-      repairMap(outcome.address(), () -> retriedTasks.forEach(this::submit));
+      repairMap(outcome.address(), () -> retriedTasks.forEach(this::submitTask));
     }
   }
 
@@ -172,7 +172,7 @@ public final class CellWriter {
     }
 
     @Override
-    public void probe(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
+    public void probeCell(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
       context
           .caller()
           .callLeader(

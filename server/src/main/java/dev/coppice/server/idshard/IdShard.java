@@ -55,7 +55,7 @@ public final class IdShard implements StateMachine {
     if (encodedMetadata.length > 0) {
       Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
       lastVersion = metadata.lastVersion();
-      metadata.openIntents().forEach(this::open);
+      metadata.openIntents().forEach(this::openIntent);
       sessions.load(metadata.sessions());
     }
   }
@@ -112,7 +112,7 @@ public final class IdShard implements StateMachine {
       sessions.recordAdmission(admission);
       boolean isDelete = admission.vectors().length == 0;
       for (int row = 0; row < admission.ids().length; row++) {
-        write(
+        writePoint(
             admission.ids()[row],
             isDelete
                 ? null
@@ -156,7 +156,7 @@ public final class IdShard implements StateMachine {
     return intentBytes;
   }
 
-  private void write(long id, float @Nullable [] vector) {
+  private void writePoint(long id, float @Nullable [] vector) {
     if (openById.containsKey(id)) {
       checkState(false, "an id has two open intents (shardIndex, id)", shardIndex, id);
     }
@@ -172,11 +172,11 @@ public final class IdShard implements StateMachine {
     if (vector != null) {
       rows.insert(id, intent.version(), vector, 0);
     }
-    open(intent);
+    openIntent(intent);
     intentListener.accept(intent);
   }
 
-  private void open(Intent intent) {
+  private void openIntent(Intent intent) {
     openByVersion.put(intent.version(), intent);
     openById.put(intent.id(), intent);
     intentBytes += intent.estimateHeapBytes();

@@ -68,7 +68,7 @@ final class IntentTask {
   }
 
   /** Routes the current step unless its leaf is known, and returns the label of its cell. */
-  long route(RoutingTree tree) {
+  long routeSteps(RoutingTree tree) {
     if (leaf == null) {
       leaf = tree.findLeaf(getCurrentVector());
     }
@@ -110,7 +110,7 @@ final class IntentTask {
   }
 
   /** Records that the current step is done. Returns whether another one follows. */
-  boolean advance() {
+  boolean runNextStep() {
     boolean hasNext = !isRemovalDue() && intent.oldVector() != null;
     newLeafId = requireNonNull(leaf).id();
     isInsertionDue = false;

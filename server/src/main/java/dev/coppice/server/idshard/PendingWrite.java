@@ -187,7 +187,7 @@ final class PendingWrite {
         context.counters().increment(Counter.WRITES_ABANDONED);
         String reason =
             "sequence=%d is older than a later write of its client".formatted(message.sequence());
-        reply(new WriteReply(new long[0], message.ids(), reason));
+        sendReply(new WriteReply(new long[0], message.ids(), reason));
       }
       return isAbandoned;
     }
@@ -229,7 +229,7 @@ final class PendingWrite {
     replyIfDone();
   }
 
-  void reply(Message reply) {
+  void sendReply(Message reply) {
     if (!isAnswered) {
       isAnswered = true;
       timer.cancel();
@@ -266,7 +266,7 @@ final class PendingWrite {
     }
     var unknownIds = new LongOpenHashSet(proposedIds);
     unknownIds.addAll(openIds);
-    reply(
+    sendReply(
         new WriteReply(
             Arrays.stream(getUnadmittedIds()).filter(id -> !unknownIds.contains(id)).toArray(),
             unknownIds.toLongArray(),
@@ -277,7 +277,7 @@ final class PendingWrite {
 
   private void replyIfDone() {
     if (isAdmissionFinished && openIds.isEmpty()) {
-      reply(new WriteReply(getUnadmittedIds(), new long[0], refusalReason));
+      sendReply(new WriteReply(getUnadmittedIds(), new long[0], refusalReason));
     }
   }
 

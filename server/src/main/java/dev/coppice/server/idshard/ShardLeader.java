@@ -71,7 +71,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   }
 
   @Override
-  public void handle(Request request) {
+  public void handleRequest(Request request) {
     if (!(request.getMessage() instanceof WriteRequest message)) {
       request.replyError(
           ErrorCode.INVALID_ARGUMENT,
@@ -97,10 +97,10 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     isClosed = true;
     shard.setIntentListener(_ -> {});
     var unknown = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the ID shard's leader changed");
-    admittedWrites.forEach(write -> write.reply(unknown));
+    admittedWrites.forEach(write -> write.sendReply(unknown));
     for (PendingWrite write : waitingWrites) {
       boolean mayHaveEffect = write.hasAdmittedRows() || getProposedIds(write.message).length > 0;
-      write.reply(mayHaveEffect ? unknown : new RedirectReply(0, null));
+      write.sendReply(mayHaveEffect ? unknown : new RedirectReply(0, null));
     }
   }
 
@@ -185,7 +185,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
       task.leaf = roundInFlight.newLeaves.get(intent.id());
     }
     openTasks.put(intent.id(), task);
-    cellWriter.submit(task);
+    cellWriter.submitTask(task);
   }
 
   private void admitWrites() {
@@ -209,7 +209,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     for (int count = waitingWrites.size(); count > 0; count--) {
       // The write stays queued during the offer, so that close() answers it after an exception.
       PendingWrite write = waitingWrites.element();
-      if (write.isAnswered() || (!round.isFull() && round.offer(write))) {
+      if (write.isAnswered() || (!round.isFull() && round.offerWrite(write))) {
         admittedWrites.add(waitingWrites.remove());
       } else {
         waitingWrites.add(waitingWrites.remove());

@@ -55,7 +55,7 @@ final class QueryLoop {
     outbox = new Outbox(loop);
     transport =
         new InterceptedTransport(
-            thread.transport(), this::route, thread.transport()::getInputDelayNanos);
+            thread.transport(), this::routeRequest, thread.transport()::getInputDelayNanos);
     thread.transport().setListener(transport);
   }
 
@@ -102,7 +102,7 @@ final class QueryLoop {
     thread.transport().setInputSuspended(isSuspended);
   }
 
-  private void route(Connection socket, Envelope envelope) {
+  private void routeRequest(Connection socket, Envelope envelope) {
     QueryServices current = services;
     if (current != null) {
       // A scan that waits for the disk stalls only this loop, and delays the writes that it reads.
@@ -117,9 +117,9 @@ final class QueryLoop {
     QueryLoop target = chooseLoop();
     target.activeCount.incrementAndGet();
     if (target.equals(this)) {
-      serve(this, socket, envelope);
+      serveRequest(this, socket, envelope);
     } else {
-      outbox.submit(target.loop, () -> target.serve(this, socket, envelope));
+      outbox.submit(target.loop, () -> target.serveRequest(this, socket, envelope));
     }
   }
 
@@ -134,7 +134,7 @@ final class QueryLoop {
     return candidate.activeCount.get() < excessCount ? candidate : this;
   }
 
-  private void serve(QueryLoop home, Connection socket, Envelope envelope) {
+  private void serveRequest(QueryLoop home, Connection socket, Envelope envelope) {
     QueryServices current = services;
     if (current != null) {
       current.sampler.recordRequest();

@@ -77,7 +77,7 @@ final class QueryServices {
     coordinator = new QueryCoordinator(context, scanner, admission);
     sampler = new LoopSampler(context, admission);
     rpc.setLoadSupplier(admission::getLoad);
-    rpc.setRequestHandler(this::dispatch);
+    rpc.setRequestHandler(this::dispatchRequest);
   }
 
   /** Returns whether this loop can start a request. The owner also answers the invalid ones. */
@@ -91,7 +91,7 @@ final class QueryServices {
         };
   }
 
-  private void dispatch(Request request) {
+  private void dispatchRequest(Request request) {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
       case ScanRequest scan -> scanner.startScan(scan, request::reply);

@@ -94,12 +94,12 @@ public final class ClusterJoiner {
     }
     emptySeeds.remove(seed);
     if (!(reply instanceof JoinReply join)) {
-      retry(seed, "it is unreachable");
+      retryJoin(seed, "it is unreachable");
     } else if (join.map() != null) {
       joinIfMostSeedsAgree(seed, join.map());
     } else {
       emptySeeds.put(seed, join.node());
-      retry(seed, "it has no cluster yet");
+      retryJoin(seed, "it has no cluster yet");
       if (emptySeeds.keySet().containsAll(seeds) && self.equals(emptySeeds.get(seeds.getFirst()))) {
         foundOrRejoin();
       }
@@ -116,11 +116,11 @@ public final class ClusterJoiner {
                         .defer(
                             () -> {
                               if (failure != null) {
-                                retry(seed, String.valueOf(failure.getMessage()));
+                                retryJoin(seed, String.valueOf(failure.getMessage()));
                               } else if (clusterId == 0 || clusterId == map.clusterId()) {
-                                finish(ClusterMap.create(map));
+                                finishJoin(ClusterMap.create(map));
                               } else {
-                                retry(seed, "it belongs to another cluster than most seeds");
+                                retryJoin(seed, "it belongs to another cluster than most seeds");
                               }
                             }));
   }
@@ -130,7 +130,7 @@ public final class ClusterJoiner {
         seeds.stream().map(seed -> requireNonNull(emptySeeds.get(seed))).distinct().toList();
     List<String> fileNames = disk.list();
     if (fileNames.contains(FOUNDING_MARKER)) {
-      found(nodes);
+      foundCluster(nodes);
     } else if (announcement != null && announcement.seeds().equals(seeds)) {
       askMember(announcement.node().address());
     } else if (announcement != null
@@ -141,7 +141,7 @@ public final class ClusterJoiner {
           "no seed has one. If this is a new cluster, run `coppice init --data-dir DIR` with this"
               + " node's data directory. Otherwise start a member, or add one to --seeds.");
     } else if (rpc.getScheduler().nanoTime() - startNanos >= LISTEN_NANOS) {
-      found(nodes);
+      foundCluster(nodes);
     }
   }
 
@@ -155,19 +155,19 @@ public final class ClusterJoiner {
           reply -> {
             isAskingMember = false;
             if (reply instanceof JoinReply join && join.map() != null) {
-              finish(ClusterMap.create(join.map()));
+              finishJoin(ClusterMap.create(join.map()));
             }
           });
     }
   }
 
-  private void found(List<NodeRecord> nodes) {
+  private void foundCluster(List<NodeRecord> nodes) {
     LOGGER.info("Creating a new cluster on the seeds {}", seeds);
     long clusterId = rpc.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE);
-    finish(Genesis.createMap(clusterId, foundingSettings, nodes));
+    finishJoin(Genesis.createMap(clusterId, foundingSettings, nodes));
   }
 
-  private void retry(String seed, String reason) {
+  private void retryJoin(String seed, String reason) {
     if (!rpc.isLocal(seed)) {
       logWaiting("seed " + seed, reason);
     }
@@ -181,7 +181,7 @@ public final class ClusterJoiner {
     }
   }
 
-  private void finish(ClusterMap map) {
+  private void finishJoin(ClusterMap map) {
     if (!isDone) {
       isDone = true;
       onJoined.accept(map);

@@ -31,10 +31,10 @@ final class CoVisitSampler {
     cells.stream()
         .max(Comparator.comparingInt(cell -> cell.getLoad().getUnexaminedQueryCount()))
         .filter(cell -> cell.getLoad().getUnexaminedQueryCount() >= QUERY_COUNT)
-        .ifPresent(this::examine);
+        .ifPresent(this::sampleCell);
   }
 
-  void examine(Cell cell) {
+  void sampleCell(Cell cell) {
     List<QueryBall> queries = cell.getLoad().takeUnexaminedQueries(QUERY_COUNT);
     if (queries.isEmpty()) {
       return;

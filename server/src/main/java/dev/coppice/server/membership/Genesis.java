@@ -32,7 +32,7 @@ final class Genesis {
               Ids.getShardGroupId(shardIndex), nodes, shardIndex, METADATA_VOTER_COUNT));
     }
     var map = new ClusterMap(clusterId, settings);
-    map.learn(facts);
+    map.learnFacts(facts);
     return map;
   }
 

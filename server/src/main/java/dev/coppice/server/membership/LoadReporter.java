@@ -79,7 +79,7 @@ public final class LoadReporter {
   public void scheduleReport() {
     if (!isScheduled) {
       isScheduled = true;
-      context.scheduler().schedule(MIN_INTERVAL_NANOS, this::report);
+      context.scheduler().schedule(MIN_INTERVAL_NANOS, this::runReportRound);
     }
   }
 
@@ -106,7 +106,7 @@ public final class LoadReporter {
             });
   }
 
-  private void report() {
+  private void runReportRound() {
     isScheduled = false;
     if (sampler.getIntervalNanos() >= MIN_SAMPLE_NANOS) {
       sampler.takeSample(false);

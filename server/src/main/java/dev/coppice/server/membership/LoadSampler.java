@@ -151,7 +151,7 @@ final class LoadSampler {
     ratesByGroupId.clear();
     replicas
         .getAll()
-        .forEach(replica -> ratesByGroupId.put(replica.getGroupId(), measure(replica)));
+        .forEach(replica -> ratesByGroupId.put(replica.getGroupId(), measureReplica(replica)));
     scanRate = ratesByGroupId.values().stream().mapToDouble(Rates::scanRate).sum();
     measureMessageCost();
     double weight = Math.min(scanRate, STEADY_SCAN_RATE);
@@ -163,7 +163,7 @@ final class LoadSampler {
       streamCells()
           .sorted(Comparator.comparingDouble(cell -> -getRates(cell.getLabel()).scanRate()))
           .limit(SURGE_CELL_COUNT)
-          .forEach(coVisitSampler::examine);
+          .forEach(coVisitSampler::sampleCell);
     } else {
       coVisitSampler.examineNext(streamCells().toList());
     }
@@ -203,7 +203,7 @@ final class LoadSampler {
     return rates.update(counter, context.counters().get(counter));
   }
 
-  private Rates measure(Replica replica) {
+  private Rates measureReplica(Replica replica) {
     double offeredRate = 0;
     double meanScanNanos = 0;
     double writeRate = 0;

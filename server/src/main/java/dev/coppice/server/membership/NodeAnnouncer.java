@@ -59,7 +59,7 @@ public final class NodeAnnouncer {
   public void start(Runnable onChecked) {
     checkRecord(
         () -> {
-          announce();
+          sendAnnouncements();
           onChecked.run();
         });
   }
@@ -80,9 +80,9 @@ public final class NodeAnnouncer {
   }
 
   /** Merges the record of a member. A new node is introduced by the directory alone. */
-  public void learn(Announcement announcement) {
+  public void learnAnnouncement(Announcement announcement) {
     if (map.getNode(announcement.node().nodeId()) != null) {
-      map.learn(List.of(announcement.node()));
+      map.learnFacts(List.of(announcement.node()));
     }
   }
 
@@ -125,11 +125,11 @@ public final class NodeAnnouncer {
     long version =
         (((known.version() >>> Integer.SIZE) + 1) << Integer.SIZE) + random.nextInt(1 << 30);
     NodeState state = known.state() == NodeState.DRAINING ? known.state() : NodeState.UP;
-    map.learn(List.of(self.withVersion(version, state)));
+    map.learnFacts(List.of(self.withVersion(version, state)));
   }
 
-  private void announce() {
-    rpc.getScheduler().schedule(INTERVAL_NANOS, () -> checkRecord(this::announce));
+  private void sendAnnouncements() {
+    rpc.getScheduler().schedule(INTERVAL_NANOS, () -> checkRecord(this::sendAnnouncements));
     NodeRecord known = map.getNode(self.nodeId());
     if (known == null) {
       return;

@@ -78,7 +78,7 @@ final class CheckpointTracker {
             if (fileReferenceCounts.addTo(fileId, -1) == 1) {
               fileReferenceCounts.remove(fileId);
               if (releasedFileIds.remove(fileId)) {
-                unlink(fileId);
+                unlinkFile(fileId);
               }
             }
           }
@@ -90,12 +90,12 @@ final class CheckpointTracker {
     if (fileReferenceCounts.containsKey(fileId)) {
       releasedFileIds.add(fileId);
     } else {
-      unlink(fileId);
+      unlinkFile(fileId);
     }
   }
 
   /** Deleting a file can wait for the file system's journal, so it leaves the owner thread. */
-  private void unlink(long fileId) {
+  private void unlinkFile(long fileId) {
     // A failed open releases its files twice: through the stores that did open, and by id.
     if (segments.contains(fileId) && unlinkingFileIds.add(fileId)) {
       workers.submit(

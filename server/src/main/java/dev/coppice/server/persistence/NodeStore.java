@@ -66,7 +66,8 @@ public final class NodeStore {
             scheduler,
             workers,
             tuning.walFileBytes(),
-            walRecord -> state.replay(walRecord.sequence(), CODEC.decode(walRecord.payload())));
+            walRecord ->
+                state.replayRecord(walRecord.sequence(), CODEC.decode(walRecord.payload())));
     disk.list().stream()
         .filter(name -> name.startsWith(OBSOLETE_MARKER_PREFIX))
         .forEach(disk::delete);
@@ -138,7 +139,7 @@ public final class NodeStore {
   }
 
   /** Appends a record. A deferrable one may wait for the sync of another. */
-  public long append(ReplicaAppend append, boolean isDeferrable) {
+  public long appendRecord(ReplicaAppend append, boolean isDeferrable) {
     byte[] payload = CODEC.encode(append);
     return isDeferrable ? wal.appendLazily(payload) : wal.append(payload);
   }

@@ -34,7 +34,7 @@ public final class RecoveredState {
   /**
    * Applies one record. One whose checkpoint was deleted is skipped: a later checkpoint covers it.
    */
-  void replay(long sequence, WalRecord walRecord) {
+  void replayRecord(long sequence, WalRecord walRecord) {
     switch (walRecord) {
       case NodeCheckpoint checkpoint -> {
         nodeId = checkpoint.nodeId();
@@ -56,7 +56,7 @@ public final class RecoveredState {
       }
       case MapChange change -> {
         if (map != null) {
-          map.learn(change.facts());
+          map.learnFacts(change.facts());
         }
       }
       case WitnessChange _ -> {}

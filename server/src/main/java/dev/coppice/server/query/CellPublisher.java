@@ -53,11 +53,11 @@ public final class CellPublisher {
     this.replicas = replicas;
     this.mayBeEvicted = mayBeEvicted;
     maxCheapScanNanos = Math.max(MIN_SHARED_SCAN_NANOS, OWNER_SCAN_NANOS * loopCount);
-    replicas.setChangeListener(replica -> publish(replica.getGroupId()));
+    replicas.setChangeListener(replica -> publishCell(replica.getGroupId()));
   }
 
   /** Thread-safe. */
-  @Nullable PublishedCell find(long label) {
+  @Nullable PublishedCell findCell(long label) {
     return cellsByLabel.get(label);
   }
 
@@ -66,7 +66,7 @@ public final class CellPublisher {
     return servingGroupIds.contains(label);
   }
 
-  private void publish(long groupId) {
+  private void publishCell(long groupId) {
     if (!Ids.isCell(groupId)) {
       return;
     }
@@ -77,11 +77,11 @@ public final class CellPublisher {
         || !(replica.getMachine() instanceof Cell cell)
         || cell.getRegions().leafIds().length == 0
         || mayBeEvicted.getAsBoolean()) {
-      withdraw(groupId);
+      withdrawCell(groupId);
       return;
     }
     if (published == null || !published.getCell().equals(cell)) {
-      withdraw(groupId);
+      withdrawCell(groupId);
       if (replica.getLeaseExpiryNanos() <= scheduler.nanoTime()) {
         return;
       }
@@ -89,12 +89,12 @@ public final class CellPublisher {
       cellsByLabel.put(groupId, published);
       scheduleSweep();
     }
-    published.update(
+    published.updateLease(
         replica.getLeaseExpiryNanos(), cell.getLoad().getMeanScanNanos() < maxCheapScanNanos);
     published.releaseReplacedViews();
   }
 
-  private void withdraw(long label) {
+  private void withdrawCell(long label) {
     PublishedCell published = cellsByLabel.remove(label);
     if (published != null) {
       published.withdraw();
@@ -107,7 +107,7 @@ public final class CellPublisher {
   private void scheduleSweep() {
     if (!isSweepScheduled) {
       isSweepScheduled = true;
-      scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweep);
+      scheduler.schedule(SWEEP_INTERVAL_NANOS, this::sweepCells);
       servingGroupIds =
           LongOpenHashSet.toSet(
               replicas.getAll().stream()
@@ -117,7 +117,7 @@ public final class CellPublisher {
   }
 
   /** Also publishes the results of maintenance, which replace files without a log entry. */
-  private void sweep() {
+  private void sweepCells() {
     long nowNanos = scheduler.nanoTime();
     cellsByLabel.forEach(
         (label, published) -> {
@@ -128,9 +128,9 @@ public final class CellPublisher {
             replica.requestLease();
           }
           if (passCount > 0 || published.hasLease(nowNanos)) {
-            publish(label);
+            publishCell(label);
           } else {
-            withdraw(label);
+            withdrawCell(label);
           }
         });
     withdrawnCells.removeIf(PublishedCell::releaseReplacedViews);

@@ -200,7 +200,7 @@ final class NodeCover {
     if (!other.equals(chosen) && !other.isLocal) {
       other.peer.discountLoad(nowNanos);
       if (!other.isConnected && !chosen.isLocal && chosen.peer.isBusy(nowNanos)) {
-        selector.dial(other.peer, nowNanos);
+        selector.connectToPeer(other.peer, nowNanos);
       }
     }
   }

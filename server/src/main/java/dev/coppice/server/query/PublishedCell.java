@@ -78,7 +78,7 @@ final class PublishedCell implements ScanTarget {
   }
 
   /** Publishes the cell's current state. */
-  void update(long newLeaseExpiryNanos, boolean newIsCheap) {
+  void updateLease(long newLeaseExpiryNanos, boolean newIsCheap) {
     replaceView(CellView.create(cell, cell.getPoints().acquireSharedSnapshot()));
     isCheap = newIsCheap;
     leaseExpiryNanos = newLeaseExpiryNanos;

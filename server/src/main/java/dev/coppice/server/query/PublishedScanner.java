@@ -49,7 +49,7 @@ public final class PublishedScanner implements LocalScanner {
   }
 
   private @Nullable PublishedCell findLeasedCell(long label, long nowNanos) {
-    PublishedCell cell = publisher.find(label);
+    PublishedCell cell = publisher.findCell(label);
     return cell != null
             && cell.hasLease(nowNanos)
             && !context.rpc().getPauseDetector().mayHaveHiddenPause()
@@ -67,7 +67,7 @@ public final class PublishedScanner implements LocalScanner {
 
   @Override
   public void recordDemand(long label, int demandCount) {
-    PublishedCell cell = publisher.find(label);
+    PublishedCell cell = publisher.findCell(label);
     if (cell != null) {
       cell.getLoad().recordOfferedScans(demandCount);
     }

@@ -167,7 +167,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     } else if (coverage.getRead(homeLabel) == null) {
       dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), startNanos);
     } else {
-      advance();
+      advanceQuery();
     }
     demandCount = Math.min(demandCount, MAX_SECONDARY_DEMAND_COUNT);
   }
@@ -230,18 +230,18 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   @Override
-  public void advance() {
+  public void advanceQuery() {
     // Finishing early matters only when a last slow node may no longer be needed.
     if (isDone || isWaiting || dispatcher.hasMorePendingRequestsThan(2) || isHomeScanPending()) {
       return;
     }
     if (hasHomeCellFailed()) {
-      finish(Long2DoubleMaps.singleton(homeLabel, 0));
+      finishQuery(Long2DoubleMaps.singleton(homeLabel, 0));
       return;
     }
     Long2DoubleMap neededCells = coverage.findNeededCells(neighbors, MAX_ROUND_CELL_COUNT);
     if (neededCells.isEmpty()) {
-      finish(neededCells);
+      finishQuery(neededCells);
       return;
     }
     var labelsToScan = new LongArrayList();
@@ -263,7 +263,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
     long nowNanos = context.nanoTime();
     if (labelsToScan.isEmpty() || nowNanos >= deadlineNanos) {
-      finish(
+      finishQuery(
           isPartialPossible ? coverage.findNeededCells(neighbors, Integer.MAX_VALUE) : neededCells);
     } else if (!repairRoutes(labelsToScan)) {
       startRound(labelsToScan, neededCells, nowNanos);
@@ -293,7 +293,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   @Override
-  public void refuse() {
+  public void refuseQuery() {
     if (!isDone) {
       close();
       replyAsBusy();
@@ -392,28 +392,28 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private void finishSync() {
     if (--pendingSyncCount == 0) {
       long delayNanos = Math.min(MAX_STALE_DELAY_NANOS, MILLISECONDS.toNanos(staleRoundCount++));
-      context.scheduler().schedule(delayNanos, this::resume);
+      context.scheduler().schedule(delayNanos, this::resumeQuery);
     }
   }
 
-  private void resume() {
+  private void resumeQuery() {
     isWaiting = false;
-    advance();
+    advanceQuery();
   }
 
-  private void finish(Long2DoubleMap missingCells) {
+  private void finishQuery(Long2DoubleMap missingCells) {
     close();
     // One scan is an atomic read; several need the departures since the query started.
     boolean hasOutdatedReads = (hasDepartureGap && coverage.getScanCount() > 1) || hasDroppedBall();
     if (hasOutdatedReads && (missingCells.isEmpty() || isPartialPossible)) {
-      restart(missingCells);
+      restartQuery(missingCells);
     } else if (missingCells.isEmpty()) {
       replyWithNeighbors(missingCells);
     } else if (isPartialPossible) {
       context.counters().increment(Counter.QUERIES_PARTIAL);
       replyWithNeighbors(missingCells);
     } else {
-      fail(findFailure(missingCells));
+      failQuery(findFailure(missingCells));
     }
   }
 
@@ -436,9 +436,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   /** The new attempt does not wait again for the cells that this one found unavailable. */
-  private void restart(Long2DoubleMap missingCells) {
+  private void restartQuery(Long2DoubleMap missingCells) {
     if (context.nanoTime() >= deadlineNanos) {
-      fail(createDeadlineError());
+      failQuery(createDeadlineError());
       return;
     }
     context.counters().increment(Counter.QUERY_RESTARTS);
@@ -499,7 +499,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
             feedback.costClass()));
   }
 
-  private void fail(ErrorReply error) {
+  private void failQuery(ErrorReply error) {
     if (error.code() == ErrorCode.OVERLOADED) {
       replyAsBusy();
     } else {

@@ -42,10 +42,10 @@ final class ScanDispatcher {
     void checkDepartures(ScanReply reply, long nowNanos);
 
     /** Continues after reads may have ended. */
-    void advance();
+    void advanceQuery();
 
     /** Ends the query, because the replicas of a needed cell are overloaded. */
-    void refuse();
+    void refuseQuery();
   }
 
   private final NodeContext context;
@@ -114,7 +114,7 @@ final class ScanDispatcher {
         new Assignment(
             context.rpc().getPeer(requireNonNull(context.rpc().getLocalAddress())), true);
     local.addRead(read);
-    send(local, nowNanos);
+    sendRequest(local, nowNanos);
   }
 
   /** Starts {@code reads}, or returns false if they need more than {@code maxNodeCount} nodes. */
@@ -159,16 +159,16 @@ final class ScanDispatcher {
     for (CellRead read : idleReads) {
       if (read.hasOverloadedReplica) {
         // The query waits at its client instead, and its other scans are not started.
-        context.scheduler().defer(owner::refuse);
+        context.scheduler().defer(owner::refuseQuery);
         return;
       }
     }
-    cover.assignments.forEach(assignment -> send(assignment, nowNanos));
+    cover.assignments.forEach(assignment -> sendRequest(assignment, nowNanos));
     if (!idleReads.isEmpty()) {
       // A first attempt skips a local replica that is not ready; only a retry waits for it.
       boolean isFirst = idleReads.stream().noneMatch(read -> read.isRetry);
       long elapsedNanos = nowNanos - idleReads.getFirst().startNanos;
-      schedule(
+      scheduleTask(
           isFirst ? 0 : HedgePolicy.getBackoffNanos(elapsedNanos / 4),
           () -> startNextRound(idleReads));
     }
@@ -194,11 +194,11 @@ final class ScanDispatcher {
     }
     sendAll(createCover(retriedReads, nowNanos), nowNanos);
     if (retriedReads.size() < reads.size()) {
-      owner.advance();
+      owner.advanceQuery();
     }
   }
 
-  private void send(Assignment assignment, long nowNanos) {
+  private void sendRequest(Assignment assignment, long nowNanos) {
     var attempt = new Attempt(assignment, nowNanos);
     int count = assignment.reads.size();
     long[] labels = new long[count];
@@ -239,11 +239,11 @@ final class ScanDispatcher {
   }
 
   private void setTimer(Attempt attempt, long delayNanos) {
-    attempt.timer = schedule(delayNanos, () -> checkAttempt(attempt));
+    attempt.timer = scheduleTask(delayNanos, () -> checkAttempt(attempt));
   }
 
   /** Runs {@code task} after {@code delayNanos}, or at the query's deadline if that is earlier. */
-  private Scheduler.Timer schedule(long delayNanos, Runnable task) {
+  private Scheduler.Timer scheduleTask(long delayNanos, Runnable task) {
     return context
         .scheduler()
         .schedule(Math.min(delayNanos, Math.max(0, deadlineNanos - context.nanoTime())), task);
@@ -288,7 +288,7 @@ final class ScanDispatcher {
               /* mayConnect= */ isStopped,
               nowNanos);
       if (!cover.assignments.isEmpty() && (isStopped || policy.tryAcquireToken())) {
-        cover.assignments.forEach(assignment -> send(assignment, nowNanos));
+        cover.assignments.forEach(assignment -> sendRequest(assignment, nowNanos));
       }
       if (nowNanos - attempt.sentNanos > CELL_TIMEOUT_NANOS / 8) {
         // The replicas that failed earlier may have recovered.
@@ -296,7 +296,7 @@ final class ScanDispatcher {
       }
     }
     if (hasExpiredRead) {
-      owner.advance();
+      owner.advanceQuery();
     }
   }
 
@@ -344,7 +344,7 @@ final class ScanDispatcher {
     if (!retriedReads.isEmpty()) {
       sendAll(createCover(retriedReads, nowNanos), nowNanos);
     }
-    owner.advance();
+    owner.advanceQuery();
   }
 
   /** Ends {@code read}, or returns true if another replica should be asked. */

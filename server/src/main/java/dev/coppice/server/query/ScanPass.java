@@ -71,7 +71,7 @@ final class ScanPass {
     elapsedNanos = workers.readWorkClockNanos(vectorsScanned) - startNanos;
   }
 
-  void finish(Counters counters, LongConsumer onCorruptFile) {
+  void finishScans(Counters counters, LongConsumer onCorruptFile) {
     view.release();
     if (corruption != null) {
       onCorruptFile.accept(corruption.getFileId());

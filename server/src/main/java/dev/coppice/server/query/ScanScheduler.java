@@ -133,11 +133,11 @@ public final class ScanScheduler implements Admission.Delays {
   private void scheduleDispatch() {
     if (!isDispatchScheduled && !idleWorkers.isEmpty() && findNextClass() >= 0) {
       isDispatchScheduled = true;
-      context.scheduler().defer(this::dispatch);
+      context.scheduler().defer(this::dispatchTasks);
     }
   }
 
-  private void dispatch() {
+  private void dispatchTasks() {
     isDispatchScheduled = false;
     for (int costClass; !idleWorkers.isEmpty() && (costClass = findNextClass()) >= 0; ) {
       startTask(costClass);
@@ -197,7 +197,7 @@ public final class ScanScheduler implements Admission.Delays {
             TASK_RATIO * (nowNanos - startNanos - scanNanos), TASK_NANOS / TASK_RATIO, TASK_NANOS);
     worker.backloggedSinceNanos = findNextClass() >= 0 ? nowNanos : 0;
     for (ScanPass pass : passes) {
-      pass.finish(context.counters(), onCorruptFile);
+      pass.finishScans(context.counters(), onCorruptFile);
     }
     scheduleDispatch();
   }

@@ -60,7 +60,7 @@ public final class ScanService implements LocalScanner {
   }
 
   /** Serves another node's request. */
-  public void scan(ScanRequest message, Request request) {
+  public void handleScanRequest(ScanRequest message, Request request) {
     startScan(message, request::reply);
   }
 
@@ -104,7 +104,7 @@ public final class ScanService implements LocalScanner {
       if (isRefused) {
         deferFailure(scan, cellIndex, createRefusal(label));
       } else if (replica.tryReadUnderLease()) {
-        enqueue(replica, scan, cellIndex);
+        enqueueScan(replica, scan, cellIndex);
       } else {
         blockedIndexes.add(cellIndex);
         awaitBarrier(replica, scan, cellIndex, blockedIndexes, nowNanos);
@@ -166,14 +166,14 @@ public final class ScanService implements LocalScanner {
             return;
           }
           if (isReady) {
-            enqueue(replica, scan, cellIndex);
+            enqueueScan(replica, scan, cellIndex);
           } else {
             deferFailure(scan, cellIndex, replica.createReadFailure());
           }
         });
   }
 
-  private void enqueue(Replica replica, NodeScan scan, int cellIndex) {
+  private void enqueueScan(Replica replica, NodeScan scan, int cellIndex) {
     getCell(replica)
         .runWhenActivated(
             () ->

@@ -77,11 +77,12 @@ final class CellRebuild {
   CompletableFuture<Long> run() {
     Set<Long> labels = recipientsByLabel.keySet();
     return caller
-        .forEach(labels, label -> send(new HandoffStage(label, attempt), HandoffStatus.ACCEPTED))
+        .forEach(
+            labels, label -> sendRequest(new HandoffStage(label, attempt), HandoffStatus.ACCEPTED))
         .thenCompose(_ -> copyRows())
         // Such a point is not in the new cell, so it must be in the other one before queries run.
         .thenCompose(_ -> caller.forEach(openMoves, row -> CellUpdater.insertRow(caller, row)))
-        .thenCompose(_ -> caller.forEach(labels, this::activate))
+        .thenCompose(_ -> caller.forEach(labels, this::activateCell))
         .thenApply(_ -> rowCount);
   }
 
@@ -137,14 +138,15 @@ final class CellRebuild {
     Recipient recipient = requireNonNull(recipientsByLabel.get(label));
     var chunk =
         new HandoffChunk(label, attempt, recipient.chunkCount++, new PointChanges(rows, List.of()));
-    recipient.lastCall = recipient.lastCall.thenCompose(_ -> send(chunk, HandoffStatus.ACCEPTED));
+    recipient.lastCall =
+        recipient.lastCall.thenCompose(_ -> sendRequest(chunk, HandoffStatus.ACCEPTED));
     return recipient.lastCall;
   }
 
-  private CompletableFuture<?> activate(long label) {
+  private CompletableFuture<?> activateCell(long label) {
     List<TreeNode> pathNodes =
         tree.getPathNodes(requireNonNull(assignment.leafIdsByLabel().get(label)));
-    return send(
+    return sendRequest(
         new HandoffActivate(
             label,
             attempt,
@@ -155,7 +157,7 @@ final class CellRebuild {
         HandoffStatus.ACTIVATED);
   }
 
-  private CompletableFuture<?> send(LeaderRequest request, HandoffStatus expectedStatus) {
+  private CompletableFuture<?> sendRequest(LeaderRequest request, HandoffStatus expectedStatus) {
     return caller
         .callLeader(request.groupId(), () -> request, caller.createDeadline())
         .thenAccept(

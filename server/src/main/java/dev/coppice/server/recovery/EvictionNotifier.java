@@ -89,7 +89,7 @@ final class EvictionNotifier {
             ? !members.isEmpty() && members.stream().allMatch(NodeRecord::isEvicted)
             : sender.isEvicted();
     if (!isSenderEvicted) {
-      map.learn(
+      map.learnFacts(
           evictedNodes.stream()
               .filter(node -> !node.isEvicted())
               .map(NodeRecord::createEvicted)

@@ -97,7 +97,7 @@ final class Rebuild {
         .thenCompose(this::rebuildCells)
         .thenCompose(_ -> rebuildShards())
         .thenCompose(_ -> rebuildDirectory())
-        .thenCompose(_ -> advance(new long[0], List.of()));
+        .thenCompose(_ -> rebuildRemainingGroups(new long[0], List.of()));
   }
 
   private CompletableFuture<Void> haltLostGroups() {
@@ -121,7 +121,7 @@ final class Rebuild {
 
   /** A separate step, because a node removes a retired cell's replica unless it is halted. */
   private CompletableFuture<Void> retireLostCells() {
-    return advance(
+    return rebuildRemainingGroups(
         lostIds,
         Arrays.stream(lostIds)
             .filter(Ids::isCell)
@@ -191,7 +191,7 @@ final class Rebuild {
         .thenCompose(
             rowCount -> {
               onStep.accept("Copied %d rows to the new cells %s".formatted(rowCount, newLabels));
-              return advance(
+              return rebuildRemainingGroups(
                   Arrays.stream(lostIds).filter(groupId -> !Ids.isCell(groupId)).toArray(),
                   assignment.pathNodes().stream().<Fact>map(Region::new).toList());
             });
@@ -267,7 +267,7 @@ final class Rebuild {
   }
 
   /** Gives every node {@code facts} and the next version of the {@link Recovery} fact. */
-  private CompletableFuture<Void> advance(long[] remainingIds, List<Fact> facts) {
+  private CompletableFuture<Void> rebuildRemainingGroups(long[] remainingIds, List<Fact> facts) {
     var allFacts = new ArrayList<>(facts);
     allFacts.add(new Recovery(++caller.recoveryVersion, remainingIds, readOnlyIds));
     return updateNodes(new long[0], allFacts);

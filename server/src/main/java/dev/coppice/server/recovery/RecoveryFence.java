@@ -107,7 +107,7 @@ final class RecoveryFence {
     } else if (!recovery.isRunning()
         && recovery.readOnlyGroupIds().length > 0
         && context.nanoTime() - observedSinceNanos > READ_ONLY_NANOS) {
-      map.learn(List.of(new Recovery(recovery.version() + 1, new long[0], new long[0])));
+      map.learnFacts(List.of(new Recovery(recovery.version() + 1, new long[0], new long[0])));
     }
   }
 

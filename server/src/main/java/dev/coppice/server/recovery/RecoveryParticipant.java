@@ -62,7 +62,7 @@ final class RecoveryParticipant {
     rowServer = new RowServer(context);
   }
 
-  void handle(RecoveryRequest message, Request request) {
+  void handleRequest(RecoveryRequest message, Request request) {
     long groupId = message.groupId();
     switch (message.call()) {
       case InspectNode inspect -> request.reply(new RecoveryReply(inspectNode(inspect)));
@@ -152,10 +152,10 @@ final class RecoveryParticipant {
 
   private void updateNode(UpdateNode update) {
     Arrays.stream(update.haltedGroupIds()).forEach(replacer::haltReplica);
-    context.map().learn(update.facts());
+    context.map().learnFacts(update.facts());
     for (Fact fact : update.facts()) {
       if (fact instanceof Placement placement) {
-        replicas.bootstrap(placement);
+        replicas.bootstrapGroup(placement);
       }
     }
   }

@@ -35,9 +35,9 @@ final class RecoveryRun {
 
   void start() {
     var _ =
-        Survey.take(caller, request.trustsDisks())
-            .thenCompose(this::execute)
-            .whenComplete((_, cause) -> end(cause));
+        Survey.takeSurvey(caller, request.trustsDisks())
+            .thenCompose(this::executeSteps)
+            .whenComplete((_, cause) -> endRun(cause));
   }
 
   RecoveryReport getReport() {
@@ -57,7 +57,7 @@ final class RecoveryRun {
         state, absentAddresses, plan.getGroups(), plan.isDataAtRisk(), List.copyOf(steps), error);
   }
 
-  private CompletableFuture<Void> execute(Survey survey) {
+  private CompletableFuture<Void> executeSteps(Survey survey) {
     plan = survey;
     state = RecoveryReport.State.RUNNING;
     if (request.isDryRun()) {
@@ -101,7 +101,7 @@ final class RecoveryRun {
     steps.add(step);
   }
 
-  private void end(@Nullable Throwable failure) {
+  private void endRun(@Nullable Throwable failure) {
     if (failure == null) {
       state = RecoveryReport.State.SUCCEEDED;
       return;

@@ -35,7 +35,7 @@ public final class RecoveryService {
   private boolean isEvicted;
 
   /**
-   * @param dispatcher receives the requests that {@link #intercept} has held
+   * @param dispatcher receives the requests that {@link #interceptRequest} has held
    * @param onEvicted must stop the node, set its data aside and start a new node
    */
   public RecoveryService(
@@ -54,7 +54,7 @@ public final class RecoveryService {
   }
 
   /** Returns true if {@code request} belongs to a recovery, or must not be dispatched now. */
-  public boolean intercept(Request request) {
+  public boolean interceptRequest(Request request) {
     if (request.getMessage() instanceof EvictionNotice notice) {
       evictionNotifier.handleNotice(notice);
       return true;
@@ -68,7 +68,7 @@ public final class RecoveryService {
       return true;
     }
     switch (request.getMessage()) {
-      case RecoveryRequest recovery -> participant.handle(recovery, request);
+      case RecoveryRequest recovery -> participant.handleRequest(recovery, request);
       case RecoverRequest recover -> {
         startRun(recover);
         sendReport(recover.runId(), request);

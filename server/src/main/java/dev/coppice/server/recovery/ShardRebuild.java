@@ -62,7 +62,9 @@ final class ShardRebuild {
             label -> caller.readRows(label, null, open, this::copyPage))
         .thenCompose(_ -> caller.forEach(conflictsById.values(), this::resolveConflict))
         .thenCompose(
-            _ -> caller.forEach(IntArrayList.wrap(shardIndexes), index -> refill(index, noChanges)))
+            _ ->
+                caller.forEach(
+                    IntArrayList.wrap(shardIndexes), index -> refillShard(index, noChanges)))
         .thenApply(_ -> rowCount);
   }
 
@@ -78,7 +80,7 @@ final class ShardRebuild {
     return caller.forEach(
         rowsByShard.entrySet(),
         entry ->
-            refill(entry.getKey(), new PointChanges(entry.getValue(), List.of()))
+            refillShard(entry.getKey(), new PointChanges(entry.getValue(), List.of()))
                 .thenAccept(storedRows -> recordConflicts(storedRows, entry.getValue())));
   }
 
@@ -105,12 +107,12 @@ final class ShardRebuild {
         new PointChanges(
             List.of(new Insertion(newest.id(), newest.version(), 0, newest.vector())),
             olderRows.stream().map(row -> new Removal(row.id(), row.version(), 0, null)).toList());
-    return refill(findShardIndex(newest.id()), changes)
+    return refillShard(findShardIndex(newest.id()), changes)
         .thenCompose(
             _ -> caller.forEach(olderRows, row -> CellUpdater.removeRow(caller, row, newest)));
   }
 
-  private CompletableFuture<List<Row>> refill(int shardIndex, PointChanges changes) {
+  private CompletableFuture<List<Row>> refillShard(int shardIndex, PointChanges changes) {
     long groupId = Ids.getShardGroupId(shardIndex);
     return caller
         .callLeader(groupId, new Refill(changes, maxVersions[shardIndex]))

@@ -58,7 +58,7 @@ final class Survey {
     map = caller.context.map();
   }
 
-  static CompletableFuture<Survey> take(RecoveryCaller caller, boolean trustsDisks) {
+  static CompletableFuture<Survey> takeSurvey(RecoveryCaller caller, boolean trustsDisks) {
     var survey = new Survey(caller);
     return Futures.repeat(caller.scheduler, survey::findNodes)
         .thenCompose(_ -> caller.forEach(survey.map.getActivePlacements(), survey::probeGroup))

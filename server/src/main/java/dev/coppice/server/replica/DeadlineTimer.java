@@ -27,7 +27,8 @@ final class DeadlineTimer {
     } else if (newDeadlineNanos < deadlineNanos) {
       cancel();
       deadlineNanos = newDeadlineNanos;
-      timer = scheduler.schedule(Math.max(0, deadlineNanos - scheduler.nanoTime()), this::expire);
+      timer =
+          scheduler.schedule(Math.max(0, deadlineNanos - scheduler.nanoTime()), this::handleExpiry);
     }
   }
 
@@ -39,7 +40,7 @@ final class DeadlineTimer {
     deadlineNanos = NO_DEADLINE;
   }
 
-  private void expire() {
+  private void handleExpiry() {
     timer = null;
     deadlineNanos = NO_DEADLINE;
     task.run();

@@ -74,7 +74,7 @@ public final class GroupFounder {
               memberIdsByGroupId.removeFirstLong();
             }
           }
-          reply(request, placement.groupId(), isUnknown);
+          sendReply(request, placement.groupId(), isUnknown);
         });
   }
 
@@ -88,7 +88,7 @@ public final class GroupFounder {
         (placement != null && placement.version() >= inquiry.version())
             || (replica != null && replica.getRaft().getMemberId() >= memberId)
             || replicas.store.isRemoved(groupId, memberId);
-    reply(request, groupId, !isKnown);
+    sendReply(request, groupId, !isKnown);
   }
 
   /**
@@ -103,7 +103,7 @@ public final class GroupFounder {
             && Ids.getIncarnation(memberId) == 0);
   }
 
-  private void reply(Request request, long groupId, boolean isUnknown) {
+  private void sendReply(Request request, long groupId, boolean isUnknown) {
     if (isUnknown) {
       request.reply(new FounderReply(context.nodeId()));
     } else {

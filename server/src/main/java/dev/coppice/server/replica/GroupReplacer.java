@@ -73,7 +73,7 @@ public final class GroupReplacer {
       replicas.remove(existing);
       existing = null;
     }
-    replicas.context.map().learn(List.of(placement));
+    replicas.context.map().learnFacts(List.of(placement));
     if (!placement.hasNode(replicas.context.nodeId())
         || replicas.store.isRemoved(groupId, memberId)) {
       return;
@@ -95,7 +95,7 @@ public final class GroupReplacer {
       existing.close();
     }
     Replica replica = replicas.startReplica(groupId, memberId, state, new byte[0], List.of());
-    replica.checkpoint();
+    replica.writeCheckpoint();
     if (isIntact) {
       replica.trustDisk();
     }

@@ -4,7 +4,7 @@ import dev.coppice.protocol.rpc.Request;
 
 /** What a replica does while it leads. One instance lasts for one term. */
 public interface LeaderRole {
-  void handle(Request request);
+  void handleRequest(Request request);
 
   /** Runs about twice a second. */
   default void tick() {}

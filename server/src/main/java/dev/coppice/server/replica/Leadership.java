@@ -34,7 +34,7 @@ final class Leadership {
     Reconfigure replacement = voterMonitor.planReplacement();
     if (replacement != null
         && (reconfigurer == null || !reconfigurer.hasTargetVoters(replacement.voterNodeIds()))) {
-      reconfigure(replacement);
+      startReconfiguration(replacement);
     }
   }
 
@@ -61,16 +61,16 @@ final class Leadership {
           isReady ->
               request.reply(isReady ? new OkReply() : owner.createRedirect(replica.getGroupId())));
     } else if (message instanceof OperationOrder(Reconfigure target)) {
-      reconfigure(target);
+      startReconfiguration(target);
     } else {
-      role.handle(request);
+      role.handleRequest(request);
     }
   }
 
   /**
    * Ends the role of an earlier term, and starts one if the Raft node has become a ready leader.
    */
-  void update() {
+  void updateRole() {
     closeIfOutdated();
     if (role == null && replica.getRaft().isReadyLeader()) {
       roleTerm = replica.getTerm();
@@ -106,7 +106,7 @@ final class Leadership {
             && !(message instanceof WriteRequest && proposals.isCommitStalled());
   }
 
-  private void reconfigure(Reconfigure target) {
+  private void startReconfiguration(Reconfigure target) {
     cancelReconfiguration();
     reconfigurer =
         new Reconfigurer(

@@ -27,7 +27,7 @@ final class MemoryUsage {
   }
 
   /** Measures {@code replica} again. Call it whenever its state machine has changed or closed. */
-  void update(Replica replica) {
+  void updateReplica(Replica replica) {
     Usage usage = usageByReplica.computeIfAbsent(replica, _ -> new Usage());
     totalBufferedBytes -= usage.bufferedBytes;
     totalIntentBytes -= usage.intentBytes;
@@ -61,7 +61,7 @@ final class MemoryUsage {
    * trimmed to one length, so their lagging members will need snapshots.
    */
   void trimLogs() {
-    getReplicas().stream().filter(Replica::isClosed).forEach(this::update);
+    getReplicas().stream().filter(Replica::isClosed).forEach(this::updateReplica);
     long[] logBytes =
         usageByReplica.keySet().stream()
             .mapToLong(replica -> replica.getRaft().getLogBytes())

@@ -54,7 +54,7 @@ public final class PeerContacts {
   /** Records what the directory may be unable to publish, because it needs the replaced node. */
   public void recordReplacement(ReplacementNotice notice) {
     successorIdsByAddress.put(notice.successor().address(), notice.successor().nodeId());
-    context.map().learn(List.of(notice.successor()));
+    context.map().learnFacts(List.of(notice.successor()));
   }
 
   /** Returns the node that has taken over the address of {@code nodeId}. */

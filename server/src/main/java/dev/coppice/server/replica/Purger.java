@@ -108,7 +108,7 @@ public final class Purger {
   /** Returns whether every replica is purged. */
   private boolean advanceReplicas() {
     if (replicaPurge != null) {
-      ReplicaPurge.Progress progress = replicaPurge.advance();
+      ReplicaPurge.Progress progress = replicaPurge.advancePurge();
       if (progress == ReplicaPurge.Progress.RUNNING) {
         return false;
       }

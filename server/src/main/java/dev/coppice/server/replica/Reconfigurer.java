@@ -103,7 +103,7 @@ final class Reconfigurer {
     }
     long[] learners = getTargetLearners(current);
     if (!Arrays.equals(learners, current.learners())) {
-      propose(current.voters(), learners);
+      proposeConfiguration(current.voters(), learners);
       return false;
     }
     long[] newVoters =
@@ -112,7 +112,7 @@ final class Reconfigurer {
             .toArray();
     for (long learner : newVoters) {
       if (raft.isCaughtUp(learner)) {
-        propose(append(current.voters(), learner), remove(learners, learner));
+        proposeConfiguration(append(current.voters(), learner), remove(learners, learner));
         return false;
       }
     }
@@ -256,7 +256,7 @@ final class Reconfigurer {
         .toArray();
   }
 
-  private void propose(long[] voters, long[] learners) {
+  private void proposeConfiguration(long[] voters, long[] learners) {
     replica.updateRaft(
         raft ->
             raft.proposeConfiguration(voters, learners, raft.getConfiguration().demotedVoters()));

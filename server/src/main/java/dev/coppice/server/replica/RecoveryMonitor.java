@@ -95,7 +95,7 @@ public final class RecoveryMonitor {
       if (Ids.getNodeId(memberId) == notice.node().nodeId()) {
         if (context.map().getNode(notice.node().nodeId()) == null) {
           // The directory cannot publish a new node while it waits for that node's vote.
-          context.map().learn(List.of(notice.node()));
+          context.map().learnFacts(List.of(notice.node()));
         }
         replica.updateRaft(raft -> raft.probeMember(memberId));
       }
@@ -114,7 +114,7 @@ public final class RecoveryMonitor {
     for (Placement placement : context.map().getActivePlacements()) {
       for (long nodeId : placement.voterNodeIds()) {
         if (nodeId == self.nodeId() && !replicas.contains(placement.groupId())) {
-          replicas.bootstrap(placement);
+          replicas.bootstrapGroup(placement);
           announceRecovery(placement.groupId());
           isComplete = false;
         }

@@ -280,7 +280,7 @@ public final class Replica {
   }
 
   /** Writes the whole state to the WAL, and returns the record's sequence. */
-  long checkpoint() {
+  long writeCheckpoint() {
     try (var pinned = new PinnedImage(machine)) {
       context.counters().increment(Counter.CHECKPOINTS);
       return owner.store.checkpointReplica(
@@ -298,7 +298,7 @@ public final class Replica {
     }
     StateMachine previous = machine;
     machine = owner.factory.createMachine(groupId, machineMetadata, stores);
-    long sequence = checkpoint();
+    long sequence = writeCheckpoint();
     raft.onSnapshotPersisted(sequence);
     notifyWhenDurable(sequence);
     previous.close();
@@ -353,7 +353,7 @@ public final class Replica {
     }
     owner.onReplicaChanged(this);
     reportHalt();
-    leadership.update();
+    leadership.updateRole();
     if (getLeaderRole() != null) {
       proposals.completeUpTo(raft.getReportableIndex());
       if (proposals.canSubmit()) {
@@ -382,7 +382,7 @@ public final class Replica {
     if (configuration.version() > 0) {
       context
           .map()
-          .learn(
+          .learnFacts(
               List.of(
                   new Placement(
                       groupId,
@@ -413,7 +413,7 @@ public final class Replica {
     @Override
     public long persist(HardState hardState, List<Entry> entries, boolean isDeferrable) {
       long sequence =
-          owner.store.append(new ReplicaAppend(groupId, hardState, entries), isDeferrable);
+          owner.store.appendRecord(new ReplicaAppend(groupId, hardState, entries), isDeferrable);
       notifyWhenDurable(sequence);
       return sequence;
     }

@@ -46,7 +46,7 @@ final class ReplicaPurge {
     return machine;
   }
 
-  Progress advance() {
+  Progress advancePurge() {
     if (hasFailed || replica.isClosed() || !replica.getMachine().equals(machine)) {
       return Progress.FAILED;
     }
@@ -85,7 +85,7 @@ final class ReplicaPurge {
               if (failure.orElse(null) instanceof CorruptSegmentException corruption) {
                 replicas.getScrubber().removeUsers(corruption.getFileId());
               } else if (!hasFailed && !replica.isClosed()) {
-                replica.checkpoint(); // Frees the replaced file.
+                replica.writeCheckpoint(); // Frees the replaced file.
               }
             });
   }

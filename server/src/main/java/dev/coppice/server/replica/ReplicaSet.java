@@ -112,7 +112,7 @@ public final class ReplicaSet {
    * Verifies the files of the replicas that the WAL held, starts them all, then runs {@code
    * onDone}.
    */
-  public void recover(List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
+  public void recoverReplicas(List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
     new ReplicaRecovery(this, checkpoints, onDone).start();
   }
 
@@ -221,7 +221,7 @@ public final class ReplicaSet {
       // The donor's leader sends CreateGroup only once, and may crash before it does.
       Placement placement = context.map().getPlacement(groupId);
       if (placement != null) {
-        bootstrap(placement);
+        bootstrapGroup(placement);
       }
       request.reply(createRedirect(groupId));
     } else if (replica.getLeaderRole() != null
@@ -239,7 +239,7 @@ public final class ReplicaSet {
   }
 
   /** Starts this node's replica of a group that has its first placement, unless it has had one. */
-  public void bootstrap(Placement placement) {
+  public void bootstrapGroup(Placement placement) {
     long memberId = Ids.createMemberId(context.nodeId(), 0);
     long[] voters =
         Arrays.stream(placement.voterNodeIds())
@@ -257,7 +257,7 @@ public final class ReplicaSet {
     }
   }
 
-  public void deliver(RaftPacket packet) {
+  public void deliverPacket(RaftPacket packet) {
     if (Ids.getNodeId(packet.toMemberId()) != context.nodeId()) {
       return;
     }
@@ -315,7 +315,7 @@ public final class ReplicaSet {
     Arrays.stream(groupIds)
         .mapToObj(context.map()::getPlacement)
         .filter(Objects::nonNull)
-        .forEach(this::bootstrap);
+        .forEach(this::bootstrapGroup);
     for (Replica replica : getAll()) {
       replica.tick();
       Placement placement = context.map().getPlacement(replica.getGroupId());
@@ -401,7 +401,7 @@ public final class ReplicaSet {
       replicas.remove(replica.getGroupId());
       store.removeReplica(replica.getGroupId(), replica.getRaft().getMemberId());
       replica.close();
-      memory.update(replica);
+      memory.updateReplica(replica);
       context.counters().increment(Counter.REPLICAS_REMOVED);
       onStructureChanged();
     }
@@ -453,7 +453,7 @@ public final class ReplicaSet {
     if (placement == null) {
       context.synchronizer().refresh(null);
     } else {
-      bootstrap(placement);
+      bootstrapGroup(placement);
     }
     return replicas.get(groupId);
   }
@@ -492,7 +492,7 @@ public final class ReplicaSet {
 
   private Replica startWithoutData(long groupId, long memberId, PersistentState state) {
     Replica replica = startReplica(groupId, memberId, state, new byte[0], List.of());
-    replica.checkpoint();
+    replica.writeCheckpoint();
     return replica;
   }
 

@@ -114,14 +114,14 @@ final class SnapshotDownload {
   private void checkProgress() {
     hasFailed |= !hasProgressed && !isWriting;
     hasProgressed = false;
-    advance();
+    advanceDownload();
     if (!isEnded) {
       stallTimer = context.scheduler().schedule(STALL_TIMEOUT_NANOS, this::checkProgress);
     }
   }
 
   /** Starts every request and write that is possible now, or ends the download. */
-  private void advance() {
+  private void advanceDownload() {
     hasFailed |= isCancelled.getAsBoolean();
     if (!hasFailed) {
       writeReceivedChunks();
@@ -168,7 +168,7 @@ final class SnapshotDownload {
               } else {
                 hasFailed = true;
               }
-              advance();
+              advanceDownload();
             });
     nextOffset = chunk.isLast ? 0 : nextOffset + byteCount;
     nextFileIndex += chunk.isLast ? 1 : 0;
@@ -192,7 +192,7 @@ final class SnapshotDownload {
                 STALL_TIMEOUT_NANOS / 16),
             () -> {
               isPausing = false;
-              advance();
+              advanceDownload();
             });
   }
 
@@ -214,7 +214,7 @@ final class SnapshotDownload {
               isWriting = false;
               hasProgressed = true;
               hasFailed |= !isWritten;
-              advance();
+              advanceDownload();
             });
   }
 

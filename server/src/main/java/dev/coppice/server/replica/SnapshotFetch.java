@@ -71,7 +71,7 @@ final class SnapshotFetch {
   }
 
   private void requestSource() {
-    call(
+    callNode(
         leaderNodeId,
         new SnapshotSourceRequest(replica.getGroupId(), context.nodeId()),
         reply -> {
@@ -124,24 +124,24 @@ final class SnapshotFetch {
   /** Only the named source may still be copying, so no two fetches wait for each other. */
   private void requestOffer(LongIterator sources, boolean allowsRelay) {
     if (replica.isClosed() || !sources.hasNext()) {
-      abandon();
+      abandonFetch();
       return;
     }
     long sourceNodeId = sources.nextLong();
-    call(
+    callNode(
         sourceNodeId,
         new SnapshotRequest(replica.getGroupId(), minIndex, allowsRelay),
         reply -> {
           String source = context.map().getAddress(sourceNodeId);
           if (reply instanceof SnapshotOffer offer && source != null) {
-            download(source, offer);
+            downloadSnapshot(source, offer);
           } else {
             requestOffer(sources, false);
           }
         });
   }
 
-  private void call(long nodeId, Message message, Consumer<Message> onReply) {
+  private void callNode(long nodeId, Message message, Consumer<Message> onReply) {
     String address = context.map().getAddress(nodeId);
     if (address == null) {
       context.synchronizer().refresh(null);
@@ -164,7 +164,7 @@ final class SnapshotFetch {
     }
   }
 
-  private void download(String source, SnapshotOffer offer) {
+  private void downloadSnapshot(String source, SnapshotOffer offer) {
     relay = SnapshotRelay.canRelay(offer) ? new SnapshotRelay(offer) : null;
     var listener =
         new SnapshotDownload.Listener() {
@@ -179,12 +179,12 @@ final class SnapshotFetch {
           @Override
           public void onEnd(Long2LongMap localFileIds, boolean isComplete) {
             if (relay != null) {
-              relay.end();
+              relay.endRelay();
             }
             if (isComplete) {
-              install(source, offer, localFileIds);
+              installSnapshot(source, offer, localFileIds);
             } else {
-              fail(source, offer, localFileIds, false);
+              handleFailure(source, offer, localFileIds, false);
             }
           }
         };
@@ -200,7 +200,7 @@ final class SnapshotFetch {
     releaseRelayWaiters();
   }
 
-  private void install(String source, SnapshotOffer offer, Long2LongMap localFileIds) {
+  private void installSnapshot(String source, SnapshotOffer offer, Long2LongMap localFileIds) {
     MachineImage image = offer.image().mapFileIds(localFileIds::get);
     replicas.openStores(
         replica.getGroupId(),
@@ -215,17 +215,17 @@ final class SnapshotFetch {
               (context.nanoTime() - startNanos) / 1_000_000);
           replica.installSnapshot(offer.metadata(), image.metadata(), stores);
         },
-        () -> fail(source, offer, localFileIds, true));
+        () -> handleFailure(source, offer, localFileIds, true));
   }
 
-  private void fail(
+  private void handleFailure(
       String source, SnapshotOffer offer, Long2LongMap localFileIds, boolean isCorrupt) {
     context.rpc().send(source, new SnapshotRelease(offer.sessionId(), isCorrupt));
     localFileIds.values().forEach((long fileId) -> replicas.store.releaseFile(fileId));
-    abandon();
+    abandonFetch();
   }
 
-  private void abandon() {
+  private void abandonFetch() {
     relay = null;
     releaseRelayWaiters();
     context.scheduler().schedule(RETRY_DELAY_NANOS, replica::abandonSnapshotFetch);

@@ -54,7 +54,7 @@ final class SnapshotRelay {
   }
 
   /** Notes that no more chunks will arrive. */
-  void end() {
+  void endRelay() {
     isEnded = true;
     waiters.values().forEach(list -> list.forEach(waiter -> waiter.accept(null)));
     waiters.clear();

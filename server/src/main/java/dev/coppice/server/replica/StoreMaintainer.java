@@ -57,7 +57,7 @@ final class StoreMaintainer {
   void recordWrite(Replica replica) {
     changedReplicas.add(replica);
     lastWriteNanos.put(replica, context.nanoTime());
-    memory.update(replica);
+    memory.updateReplica(replica);
     if (memory.isExhaustedBy(replica)) {
       flushOnOwnerThread(replica);
     }
@@ -146,7 +146,7 @@ final class StoreMaintainer {
           runTask(replica, store, task, isLarge, writeNanos);
         }
       }
-      memory.update(replica);
+      memory.updateReplica(replica);
       if (!isIdle || isDeferring) {
         lastWriteNanos.put(replica, writeNanos);
       }
@@ -190,7 +190,7 @@ final class StoreMaintainer {
           context.counters().increment(Counter.MAINTENANCE_TASKS);
           scheduleCheckpoint(replica);
         });
-    memory.update(replica);
+    memory.updateReplica(replica);
     changedReplicas.add(replica);
     lastWriteNanos.putIfAbsent(replica, context.nanoTime());
   }
@@ -227,7 +227,7 @@ final class StoreMaintainer {
   /** Checkpoints {@code replica}, or leaves that to the end of the flush that it needs first. */
   void checkpointUnlessOversized(Replica replica) {
     if (!replica.isClosed() && !memory.hasOversizedBuffer(replica)) {
-      replica.checkpoint();
+      replica.writeCheckpoint();
     }
   }
 }

@@ -80,7 +80,7 @@ final class WriteQueue {
     waitingBytes += write.byteCount;
     updateClient(write);
     while (waitingBytes > 2 * CLIENT_WINDOW_COUNT * clientWindowBytes + write.byteCount) {
-      refuse(findLongestQueue().removeLast());
+      refuseWrite(findLongestQueue().removeLast());
     }
     schedulePoll();
   }
@@ -137,13 +137,13 @@ final class WriteQueue {
     for (Client client : List.copyOf(clientsById.values())) {
       while (!client.waitingWrites.isEmpty()
           && client.waitingWrites.element().isExpired(nowNanos)) {
-        refuse(client.waitingWrites.remove());
+        refuseWrite(client.waitingWrites.remove());
       }
     }
     schedulePoll();
   }
 
-  private void refuse(QueuedWrite write) {
+  private void refuseWrite(QueuedWrite write) {
     waitingBytes -= write.byteCount;
     updateClient(write);
     write.request.replyError(

@@ -51,7 +51,7 @@ final class CertificateAuthority {
   }
 
   byte[] createOwnCertificate() throws GeneralSecurityException, IOException {
-    return sign(
+    return signCertificate(
         startCertificate(name, keys.getPublic())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(
@@ -68,7 +68,7 @@ final class CertificateAuthority {
                         isIpAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
             .toArray(GeneralName[]::new);
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-    return sign(
+    return signCertificate(
         startCertificate(new X500Name("CN=Coppice node"), nodeKey)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
@@ -103,7 +103,7 @@ final class CertificateAuthority {
             identifiers.createAuthorityKeyIdentifier(keys.getPublic()));
   }
 
-  private byte[] sign(X509v3CertificateBuilder certificate)
+  private byte[] signCertificate(X509v3CertificateBuilder certificate)
       throws GeneralSecurityException, IOException {
     try {
       return certificate

@@ -42,7 +42,7 @@ public final class InMemoryDisk implements Disk {
     }
 
     /** Keeps a random length of the unsynced bytes, and may zero random blocks among them. */
-    void tear(RandomGenerator random) {
+    void tearWrites(RandomGenerator random) {
       if (size == syncedSize) {
         return;
       }
@@ -105,7 +105,7 @@ public final class InMemoryDisk implements Disk {
     syncedFiles.replaceAll((_, file) -> file.copy());
     long tornCount =
         syncedFiles.values().stream().filter(file -> file.size > file.syncedSize).count();
-    syncedFiles.values().forEach(file -> file.tear(random));
+    syncedFiles.values().forEach(file -> file.tearWrites(random));
     files.clear();
     files.putAll(syncedFiles);
     return tornCount;

@@ -19,12 +19,12 @@ final class PlannerBenchmark {
     }
     cluster.demandCores = 0.4 * nodeCount;
     cluster.runFor(10);
-    measure(cluster, "steady");
+    measureRound(cluster, "steady");
     cluster.setHotspotOnNode(nodeCount / 2, 0.4);
-    measure(cluster, "hotspot");
+    measureRound(cluster, "hotspot");
   }
 
-  private static void measure(SimulatedCluster cluster, String name) {
+  private static void measureRound(SimulatedCluster cluster, String name) {
     cluster.roundNanos.clear();
     cluster.runFor(10);
     System.out.printf(

@@ -51,7 +51,7 @@ final class PlannerRunnerTest {
   @Test
   void plansFromLaterFactsWithReservedLabels() {
     runRound(0, FIRST_LABEL);
-    map.publish(
+    map.publishFacts(
         List.of(
             new NodeRecord(1, 1, "node", "", "", NodeState.UP),
             new Placement(Ids.FIRST_LABEL, 1, new long[] {1}, new long[0]),

@@ -250,7 +250,7 @@ final class SimulatedCluster implements ClusterView {
     reportsInTransit.removeIf(report -> report.arrivalNanos() <= nowNanos);
     if (nowNanos % (2 * STEP_NANOS) == 0) {
       long startNanos = System.nanoTime();
-      List<Decision> decisions = planner.plan(this, nowNanos);
+      List<Decision> decisions = planner.planRound(this, nowNanos);
       roundNanos.add(System.nanoTime() - startNanos);
       for (Decision decision : decisions) {
         if (decision.kind() != null) {

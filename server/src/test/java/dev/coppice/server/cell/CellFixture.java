@@ -63,7 +63,7 @@ public final class CellFixture implements Transport {
 
   public CellFixture() {
     var map = new ClusterMap(1, new ClusterSettings(1, 1, MAX_CELL_SIZE, true, true));
-    map.publish(
+    map.publishFacts(
         LongStream.rangeClosed(1, 20)
             .mapToObj(id -> new NodeRecord(id, 1, String.valueOf(id), "", "", NodeState.UP))
             .toList());
@@ -94,7 +94,9 @@ public final class CellFixture implements Transport {
 
   /** Places the donor on the nodes 1 to 3, with read replicas on {@code learnerNodeIds}. */
   public void placeDonor(long... learnerNodeIds) {
-    context.map().publish(List.of(new Placement(DONOR, 2, new long[] {1, 2, 3}, learnerNodeIds)));
+    context
+        .map()
+        .publishFacts(List.of(new Placement(DONOR, 2, new long[] {1, 2, 3}, learnerNodeIds)));
   }
 
   /** Inserts the points {@code firstId} to {@code lastId} into the donor's undivided leaf. */

@@ -83,7 +83,7 @@ final class CellTest {
       var restored =
           new Cell(
               fixture.context, cell.getLabel(), cell.saveMetadata(), cell.getStores(), _ -> {});
-      assertThat(restored.getRegions().owns(MOVED_LEAF)).isTrue();
+      assertThat(restored.getRegions().ownsLeaf(MOVED_LEAF)).isTrue();
       assertThat(write(restored, createInsertions(MOVED_LEAF, 50, 50))).containsExactly(MOVED_LEAF);
     }
     assertThat(write(donor, createInsertions(KEPT_LEAF, -50, -50))).isEmpty();
@@ -91,7 +91,7 @@ final class CellTest {
     fixture.apply(donor, new Seal(handoffId));
     fixture.apply(recipient, new Discard(attempt));
 
-    assertThat(donor.getRegions().owns(MOVED_LEAF)).isFalse();
+    assertThat(donor.getRegions().ownsLeaf(MOVED_LEAF)).isFalse();
     assertThat(write(recipient, createInsertions(MOVED_LEAF, 50, 50))).isEmpty();
   }
 
@@ -141,8 +141,8 @@ final class CellTest {
     assertThat(fixture.apply(recipient, chunk)).isEqualTo(ACCEPTED);
     assertThat(fixture.apply(recipient, chunk)).isEqualTo(ACCEPTED);
     assertThat(recipient.getPoints().getRowCount()).isZero();
-    assertThat(activate(attempt, 2)).isEqualTo(REFUSED);
-    assertThat(activate(attempt, 1)).isEqualTo(ACTIVATED);
+    assertThat(activateAttempt(attempt, 2)).isEqualTo(REFUSED);
+    assertThat(activateAttempt(attempt, 1)).isEqualTo(ACTIVATED);
 
     assertThat(recipient.getPoints().getRowCount()).isEqualTo(10);
     assertThat(recipient.getRegions().leafIds()).containsExactly(MOVED_LEAF);
@@ -174,7 +174,7 @@ final class CellTest {
             List.of(new Watermark(0, 1, new long[0])), createInsertions(TreeNode.ROOT_ID, 0, 0)));
     HandoffAttempt attempt = sealSplit();
     fixture.apply(recipient, new Stage(attempt));
-    activate(attempt, 0);
+    activateAttempt(attempt, 0);
 
     assertThat(write(recipient, createInsertions(MOVED_LEAF, 0, 0))).isEmpty();
     assertThat(recipient.getPoints().getRowCount()).isZero();
@@ -201,7 +201,7 @@ final class CellTest {
     recipient.runWhenActivated(() -> leafCounts.add(recipient.getRegions().leafIds().length));
     fixture.scheduler.advanceMillis(100);
 
-    activate(attempt, 0);
+    activateAttempt(attempt, 0);
     fixture.scheduler.advanceMillis(0);
 
     assertThat(leafCounts).containsExactly(1);
@@ -235,7 +235,7 @@ final class CellTest {
     return new HandoffAttempt(DONOR, handoffId, 1);
   }
 
-  private Message activate(HandoffAttempt attempt, int chunkCount) {
+  private Message activateAttempt(HandoffAttempt attempt, int chunkCount) {
     return fixture.apply(
         recipient, new Activate(attempt, chunkCount, donor.createTransfer(), null, false));
   }

@@ -25,7 +25,7 @@ final class DepartureLogTest {
     donor.add(createDeparture(1, 1), 2000);
     var recipient = new DepartureLog(49_990);
 
-    recipient.acquire(donor.createHistory(3000), /* hadLeaves= */ false, 50_000);
+    recipient.importHistory(donor.createHistory(3000), /* hadLeaves= */ false, 50_000);
 
     assertThat(recipient.getHorizonNanos()).isEqualTo(50_000 - 1875);
     assertThat(findIds(recipient, 50_000 - 938)).containsExactly(1L);
@@ -39,7 +39,7 @@ final class DepartureLogTest {
     var recipient = new DepartureLog(1500);
     recipient.add(createDeparture(2, 1), 2500);
 
-    recipient.acquire(donor.createHistory(3000), /* hadLeaves= */ true, 3000);
+    recipient.importHistory(donor.createHistory(3000), /* hadLeaves= */ true, 3000);
 
     assertThat(recipient.getHorizonNanos()).isEqualTo(1500);
     assertThat(findIds(recipient, 0)).containsExactly(2L, 1L);
@@ -61,7 +61,7 @@ final class DepartureLogTest {
   @Test
   void activationWithoutHistoryCoversNothing() {
     var recipient = new DepartureLog(0);
-    recipient.acquire(null, /* hadLeaves= */ false, 700);
+    recipient.importHistory(null, /* hadLeaves= */ false, 700);
     assertThat(recipient.getHorizonNanos()).isEqualTo(700);
   }
 

@@ -74,7 +74,7 @@ final class HandoffWarmUpTest {
   @Test
   void waitsOnlyIfNodeIsQueried() {
     unreadyReplicas.add(new ReplicaId(RECIPIENT.groupId(), 5));
-    assertThat(createWarmUp().advance(0)).isTrue();
+    assertThat(createWarmUp().advanceWarmUp(0)).isTrue();
 
     HandoffWarmUp warmUp = createWarmUp();
     fixture.context.counters().add(Counter.SCAN_NANOS, 1);
@@ -86,16 +86,16 @@ final class HandoffWarmUpTest {
   void ordersReadReplicasWithoutWaitingIfDonorIsFarOversized() {
     fixture.insertPoints(1, 3 * CellFixture.MAX_CELL_SIZE);
 
-    assertThat(createWarmUp(7).advance(0)).isTrue();
+    assertThat(createWarmUp(7).advanceWarmUp(0)).isTrue();
     assertThat(orders).isNotEmpty();
   }
 
   private HandoffWarmUp createWarmUp(long... learnerNodeIds) {
-    fixture.responder = this::answer;
+    fixture.responder = this::createAnswer;
     return new HandoffWarmUp(fixture.context, fixture.donor, RECIPIENT, learnerNodeIds);
   }
 
-  private Message answer(long nodeId, Message message) {
+  private Message createAnswer(long nodeId, Message message) {
     if (message instanceof OperationOrder(Reconfigure order)) {
       orders.add(order);
     } else if (message instanceof HandoffReadiness probe) {
@@ -110,7 +110,7 @@ final class HandoffWarmUpTest {
   /** Returns whether the warm-up ends within {@code durationMillis}. */
   private boolean runFor(HandoffWarmUp warmUp, int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis += STEP_MILLIS) {
-      if (warmUp.advance(0)) {
+      if (warmUp.advanceWarmUp(0)) {
         return true;
       }
       fixture.scheduler.advanceMillis(STEP_MILLIS);

@@ -40,7 +40,7 @@ final class RequestPipelineTest {
     sendNext();
     while (!calls.isEmpty()) {
       assertThat(calls).hasSizeLessThanOrEqualTo(WINDOW);
-      answer(calls.remove(random.nextInt(calls.size())));
+      answerCall(calls.remove(random.nextInt(calls.size())));
     }
     assertThat(acceptedCount).isEqualTo(REQUEST_COUNT);
     assertThat(finalReplies).isEmpty();
@@ -55,9 +55,9 @@ final class RequestPipelineTest {
     assertThat(finalReplies).containsExactly(REFUSED);
     assertThat(sentCount).isEqualTo(WINDOW);
 
-    pipeline.resend();
+    pipeline.resendRequests();
     while (!calls.isEmpty()) {
-      answer(calls.removeFirst());
+      answerCall(calls.removeFirst());
     }
     assertThat(acceptedCount).isEqualTo(REQUEST_COUNT);
   }
@@ -83,7 +83,7 @@ final class RequestPipelineTest {
   }
 
   /** Answers as a recipient does: it accepts the next request and repeats, and refuses a gap. */
-  private void answer(Call call) {
+  private void answerCall(Call call) {
     if (call.index() == acceptedCount) {
       acceptedCount++;
     }

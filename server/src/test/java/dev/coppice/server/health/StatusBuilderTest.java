@@ -47,8 +47,8 @@ class StatusBuilderTest {
   @BeforeEach
   void createCluster() {
     for (long nodeId = 1; nodeId <= 5; nodeId++) {
-      map.publish(List.of(new NodeRecord(nodeId, 1, "db" + nodeId, "", "", NodeState.UP)));
-      observe(nodeId, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of()));
+      map.publishFacts(List.of(new NodeRecord(nodeId, 1, "db" + nodeId, "", "", NodeState.UP)));
+      createObservation(nodeId, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of()));
     }
     placeGroup(Ids.DIRECTORY, 1, 2, 3, 4, 5);
     placeGroup(1, 1, 2, 3);
@@ -85,8 +85,9 @@ class StatusBuilderTest {
 
   @Test
   void countsDemotedAndMissingVotersAsUnderReplicated() {
-    map.publish(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[0], new long[] {1})));
-    map.publish(List.of(new Placement(2, 2, new long[] {3, 4}, new long[] {5})));
+    map.publishFacts(
+        List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[0], new long[] {1})));
+    map.publishFacts(List.of(new Placement(2, 2, new long[] {3, 4}, new long[] {5})));
     assertThat(buildStatus(false).cells())
         .extracting(GroupStatus::state)
         .containsOnly(GroupState.UNDER_REPLICATED);
@@ -101,7 +102,7 @@ class StatusBuilderTest {
 
     hasElectionTimedOut = true;
     var outage = new NodeHealth.Outage(1, new long[] {2});
-    observe(1, new NodeHealth(FREE_BYTES, 0, 0, 0, 0, 0, 0, List.of(outage)));
+    createObservation(1, new NodeHealth(FREE_BYTES, 0, 0, 0, 0, 0, 0, List.of(outage)));
     assertThat(buildStatus(true).health().problems())
         .singleElement()
         .extracting(Problem::message)
@@ -123,20 +124,22 @@ class StatusBuilderTest {
 
   @Test
   void reportsQueriesThatWaitAtClientsOrAreDelayedOrFail() {
-    observe(1, new NodeHealth(FREE_BYTES, 0, 3000, 1000, 0, 0, 0, List.of()));
+    createObservation(1, new NodeHealth(FREE_BYTES, 0, 3000, 1000, 0, 0, 0, List.of()));
     assertThat(getKinds()).containsExactly(Kind.OVERLOADED);
-    observe(1, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 900, 0, 0, List.of()));
+    createObservation(1, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 900, 0, 0, List.of()));
     assertThat(getKinds()).containsExactly(Kind.OVERLOADED);
-    observe(1, new NodeHealth(FREE_BYTES, 0, 1020, 1000, 50, 0, 2, List.of()));
+    createObservation(1, new NodeHealth(FREE_BYTES, 0, 1020, 1000, 50, 0, 2, List.of()));
     assertThat(getKinds()).containsExactly(Kind.REQUESTS_FAILING);
   }
 
   @Test
   void reportsLowDiskAndExpiringCertificate() {
     long dayMillis = Duration.ofDays(1).toMillis();
-    observe(1, new NodeHealth(3L << 30, NOW_MILLIS + 31 * dayMillis, 0, 0, 0, 0, 0, List.of()));
+    createObservation(
+        1, new NodeHealth(3L << 30, NOW_MILLIS + 31 * dayMillis, 0, 0, 0, 0, 0, List.of()));
     assertThat(getKinds()).isEmpty();
-    observe(1, new NodeHealth(3L << 29, NOW_MILLIS + 29 * dayMillis, 0, 0, 0, 0, 0, List.of()));
+    createObservation(
+        1, new NodeHealth(3L << 29, NOW_MILLIS + 29 * dayMillis, 0, 0, 0, 0, 0, List.of()));
     assertThat(getKinds()).containsExactly(Kind.DISK_LOW, Kind.CERTIFICATE_EXPIRING);
   }
 
@@ -151,12 +154,12 @@ class StatusBuilderTest {
         .hasSize(33_000);
   }
 
-  private void observe(long nodeId, NodeHealth health) {
+  private void createObservation(long nodeId, NodeHealth health) {
     observations.byNodeId().put(nodeId, new Observation(LOAD, health));
   }
 
   private void placeGroup(long groupId, long... voterNodeIds) {
-    map.publish(List.of(new Placement(groupId, 1, voterNodeIds, new long[0])));
+    map.publishFacts(List.of(new Placement(groupId, 1, voterNodeIds, new long[0])));
   }
 
   private List<Kind> getKinds() {

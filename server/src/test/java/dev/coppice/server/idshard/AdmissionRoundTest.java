@@ -24,8 +24,8 @@ final class AdmissionRoundTest implements ShardView {
   @Test
   void fastRowsShareOneRound() {
     var round = new AdmissionRound(fixture.context, this);
-    assertThat(round.offer(createWrite(0, 100))).isTrue();
-    assertThat(round.offer(createWrite(100, 200))).isTrue();
+    assertThat(round.offerWrite(createWrite(0, 100))).isTrue();
+    assertThat(round.offerWrite(createWrite(100, 200))).isTrue();
     assertThat(round.isFull()).isFalse();
     assertThat(round.admissions).extracting(admission -> admission.ids().length).containsOnly(100);
   }
@@ -36,7 +36,7 @@ final class AdmissionRoundTest implements ShardView {
     var round = new AdmissionRound(fixture.context, this);
     long startMillis = fixture.scheduler.currentTimeMillis();
 
-    assertThat(round.offer(createWrite(0, 100))).isFalse();
+    assertThat(round.offerWrite(createWrite(0, 100))).isFalse();
 
     assertThat(fixture.scheduler.currentTimeMillis() - startMillis).isEqualTo(21);
     assertThat(round.isFull()).isTrue();
@@ -50,7 +50,7 @@ final class AdmissionRoundTest implements ShardView {
     rowMillis = 3;
     var round = new AdmissionRound(fixture.context, this);
     for (int id = 0; id < 100 && !round.isFull(); id++) {
-      assertThat(round.offer(createWrite(id, id + 1))).isTrue();
+      assertThat(round.offerWrite(createWrite(id, id + 1))).isTrue();
     }
     assertThat(round.admissions).hasSize(7);
   }
@@ -61,7 +61,7 @@ final class AdmissionRoundTest implements ShardView {
     PendingWrite write = createWrite(0, 3);
     for (int row = 0; row < 3; row++) {
       var round = new AdmissionRound(fixture.context, this);
-      assertThat(round.offer(write)).isEqualTo(row == 2);
+      assertThat(round.offerWrite(write)).isEqualTo(row == 2);
       assertThat(round.admissions.getFirst().ids()).containsExactly(row);
       write.markAdmitted(row);
     }

@@ -99,7 +99,7 @@ final class CellMonitorTest implements CellMonitor.Prober {
   }
 
   @Override
-  public void probe(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
+  public void probeCell(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
     probeCount++;
     ProbeResult result = canCommit ? ProbeResult.CONFIRMED : ProbeResult.TIMED_OUT;
     scheduler.schedule(

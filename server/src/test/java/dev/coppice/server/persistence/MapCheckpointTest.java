@@ -23,7 +23,7 @@ final class MapCheckpointTest {
     var disk = new InMemoryDisk();
     NodeStore store = openStore(disk, scheduler);
     var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
-    map.publish(
+    map.publishFacts(
         LongStream.rangeClosed(1, CELL_COUNT)
             .mapToObj(label -> new Placement(label, 1, new long[] {1, 2, 3}, new long[0]))
             .toList());

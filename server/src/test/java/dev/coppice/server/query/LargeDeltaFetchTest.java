@@ -67,7 +67,7 @@ class LargeDeltaFetchTest {
     cluster.scheduler.advanceMillis(20_000);
     assertThat(map.getVersion()).isZero();
     directory.isPaused = false;
-    cluster.map.publish(List.of(Placement.createRetired(1)));
+    cluster.map.publishFacts(List.of(Placement.createRetired(1)));
 
     synchronizer.fetchLargeDelta(DIRECTORY_ADDRESS);
     cluster.scheduler.advanceMillis(10_000);

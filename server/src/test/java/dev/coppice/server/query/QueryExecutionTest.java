@@ -181,7 +181,7 @@ class QueryExecutionTest {
     cluster.scanSquaredDistance = 100;
     for (long label = 2; label <= 20; label++) {
       long[] voters = {3 * label - 2, 3 * label - 1, 600};
-      cluster.map.publish(List.of(new Placement(label, 2, voters, new long[0])));
+      cluster.map.publishFacts(List.of(new Placement(label, 2, voters, new long[0])));
     }
     var reply = (SearchReply) runQuery(false, false);
     assertThat(reply.cellsVisited()).isGreaterThan(10);
@@ -194,7 +194,7 @@ class QueryExecutionTest {
     replaceCluster(16);
     cluster.scanNanos = 200_000;
     for (long label = 2; label <= 16; label++) {
-      cluster.map.publish(List.of(new Placement(label, 2, new long[] {4, 5, 6}, new long[0])));
+      cluster.map.publishFacts(List.of(new Placement(label, 2, new long[] {4, 5, 6}, new long[0])));
     }
     var hosts = cluster.nodes.subList(3, 6);
     var random = new SplittableRandom(1);

@@ -113,13 +113,13 @@ class QueryRoutingTest {
   @Test
   void sendsNoWaitingQueryToAFormerReplica() {
     var cluster = new ScriptedCluster(2);
-    cluster.map.publish(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
+    cluster.map.publishFacts(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
     cluster.nodes.forEach(node -> node.pauseMicros = 30_000);
     cluster.searchRepeatedly(0, 1000);
     ScriptedNode readReplica = cluster.nodes.get(3);
     assertThat(readReplica.searchCount).isPositive();
 
-    cluster.map.publish(List.of(new Placement(1, 3, new long[] {1, 2, 3}, new long[0])));
+    cluster.map.publishFacts(List.of(new Placement(1, 3, new long[] {1, 2, 3}, new long[0])));
     cluster.searchRepeatedly(0, 500);
     readReplica.searchCount = 0;
     cluster.searchRepeatedly(0, 1000);
@@ -211,12 +211,13 @@ class QueryRoutingTest {
   void fetchesANewMapAtOnceOnlyIfItChangesTheRoute() {
     var cluster = new ScriptedCluster(2);
     for (int version = 2; version < 10; version++) {
-      cluster.map.publish(List.of(new Placement(2, version, new long[] {4, 5, 6}, new long[0])));
+      cluster.map.publishFacts(
+          List.of(new Placement(2, version, new long[] {4, 5, 6}, new long[0])));
       cluster.searchRepeatedly(0, 500);
     }
     assertThat(cluster.nodes.stream().mapToInt(node -> node.syncCount).sum()).isEqualTo(1);
 
-    cluster.map.publish(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
+    cluster.map.publishFacts(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
     cluster.searchRepeatedly(0, 200);
     assertThat(cluster.nodes.get(3).searchCount).isPositive();
   }

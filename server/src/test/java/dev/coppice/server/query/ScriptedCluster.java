@@ -69,7 +69,7 @@ final class ScriptedCluster implements Transport {
   ScriptedCluster(int cellCount) {
     for (int index = 0; index < 3 * cellCount; index++) {
       nodes.add(new ScriptedNode());
-      map.publish(
+      map.publishFacts(
           List.of(new NodeRecord(index + 1, 1, String.valueOf(index), "", "", NodeState.UP)));
     }
     float[] centers = new float[cellCount];
@@ -77,10 +77,10 @@ final class ScriptedCluster implements Transport {
       centers[cell] = cell;
     }
     var division = new Division.NearestCenter(centers, cellCount);
-    map.publish(List.of(new Region(new TreeNode(TreeNode.ROOT_ID, 1, 1, division, 1))));
+    map.publishFacts(List.of(new Region(new TreeNode(TreeNode.ROOT_ID, 1, 1, division, 1))));
     for (long label = 1; label <= cellCount; label++) {
       long[] voters = LongStream.rangeClosed(3 * label - 2, 3 * label).toArray();
-      map.publish(
+      map.publishFacts(
           List.of(
               new Region(TreeNode.createLeaf(label, label)),
               new Placement(label, 1, voters, new long[0])));

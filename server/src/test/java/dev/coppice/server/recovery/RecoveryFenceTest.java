@@ -29,7 +29,7 @@ final class RecoveryFenceTest {
     fixture
         .context
         .map()
-        .learn(
+        .learnFacts(
             List.of(
                 new Recovery(1, new long[] {LOST_LABEL}, new long[0]),
                 Placement.createRetired(LOST_LABEL)));
@@ -45,7 +45,7 @@ final class RecoveryFenceTest {
     fixture
         .context
         .map()
-        .learn(List.of(new Recovery(1, new long[0], new long[] {Ids.getShardGroupId(0)})));
+        .learnFacts(List.of(new Recovery(1, new long[0], new long[] {Ids.getShardGroupId(0)})));
     var write = new WriteRequest(0, "client", 1, 1, new long[] {3}, new float[] {1}, 1000);
     fence.tick();
 
