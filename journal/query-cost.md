@@ -36,3 +36,9 @@ So no single change gives 1.5 times. What remains is to read the same codes for 
 
 The first second of a phase had a p99 of 100 to 2,400 ms. The warm-up took no samples, so the first sample discarded the sender's compiled
 code, and the compilers took 0.8 cores from it. The warm-up now samples, and the compilers run at a lower priority.
+
+## A client's choice among hundreds of replicas
+
+On 1,001 nodes the generators' CPU time doubled once cells had about 500 read replicas ([scale](scale.md)). A client examines every replica for each
+query. With one scripted client, a query took 1.5 to 2.1 us with 20 read replicas and 14 to 15 us with 529. A hashed subset of 64 took 6 to 7 us.
+It was not adopted: the replicas should not be that many, and its effect on relief could not be measured on a cluster.
