@@ -48,7 +48,7 @@ per core was missed by a factor of 23, and the load was stopped at 3.3 million p
 | One batch took 3.5 s, so each window stayed at 1 and 81 nodes were idle. | The batch size follows the latency, from 256 rows. | 4,000 |
 | The same | From 64 rows, and 12 importers instead of 3 | 18,000, with the nodes 50% busy |
 
-Over half of that CPU time was `BallNeighbors.createList`: the first vector of each cluster costs each node a scan of all 60,000
+Over half of that CPU time was `BallNeighbors.createLists`: the first vector of each cluster costs each node a scan of all 60,000
 centers. That is about 3 CPU-minutes per node and restart, whatever the number of points. A node had only 6 rows per cluster to spread it over; at
 3 billion points on 400 nodes it has 125. Lists are now built in batches, in 23 s (`journal/routing-index.md`).
 

@@ -24,7 +24,7 @@ The event loop logged each turn above 6 ms with its CPU time and its wait for th
 | The C2 compiler | Half or more of a long turn was a wait for the core. C2 still took 3 to 8% of it after 100 s. | The compilers run at [nice 7](failover.md) |
 | A discarded kernel | Warming up a later kernel loaded a class, which invalidated the short kernel on each of 3 nodes. The first queries ran it uncompiled. | The warm-up loads all classes first, and repeats until no kernel allocates |
 | Full collections | Each growth of the metaspace stopped a node for 50 to 100 ms, once 110 s after its start | `-XX:MetaspaceSize=256m` |
-| Small credit windows | At 70% of saturation, the median one-second p99 was 78 and 45 ms on `photos` and `tiles` with a target delay of 14 ms, and 32 and 36 ms with 24 | Expensive queries get [longer queues](admission.md) |
+| Small credit windows | At 70% of saturation, the median one-second p99 was 78 and 45 ms on `photos` and `tiles` with a target delay of 14 ms, and 32 and 36 ms with 24 | Expensive queries get [longer queues](overload-control.md) |
 
 Time slices of 0.3 ms for the loop, the compilers and the builds (`sched_setattr`) changed nothing. About every 8 s one of three nodes
 still had a turn of 20 to 60 ms, at arbitrary places in the code and without a long collection. The cause was not found; the host is a candidate.
@@ -42,7 +42,7 @@ Scan CPU per query, relative to the alternative:
 - A long task fixes its batches when it starts, so later arrivals wait for the next round over the cells. Tasks of 0.3 ms gained nothing
   more. With fixed tasks of 1 ms, the goodput of a simulation with expensive sockets fell by up to 15%, so a task lasts three times
   the turn before it, from 1 to 3 ms.
-- Home scans had their own queue, and therefore their own passes. [Admission](admission.md) now keeps a query in the class of its credit.
+- Home scans had their own queue, and therefore their own passes. [Admission](overload-control.md) now keeps a query in the class of its credit.
 - With the current wait, 40 to 50% of the scans at saturation missed the preferred replica, and with the mean 3 to 16%.
 
 Wrong guess: that affinity would triple the batches. Coordinators that follow the current wait send whole bursts to one node, which also

@@ -51,7 +51,7 @@ Measured with a minimum even share of 1/3:
   read replicas.
 - 500,000 points/s into a single cell outrun the model's copy rate. One cell reached 15 times the
   maximum size, and the backlog cleared after 26 s. A split into more than two cells would help.
-- `plan()` at 70% load with a hotspot, on a shared machine: a median of 4.8 ms at 1,000 nodes and 1,500
+- `Planner.planRound` at 70% load with a hotspot, on a shared machine: a median of 4.8 ms at 1,000 nodes and 1,500
   cells; 14% of a core at 400 nodes and 50,000 cells, in one round per second of up to 225 ms.
 
 ## On real nodes

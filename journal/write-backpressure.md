@@ -47,3 +47,12 @@ A full leader tries to transfer its groups only after it has refused a write, an
 A lookup in a mapped file can wait for the disk on the event loop, on the leader and on every follower. An asynchronous `apply` would change the Raft core. Instead the
 request or the append is held while a worker reads the same pages, which looks like a slow network to Raft. That costs a thread handoff, so it happens only for 10 s after the process
 has had a major page fault. The first faults, up to 100 ms of them, still hit the loop. Only the segments of cells ask for huge pages, which made one fault read 4 MiB.
+
+## Floods and failures in release 0.4.0
+One run each, with `coppice bench --generate uniform --family drives`. No request failed.
+
+| Cluster and load | Event | Query p99 | Writes |
+|---|---|---|---|
+| 3 one-core nodes on an 8-vCPU VM, 4,000 queries/s | `coppice import` of 500,000 points | 33 ms; worst second 672 ms | 10,000 points/s |
+| The same | 12 Python connections upsert them | 61 ms; worst second 1,409 ms | 10,000 points/s |
+| 5 nodes on a shared machine, 1,500 queries/s, 500 writes/s | Two pauses of 6 s and a kill | 4 ms | The slowest took 1.1 s, about one read lease |
