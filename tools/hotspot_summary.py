@@ -10,7 +10,7 @@ from typing import Any
 
 from query_benchmark import HOT_WRITE_RATE
 
-RELIEF_SECONDS = 3
+REBALANCING_SECONDS = 3
 MAX_QUERY_P99_MS = 25
 MAX_WRITE_P99_MS = 50
 MAX_WRITE_CPU_MS = 0.25
@@ -29,7 +29,7 @@ def compute_cores(phase: dict[str, Any]) -> float:
 def create_row(phase: dict[str, Any], control: dict[str, Any] | None) -> tuple[object, ...]:
     """`control` is the same phase without the hot writes. Saturated nodes understate the CPU per write."""
     error_count = phase["error_count"] + phase["write_error_count"]
-    latencies = phase["p99_ms_by_second"][RELIEF_SECONDS:]
+    latencies = phase["p99_ms_by_second"][REBALANCING_SECONDS:]
     slow_count = sum(latency > MAX_QUERY_P99_MS for latency in latencies)
     write_cpu_ms = None
     if control is not None and control["node_cpu_mean_cores"] <= SATURATED_CORES:

@@ -97,8 +97,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--cpu-capacity",
       paramLabel = "CORES",
       description =
-          "The cores that the balancer may count on, if the node shares them or has a CPU quota;"
-              + " may be a fraction (default: all).")
+          "The cores for the balancer and the query loops, if the node shares them or has a CPU"
+              + " quota; may be a fraction (default: all).")
   private double cpuCapacity = Double.POSITIVE_INFINITY;
 
   @Override

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Tells which of a cell's vectors lie in a subset of its leaves. A vector is known to be in an
+ * Determines which of a cell's vectors lie in a subset of its leaves. A vector is known to be in an
  * owned leaf, so only the centers that lead to owned leaves are evaluated, and only down to the
  * first subtree whose owned leaves are all selected or all unselected.
  */

@@ -114,7 +114,7 @@ public sealed interface RaftMessage {
    */
   record RemovalNotice(long term, long version, boolean isFormerMember) implements RaftMessage {}
 
-  /** Confirms that the sender has stopped for good, which releases its lease. */
+  /** Confirms that the sender has stopped permanently, which releases its lease. */
   record RemovalResponse(long term) implements RaftMessage {}
 
   /** States that the sender {@linkplain RaftNode#isHalted is halted}, and halts the recipient. */

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Tells when requests must succeed. A cluster of at least three nodes keeps every majority while at
- * most one node is impaired; otherwise a client cannot know which groups are healthy.
+ * Determines when requests must succeed. A cluster of at least three nodes keeps every majority
+ * while at most one node is impaired; otherwise a client cannot know which groups are healthy.
  */
 final class FaultTimeline {
   /** How long after an outage errors are accepted, while nodes forget that a group was down. */

@@ -144,7 +144,7 @@ public final class ChaosRun {
   }
 
   /**
-   * A group waits for good if one replica has no data and another has restarted. No rebuild is
+   * A group waits permanently if one replica has no data and another has restarted. No rebuild is
    * allowed, because one lost disk must not need one.
    */
   private void releaseWaitingGroups() throws InterruptedException {

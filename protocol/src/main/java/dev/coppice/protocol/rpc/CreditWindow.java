@@ -17,10 +17,10 @@ import java.util.random.RandomGenerator;
  * node's target. The window changes in proportion to the distance from 1, as in FAST TCP, so a
  * saturated node keeps a steady queue. Thousands of clients would overload a node even with one
  * read each, so above 1 a reply also says when the last credit becomes valid again. The node spaces
- * those times (journal/admission.md).
+ * those times (journal/overload-control.md).
  */
 final class CreditWindow {
-  /** What a client may send to a node of which it knows nothing. A smaller window is paced. */
+  /** What a client may send to a node without any feedback. A smaller window is paced. */
   private static final double INITIAL_SIZE = 2;
 
   /** The largest relative change of the window per round trip. */
@@ -49,7 +49,7 @@ final class CreditWindow {
     return inFlightCount == 0;
   }
 
-  /** Returns whether a recent read has met a considerable queue. */
+  /** Returns whether a recent read has had a significant queueing delay. */
   boolean isCongested(long nowNanos) {
     return nowNanos < congestionEndNanos;
   }

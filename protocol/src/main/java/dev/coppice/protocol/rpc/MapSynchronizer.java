@@ -125,7 +125,7 @@ public final class MapSynchronizer {
 
   /**
    * Syncs with random nodes until one has sent all that it knows, then runs {@code onDone}. A node
-   * can refuse a large delta, or be too slow for a large page. Gives up after a few attempts.
+   * can refuse a large delta, or be too slow for a large page. Stops after a few attempts.
    */
   public void syncCompletely(Runnable onDone) {
     syncCompletely(COMPLETE_SYNC_ATTEMPT_COUNT, onDone);

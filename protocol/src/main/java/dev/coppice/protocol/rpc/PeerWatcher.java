@@ -6,7 +6,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import java.util.function.Consumer;
 
 /**
- * Tells stopped peers from slow ones.
+ * Distinguishes stopped peers from slow ones.
  *
  * <p>A call has no timer of its own. One timer per busy peer expires calls, and pings the peer when
  * it stops responding, so that a call to a stopped process ends early while a slow request may take

@@ -3,9 +3,9 @@ package dev.coppice.protocol.rpc;
 import dev.coppice.protocol.message.Limits;
 
 /**
- * Tells whether one client's unserved reads of one class are increasing. Those of a light client,
- * of a batch and of a fixed number of callers are not, so they stay in order on a node that others
- * overload.
+ * Determines whether one client's unserved reads of one class are increasing. Those of a light
+ * client, of a batch and of a fixed number of callers are not, so they stay in order on a node that
+ * others overload.
  */
 final class ReadBacklog {
   private int waiterCount;

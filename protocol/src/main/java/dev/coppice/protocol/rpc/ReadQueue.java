@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * overloaded node gets only the newest reads instead, so that answers stay fast. The <em>late</em>
  * ones follow, with the credits that new reads leave, once the demand falls or the group has more
  * replicas. A read that has waited for half of its timeout shows a lasting overload, during which
- * reads fail as soon as they are late (journal/admission.md).
+ * reads fail as soon as they are late (journal/overload-control.md).
  */
 final class ReadQueue {
   /** The age from which a read is late, and the interval of {@link #checkWaiters}. */

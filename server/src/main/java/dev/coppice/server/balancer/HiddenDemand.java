@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Adds the demand that the serving replicas of a hot cell do not see, so that one step covers it.
- * Clients report their waiting queries to read replicas that are still being copied, and a query
- * that is not admitted never reaches the other cells that it needs.
+ * Adds the demand that the serving replicas of a hot cell do not measure, so that one step covers
+ * it. Clients report their waiting queries to read replicas that are still being copied, and a
+ * query that is not admitted never reaches the other cells that it needs.
  */
 final class HiddenDemand {
   private HiddenDemand() {}

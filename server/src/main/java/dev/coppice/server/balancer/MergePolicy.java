@@ -102,7 +102,7 @@ final class MergePolicy {
           model.nowNanos, model.options.settleTimeNanos() / 4, model.options.settleTimeNanos());
       return;
     }
-    // A busy neighbor is worth waiting for: a more distant one would raise the fan-out for good.
+    // A busy neighbor is worth waiting for: a more distant one would raise the fan-out permanently.
     GroupModel recipient =
         partners.stream().limit(2).filter(this::canReceive).findFirst().orElse(null);
     if (recipient == null || !tracker.ensureLeader(donor)) {

@@ -203,7 +203,7 @@ final class OperationTracker {
         "A destination has failed.");
   }
 
-  /** Gives up a membership change, and orders the leader to stop the copies that it started. */
+  /** Cancels a membership change, and orders the leader to stop the copies that it started. */
   private void cancelOperation(PendingReconfiguration operation) {
     GroupModel group = operation.group;
     endOperation(operation);

@@ -35,7 +35,7 @@ final class ActivationGate {
     heldTasks.add(task);
   }
 
-  /** Opens the gate for good. The held tasks run after the current task of the event loop. */
+  /** Opens the gate permanently. The held tasks run after the current task of the event loop. */
   void open() {
     isOpen = true;
     heldTasks.forEach(scheduler::defer);

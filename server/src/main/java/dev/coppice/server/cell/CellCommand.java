@@ -77,8 +77,8 @@ public sealed interface CellCommand {
       implements CellCommand {}
 
   /**
-   * The recipient ends a handoff whose leaves the donor has kept or given up for good. It drops the
-   * points that are still staged, and starts to take writes to the activated leaves.
+   * The recipient ends a handoff whose leaves the donor has kept or given up permanently. It drops
+   * the points that are still staged, and starts to take writes to the activated leaves.
    */
   record Discard(HandoffAttempt attempt) implements CellCommand {}
 }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Turns a node's queueing delay into its reported load, the feedback that governs clients' credits,
- * and refusals (journal/admission.md).
+ * and refusals (journal/overload-control.md).
  */
 public final class Admission {
   /** The queueing delay of a query on saturated nodes. A longer one makes larger batches. */

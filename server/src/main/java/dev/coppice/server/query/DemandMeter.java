@@ -5,7 +5,7 @@ import static dev.coppice.protocol.message.Limits.MIN_EXCESS_RATIO;
 import dev.coppice.protocol.runtime.MovingAverage;
 
 /**
- * Tells whether the clients start more queries than their credits let them send to this node.
+ * Determines whether the clients start more queries than their credits let them send to this node.
  *
  * <p>That distinguishes an overload from the other causes of a backlog. A stall or a batch shows an
  * excess in one interval only, and a fixed number of callers in none.

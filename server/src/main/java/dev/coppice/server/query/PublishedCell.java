@@ -84,7 +84,7 @@ final class PublishedCell implements ScanTarget {
     leaseExpiryNanos = newLeaseExpiryNanos;
   }
 
-  /** Ends the publication for good. Scans that have not started fail. */
+  /** Ends the publication permanently. Scans that have not started fail. */
   void withdraw() {
     leaseExpiryNanos = Long.MIN_VALUE;
     replaceView(null);

@@ -30,7 +30,7 @@ public final class GroupReplacer {
     return replica.getRaft().getAppliedIndex();
   }
 
-  /** Stops the local replica for good, and keeps its data. The next flush logs that. */
+  /** Stops the local replica permanently, and keeps its data. The next flush logs that. */
   public void haltReplica(long groupId) {
     Replica replica = replicas.find(groupId);
     if (replica != null) {

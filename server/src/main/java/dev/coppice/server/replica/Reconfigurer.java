@@ -31,7 +31,7 @@ final class Reconfigurer {
   /** A voter that answers probes for this long has a working replica. */
   private static final long PROBE_NANOS = SECONDS.toNanos(2);
 
-  /** With fewer voters, one lost disk stops a group for good. */
+  /** With fewer voters, one lost disk stops a group permanently. */
   private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
 
   private final Scheduler scheduler;

@@ -28,7 +28,7 @@ public final class WriteAdmission {
   /** A row of this dimension counts as one. Half of its cost grows with the dimension. */
   private static final double REFERENCE_DIMENSION = 64;
 
-  /** Half of the delay at which queries lose credits, so that a write flood yields first. */
+  /** Below the delay at which queries lose credits, so that a write flood yields first. */
   private static final int MAX_QUERY_DELAY_MICROS = 5000;
 
   private static final int MAX_UNINDEXED_FLUSH_COUNT = 4;
