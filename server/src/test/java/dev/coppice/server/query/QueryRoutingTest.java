@@ -15,6 +15,21 @@ import org.junit.jupiter.api.Test;
 
 /** How the client chooses replicas, and how much it repeats. */
 class QueryRoutingTest {
+  /** In the nodes' maps the query has another home cell, of which they are read replicas. */
+  @Test
+  void readTriesEachVoterThatReportsAnUnreadyReplica() {
+    var oneCell = new ScriptedCluster(1);
+    oneCell.nodes.forEach(node -> node.isReplicaUnready = true);
+
+    var result = oneCell.search(0);
+    oneCell.scheduler.advanceMillis(1000);
+
+    assertThat(oneCell.nodes).allMatch(node -> node.searchCount > 0 && node.searchCount < 30);
+    oneCell.nodes.getLast().isReplicaUnready = false;
+    oneCell.scheduler.advanceMillis(1000);
+    assertThat(result).isCompleted();
+  }
+
   @Test
   void prefersOneReplicaUntilItIsClearlyMoreLoaded() {
     var cluster = new ScriptedCluster(2);

@@ -131,6 +131,7 @@ final class ScriptedCluster implements Transport {
     int latencyMillis = 1;
     int loadMicros = 100;
     boolean isOverloaded;
+    boolean isReplicaUnready;
     boolean isPaused;
     boolean ignoresSearches;
     boolean ignoresScans;
@@ -170,6 +171,9 @@ final class ScriptedCluster implements Transport {
         }
         case SearchRequest search -> {
           searchCount++;
+          if (isReplicaUnready) {
+            yield new BusyReply(0, /* isReplicaUnready= */ true);
+          }
           if (isQueryWide && !search.isWide()) {
             yield new WideQueryReply();
           }
