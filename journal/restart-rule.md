@@ -156,3 +156,17 @@ voter then began as *empty*, so a restart of another waited for it although no d
 **Cells without leaves.** An aborted split leaves one. The planner retired it after a timer that restarted with each leader of the
 directory; in seeds 4065247 and 4041888 at 58bb585, that leader changed 33 and 44 times in two minutes. The cell's own leader now
 retires it after 10 s. That is safe at any time, because a donor whose `Stage` is refused aborts.
+
+### Runs with this design
+
+| Run | Commit | Result |
+|---|---|---|
+| 100,000 seeds from 6,400,000 | 1911f4f | One write times out ([a long freeze](simulation.md)) |
+| 100,000 seeds from 6,500,000 | d786b30 | All pass |
+| 30,000 seeds from 6,700,000 | bfba604 | One query times out: its client asked one unready node 5,751 times. Fixed in 35d9706. |
+| `coppice chaos` for 20, 60 and 23 minutes | 530bd4f, 1911f4f, 3082223 | No violation; 2, 3 and 1 rounds needed `recover --trust-disks` |
+
+In each of those six rounds, one node lost data and another went down 0.6 to 5.0 s before or after it, which is less than a demotion takes. That is the rule's first
+wait. It outlasts the faults because the absent voter returns without its replica. In two rounds its disk was old instead of empty. The logs of one showed a
+wait for the replica of a cell on that node, whose id was unchanged. Counting a missing replica as an old one would end that wait, but two old disks would then lose
+writes where they now stop the group. Only a group's first voters count that way, since they can lack a replica without any loss.
