@@ -42,3 +42,30 @@ code, and the compilers took 0.8 cores from it. The warm-up now samples, and the
 On 1,001 nodes the generators' CPU time doubled once cells had about 500 read replicas ([scale](scale.md)). A client examines every replica for each
 query. With one scripted client, a query took 1.5 to 2.1 us with 20 read replicas and 14 to 15 us with 529. A hashed subset of 64 took 6 to 7 us.
 It was not adopted: the replicas should not be that many, and its effect on relief could not be measured on a cluster.
+
+## Release 0.5.0
+
+Queries/s per core with `tools/query_benchmark.py`, in runs that alternated with release 0.3.0. Each build used its own generator. 0 means that no rate
+met p99 <= 25 ms over a whole phase.
+
+| Data, seed | 0.3.0 | 0.5.0 | Highest rate over saturated rate, 0.5.0 |
+|---|---|---|---|
+| `drives` 1M, 4127 | 11,644; 13,758 | 10,997; 14,375 | 49, 65% |
+| `drives` 1M, 9533 | 9,688; 13,672 | 12,867; 15,022 | 82, 66% |
+| `towns` 1M, 4127 | 6,153; 4,744 | 7,724; 9,141 | 66, 69% |
+| `blobs` 1M, 4127 | 2,180; 2,578 | 3,819; 3,828 | 82, 62% |
+| `drives` 10M, 23 | 3,966; 2,920; 2,656 | 8,789; 9,271; 3,516 | |
+| `towns` 10M, 23 | 1,819; 984; 1,134 | 12,305; 7,251; 7,763 | |
+| `tiles` | 495; 0 | 840; 225; 1,200 | 62, 34, 52% |
+| `photos` | 161; 139 | 223; 175; 170 | 52, 44, 33% |
+| `whitened` | 99; 0 | 0; 186; 120 | 45, 36% |
+
+- The first four rows are fb588c0, side by side on 32 Zen 3 vCPUs. A third pair of runs is left out, because its vCPUs waited 2,000 to 3,000 s for the
+  host: 0.3.0 reached 0 to 2 per core in it, and 0.5.0 550 to 2,800. The saturated rate, the best step of 3 s, was 1.14 to 1.26 times that of 0.3.0.
+- The others are 72a1963, on machines with 8 Zen 5 vCPUs. Each 10M row used two machines, with the order reversed on the second. That machine gave
+  the last run of 0.5.0 and the last two of 0.3.0.
+- FAISS flat search ran after each run of the last three rows. Against it, `tiles` had 2.0, 0.8 and 2.7, `photos` 0.70, 0.37 and 0.39, and `whitened` 0, 0.40 and 0.26.
+  An hour earlier, a quiet host gave ten times these rates ([shared passes](shared-passes.md)).
+- The peers of `drives` and `towns` ran with seed 23 on other Zen 5 machines, once each. hnswlib reached recall 0.999 only on `drives` 1M, at 603 queries/s.
+  The best peers of the other rows are those measured for release 0.4.0.
+- With seed 7, a `towns` query had scored 3,400 rows. With seed 4127 it scores 14,700, in both releases.

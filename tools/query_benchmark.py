@@ -268,6 +268,8 @@ def main() -> None:
         benchmark.compile_write_path()
         if not benchmark.max_rate:
             benchmark.max_rate = benchmark.find_max_rate("uniform", arguments.first_rate, arguments.warm_up)
+        if arguments.steps and not benchmark.max_rate:
+            sys.exit(f"no rate met the latency limit, so steps={arguments.steps} have no base rate")
         for step in arguments.steps:
             STEPS[step](benchmark)
     finally:
