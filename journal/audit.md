@@ -3,6 +3,74 @@
 The project's own checkers share their authors' assumptions. This audit used a separate recorder, fault injector and
 checker by people who had not written the system. They are not committed.
 
+## Release 0.5.0
+
+### Method
+
+The promises, recorder and checker are those of [0.4.0](#release-040), with these additions:
+
+- Each cluster mixes nodes with one core and nodes with two to four query loops.
+- After each acknowledgment, two writers search for the old and the new vector from two other Java clients, and for the new one over HTTP.
+- A disk is filled, with or without a power loss. A WAL file gets four random bytes, or its synced tail is zeroed.
+- A rolling upgrade from 0.4.0 runs under load. One node goes back once, and two faults occur while the releases are mixed.
+
+| Input | Rejected |
+|---|---|
+| Doctored reads of all runs | 292,354 of 292,354; none of 68,003 unchanged |
+| A build whose query loops see writes only after a sweep, without faults | 29 of 3,870 searches |
+
+### Last run, at `5364bc7`
+
+Two clusters at a time shared 8 cores of a busy machine. Writes count ids.
+
+| Scenario | Faults | Acknowledged writes | Gets | Searches | Splits, merges | Rejected reads |
+|---|---|---|---|---|---|---|
+| 5 nodes, dimension 16, 21 kinds of fault, hotspots | 23 | 332,835 | 25,774 | 313,310 | 96, 61 | 0 |
+| 4 nodes, dimension 64: rolling upgrade from 0.4.0, then disk faults | 11 | 140,287 | 9,681 | 107,437 | 20, 20 | 0 |
+| 4 nodes with `--churn`: full, old and empty disks, damaged WAL files, power loss | 14 | 183,411 | 13,062 | 161,822 | 37, 37 | 0 |
+| 7 nodes: `recover`, with paused voters and power losses during it | 4 | 108,864 | 12,320 | 79,944 | 35, 21 | 0 |
+| 7 nodes: `recover` of ID shards | 3 | 58,532 | 3,637 | 99,812 | 8, 2 | 0 |
+| 3 nodes with `--no-leases` | 6 | 108,891 | 5,141 | 44,549 | 14, 2 | 0 |
+| Total | 61 | 932,820 | 69,615 | 806,874 | 210, 143 | 0 |
+
+With one node impaired, no request of the Java client failed. HTTP requests to the impaired node did. No node exited by itself.
+
+Five earlier runs, from `302e732` to `843b01c`, had 89 faults, 1,207,325 acknowledged writes and 796,856 searches, and no rejected read. They add a Java
+client of 0.4.0, and dimension 256 with scans that share passes. One ended unavailable, as the guarantees state: a cell and an ID shard had both
+lost their majority, `recover` refused to act, and the restarted voters then waited for an emptied one.
+
+At `bfba604`, the fuzzers compared 736,917 routes and paths in 129 trees, and 21,276 scans of 823 stores, with reference implementations, and found no
+difference. At `843b01c`, on nodes with query loops, the 17 checks without faults passed, `purge` included. With voters of a cell or of the directory killed,
+each of 2,000 searches and 2,000 writes succeeded or named a group without a majority, and every answer was exact.
+
+### Findings
+
+A review found no wrong answer, lost write or data race in the query loops, `GroupFounder`, the retirement of unused cells, the padded WAL, the byte codes,
+the paired kernel, `LeafCoverage`, the neighbor lists, the changes to elections and leases, snapshot forwarding, the tail copy or `PendingWrite`.
+
+No test of durability or exactness has become weaker. These tests of speed and balance have; the first four rows come from running the tests of 0.4.0 on the new code.
+
+| Test | Change | The test of 0.4.0 |
+|---|---|---|
+| `OverloadTest`, latency | The simulated nodes now see the length of their turns, as real ones do, which lowers the p99. The far bound is 150 ms again. | **Fails** without that: 102 and 103 ms for near queries, against 100 |
+| `OverloadTest`, flood | 18,000 far queries/s with at most 15,000 answered, instead of 12,000 and 10,000 | Fails on one of two seeds, because more are answered |
+| `QueryRoutingTest` | Under load a client must connect to all three replicas, but no longer query each | Fails: one gets no query |
+| `MaintenancePolicyTest` | A searched buffer stays below 250 rows instead of 200 | Fails, at 200 |
+| `OverloadTest`, new case | It compares the goodput only with that of lighter loads, and its parameters were chosen during tuning | |
+| `HandoffWarmUpTest` | A donor skips the warm-up at 3 times the maximum size instead of 2, after the limit rose from 1.75 to 2.5 | |
+| `WritePacerTest` | Rewritten for one period. It no longer checks that large requests are not delayed; that rule moved to `WriteAdmission` | |
+| `AdmissionTest` | Rewritten for proportional pauses; last credits are 400 instead of 200 us apart | |
+| `CellSizeTest` | The simulated cell now retires itself, so only `NewGroupTest` checks the retirement. The restored bulk-write bound fails on 10 of 30 other seeds ([scale-out](scale-out.md)) | |
+| `QueryLoadTest` | Stricter than in 0.4.0, but weaker than in 0.3.0: Zipf load at 90% instead of 95%, and a ramp bound of 0.7 instead of 1.3 times the mean | |
+
+The two open findings of 0.4.0 are closed: the hotspot test of 0.3.0 is back with its workload and bounds, and so is the bound of 150 ms. The 32-server hotspot test
+has a warm-up of 12 s instead of 4, but passes with 4 too. `RecoveryTest` and `PauseTest` are as strict as before, or stricter.
+
+### Not checked
+
+Hidden pauses and clock drift; `--accept-data-loss`; a rebuilt directory; changed addresses; TLS; the Python client; cells of production size;
+queries over more than 2,048 cells; several machines; every speed figure. No history was recorded on a processor with a weaker memory order than x86.
+
 ## Release 0.4.0
 
 ### Promises
