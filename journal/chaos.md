@@ -103,3 +103,21 @@ At 58bb585, nine machines with `--churn` and TLS took 29 faults in 9 minutes: 14
 (5 of them one-way) and 2 pauses. Power loss dropped unsynced writes. Two recorders saw 159,199 acknowledged writes and 211,367 exact searches
 through 136 splits, 126 merges and 346 moves, with no violation of promises 1 to 4. The cluster ended healthy without aid. The faults were not
 given to the checker, so promise 5 was not judged.
+
+## Nine machines with release 0.5.0
+
+Two runs of 5364bc78 with `--churn` and TLS, on five machines of two cores and four of one. Power loss dropped unsynced writes, which tests the padded WAL.
+
+| Run | Power losses: one node, all nodes | Partitions, pauses | Acknowledged writes | Exact searches | Splits, merges |
+|---|---|---|---|---|---|
+| One cell, 7 minutes | 8, 2 | 7, 4 | 160,366 | 220,837 | 0, 0 |
+| Cells of 1,000 points, 5 minutes | 4, 2 | 3, 0 | 94,714 | 121,936 | 65, 51 |
+
+Neither violated promises 1 to 4, and both ended healthy without aid. The time at which full redundancy returned was not recorded, so the checker was
+told that a power loss ends 12 s after the restart. **With that it counted 1,300 and 133 errors against promise 5**, all after a power loss of all nodes:
+
+- In the first run, another fault began before the cluster had recovered, and groups waited for that node, as the restart rule says. With each outage
+  extended to the end of that fault, the count is 0.
+- In the second, the one-core nodes began to listen only after 11 to 12 s, and requests failed for 7 s more, first with `OVERLOADED`. With 14 s instead of 12, the count is 0.
+
+Both corrections were made after the results were known. No error was counted during any other fault of one node.
