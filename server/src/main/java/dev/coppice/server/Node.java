@@ -79,19 +79,9 @@ public final class Node {
    *
    * @param onEvicted the cluster has evicted this node: the caller must stop this node, call {@link
    *     #resetDisk} and start a new one
+   * @param queryLoops if present, their owner transport must be {@code transport}
    * @throws CorruptLogException if the WAL is damaged; the caller reacts in the same way
    */
-  public Node(
-      NodeConfig config,
-      Scheduler scheduler,
-      Transport transport,
-      Workers workers,
-      Disk disk,
-      Runnable onEvicted) {
-    this(config, scheduler, transport, workers, disk, onEvicted, null);
-  }
-
-  /** Starts a node with {@code queryLoops}, whose owner transport must be {@code transport}. */
   public Node(
       NodeConfig config,
       Scheduler scheduler,

@@ -2,7 +2,6 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -11,7 +10,6 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -189,7 +187,7 @@ final class ReplicaCall {
       }
       case BusyReply _ -> {
         // Probing paces only the read replicas. The node may mean another cell, from a newer map.
-        if (isReadReplica(attempt.peer)) {
+        if (caller.selector.hasReadReplica(attempt.peer, queue.groupId)) {
           router.forgetAttempt(attempt.peer);
         }
         yield true;
@@ -213,13 +211,6 @@ final class ReplicaCall {
         yield false;
       }
     };
-  }
-
-  private boolean isReadReplica(PeerState peer) {
-    Placement placement = caller.map.getPlacement(queue.groupId);
-    return placement != null
-        && Arrays.stream(placement.learnerNodeIds())
-            .anyMatch(nodeId -> peer.address.equals(caller.map.getAddress(nodeId)));
   }
 
   /** A read that is refused repeatedly is expensive, and must not use up the credits of others. */
