@@ -9,7 +9,7 @@ import java.util.Collection;
  * #getClusterLevel} has reached the new value. Level 0 is that of the records of 0.3.0 and earlier.
  */
 public final class FeatureLevel {
-  public static final int CURRENT = 2;
+  public static final int CURRENT = 3;
 
   private FeatureLevel() {}
 
