@@ -2,6 +2,7 @@
 
 import json
 import socket
+import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -31,10 +32,29 @@ class FakeNode(ThreadingHTTPServer):
         self.listed_urls: list[str] = []
         self.read_delay_s = 0.0
         self.write_count = 0
+        self.is_isolated = False
+        self.is_running = threading.Event()
+        self.is_running.set()
 
 
 class FakeHandler(BaseHTTPRequestHandler):
     server: FakeNode
+
+    def parse_request(self) -> bool:
+        self.server.is_running.wait()
+        return super().parse_request()
+
+    def do_POST(self) -> None:
+        """Answers a search by id, or a binary batch of one search."""
+        self.rfile.read(int(self.headers["Content-Length"]))
+        partial = {"missing_cells": ["7"], "exact_within_distance": 0} if self.server.is_isolated else {}
+        if self.path == "/v1/search":
+            self.send_reply({"neighbors": [], **partial})
+            return
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(struct.pack("<4s6I", b"CPRE", 1, 1, 0, 0, 1, 1))
+        self.wfile.write(json.dumps([{"index": 0, **partial}] if partial else []).encode())
 
     def do_GET(self) -> None:
         nodes = [{"http_url": url, "state": "UP"} for url in self.server.listed_urls]
@@ -68,6 +88,7 @@ def start_node() -> Iterator[NodeFactory]:
             node = stack.enter_context(FakeNode(cluster_id))
             threading.Thread(target=node.serve_forever, args=(0.01,)).start()
             stack.callback(node.shutdown)
+            stack.callback(node.is_running.set)
             return node
 
         yield start_server
@@ -82,14 +103,70 @@ def test_discovered_node_of_another_cluster_gets_no_write(start_node: NodeFactor
     assert (own.write_count, foreign.write_count) == (10, 0)
 
 
-def test_client_uses_the_cluster_of_most_urls(start_node: NodeFactory) -> None:
+def test_client_does_not_choose_among_clusters(start_node: NodeFactory) -> None:
     urls = [start_node(cluster_id).url for cluster_id in (FOREIGN_ID, OWN_ID, OWN_ID)]
-    assert {coppice.Client(urls).cluster_id for _ in range(10)} == {OWN_ID}
+    assert {coppice.Client(urls[1:]).cluster_id for _ in range(10)} == {OWN_ID}
+    for _ in range(10):
+        with pytest.raises(coppice.InvalidArgumentError, match="different clusters"):
+            coppice.Client(urls)
     with pytest.raises(coppice.InvalidArgumentError, match="different clusters"):
         coppice.Client(urls[:2])
     assert coppice.Client(urls[:2], cluster_id=OWN_ID).cluster_id == OWN_ID
     with pytest.raises(coppice.CoppiceError, match="another cluster"):
         coppice.Client(urls[0], cluster_id=OWN_ID, timeout_s=0.2)
+
+
+def test_client_asks_every_url_for_its_cluster(start_node: NodeFactory) -> None:
+    urls = [start_node(cluster_id).url for cluster_id in [FOREIGN_ID] * 5 + [OWN_ID] * 6]
+    with pytest.raises(coppice.InvalidArgumentError, match="different clusters"):
+        coppice.Client(urls)
+
+
+def test_client_waits_for_the_cluster_of_paused_urls(start_node: NodeFactory) -> None:
+    nodes = [start_node(cluster_id) for cluster_id in (FOREIGN_ID, OWN_ID, OWN_ID)]
+    for node in nodes[1:]:
+        node.is_running.clear()
+        threading.Timer(3, node.is_running.set).start()
+    with pytest.raises(coppice.InvalidArgumentError, match="different clusters"):
+        coppice.Client([node.url for node in nodes])
+
+
+@pytest.mark.parametrize("row_count", [0, 1, 1024], ids=["search", "small_write", "large_write"])
+def test_request_leaves_a_paused_node_within_the_timeout(start_node: NodeFactory, row_count: int) -> None:
+    nodes = [start_node(OWN_ID) for _ in range(2)]
+    client = coppice.Client([node.url for node in nodes], timeout_s=8, concurrency=2)
+    nodes[0].is_running.clear()
+    for _ in range(2):
+        if row_count:
+            client.upsert(np.arange(row_count), np.zeros((row_count, 1024)))
+        else:
+            client.search(np.zeros(1024))
+    assert (nodes[1].write_count > 0) == (row_count > 0)
+
+
+def test_slow_request_stays_on_a_node_that_answers_probes(start_node: NodeFactory) -> None:
+    nodes = [start_node(OWN_ID) for _ in range(2)]
+    for node in nodes:
+        node.read_delay_s = 3
+    coppice.Client([node.url for node in nodes], timeout_s=8).upsert(1, np.zeros(1024))
+    assert sum(node.write_count for node in nodes) == 1
+
+
+@pytest.mark.parametrize("is_by_id", [False, True])
+def test_partial_result_of_an_isolated_node_is_replaced(start_node: NodeFactory, is_by_id: bool) -> None:
+    nodes = [start_node(OWN_ID) for _ in range(3)]
+    client = coppice.Client([node.url for node in nodes])
+
+    def is_partial() -> bool:
+        if is_by_id:
+            return bool(client.search_by_id(1, allow_partial=True).partial)
+        return bool(client.search(np.zeros(1024), allow_partial=True).partial)
+
+    nodes[0].is_isolated = True
+    assert not any(is_partial() for _ in range(6))
+    for node in nodes:
+        node.is_isolated = True
+    assert is_partial()
 
 
 def test_sending_may_take_longer_than_connecting(start_node: NodeFactory, monkeypatch: pytest.MonkeyPatch) -> None:

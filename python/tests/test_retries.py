@@ -2,11 +2,15 @@
 
 import json
 import multiprocessing
+import os
 import pickle
 import struct
+import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -138,6 +142,95 @@ def test_forked_process_gets_its_own_client_id(server: ScriptedServer) -> None:
     child.join()
     client.delete(1)
     assert len({request["client_id"] for request in server.get_requests()}) == 2
+
+
+def run_program(server: ScriptedServer, source: str) -> None:
+    """Runs `source` in a new interpreter, in which `client` is connected to `server`."""
+    prelude = f"import coppice\nclient = coppice.Client('127.0.0.1:{server.server_port}')\n"
+    environment = {**os.environ, "PYTHONPATH": str(Path(coppice.__file__).parent.parent)}
+    subprocess.run([sys.executable, "-c", prelude + source], env=environment, check=True, timeout=60)
+
+
+def test_descendant_with_the_same_pid_gets_its_own_client_id(server: ScriptedServer) -> None:
+    source = """
+import os
+process_id = os.getpid()
+os.getpid = lambda: process_id
+if os.fork():
+    os.wait()
+client.delete(1)
+"""
+    run_program(server, source)
+    assert len({request["client_id"] for request in server.get_requests()}) == 2
+
+
+def test_threads_of_a_forked_process_keep_their_client_ids(server: ScriptedServer) -> None:
+    source = """
+import os, threading
+if os.fork():
+    raise SystemExit(os.wait()[1])
+open_transport = client._open_transport
+first_has_written, second_is_opening = threading.Event(), threading.Event()
+
+def open_transport_late(*arguments):
+    client._open_transport = open_transport
+    second_is_opening.set()
+    first_has_written.wait()
+    return open_transport(*arguments)
+
+client._open_transport = open_transport_late
+second = threading.Thread(target=client.delete, args=(1,))
+second.start()
+second_is_opening.wait()
+client.delete(1)
+first_has_written.set()
+second.join()
+"""
+    run_program(server, source)
+    assert len(server.bodies) == 2
+    assert len({request["client_id"] for request in server.get_requests()}) == 1
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "import threading as t\nt.Thread(target=lambda: (t.main_thread().join(), client.delete(range(100)))).start()",
+        "import atexit\natexit.register(client.delete, range(100))",
+    ],
+    ids=["thread", "atexit"],
+)
+def test_client_works_after_the_main_thread_has_returned(server: ScriptedServer, source: str) -> None:
+    run_program(server, source)
+    assert sorted(point_id for request in server.get_requests() for point_id in request["ids"]) == list(range(100))
+
+
+def test_interrupt_in_a_lock_does_not_block_later_calls(server: ScriptedServer) -> None:
+    source = """
+import sys, threading
+
+def interrupt_locked_condition(frame, event, _):
+    if frame.f_code is threading.Condition.__enter__.__code__ and event == "return":
+        raise KeyboardInterrupt
+    return interrupt_locked_condition
+
+sys.settrace(interrupt_locked_condition)
+try:
+    client.delete(1)
+except KeyboardInterrupt:
+    pass
+sys.settrace(None)
+client.delete(2)
+"""
+    run_program(server, source)
+    assert server.get_requests()[-1]["ids"] == [2]
+
+
+def test_repeated_id_has_one_outcome(server: ScriptedServer) -> None:
+    server.replies = [OK, create_write_error([7], [])]
+    with pytest.raises(coppice.WriteError) as failure:
+        server.connect_client().delete([7, *range(100, 10_100), 7])
+    assert failure.value.refused_ids.tolist() == [7]
+    assert 7 not in server.get_requests()[0]["ids"]
 
 
 def test_only_failed_queries_are_repeated(server: ScriptedServer) -> None:

@@ -17,8 +17,10 @@ from numpy.typing import ArrayLike, NDArray
 from coppice import _binary, _searcher
 from coppice._arguments import MAX_ID, convert_ids, convert_integer, convert_vectors
 from coppice._errors import InvalidArgumentError, NotFoundError
+from coppice._process_local import ProcessLocal
 from coppice._results import SearchResult, stack_results
-from coppice._transport import JSON_MEDIA_TYPE, Transport
+from coppice._seeds import find_cluster_id
+from coppice._transport import JSON_MEDIA_TYPE, Response, Transport
 from coppice._writer import Write, Writer
 
 _MAX_K = 10_000
@@ -43,8 +45,8 @@ class Client:
         concurrency: How many requests one call has in flight.
         discover: Whether to also use the nodes that the cluster lists. Turn it off if they can
             only be reached through a proxy.
-        cluster_id: The only cluster to use, as `Client.cluster_id` gives it. The default is the
-            cluster of most `urls`.
+        cluster_id: The only cluster to use, as `Client.cluster_id` gives it. Without it, all
+            `urls` that answer must belong to one cluster.
 
     Raises:
         CoppiceError: No node answered within `timeout_s`, or the token was refused.
@@ -78,10 +80,13 @@ class Client:
         self._discover = discover
         self._discovered_urls: list[str] = []
         self._discovery_time = time.monotonic()
-        self._open_transport(cluster_id)
+        self._cluster_id = cluster_id
+        # With an ancestor's client ids, a process's writes would be discarded as duplicates.
+        self._process_state: ProcessLocal[tuple[Transport, Writer]] = ProcessLocal()
         if cluster_id is None and len(self._seed_urls) > 1:
-            self._transport.choose_cluster()
+            self._transport.cluster_id = find_cluster_id(self._transport, self._seed_urls)
         self._dimension: int = self.get_cluster()["settings"]["dimension"]
+        self._cluster_id = self._transport.cluster_id
 
     def __enter__(self) -> "Client":
         return self
@@ -208,18 +213,22 @@ class Client:
     def _has_allowed_scheme(self, url: str) -> bool:
         return url.startswith("https://" if self._requires_tls else ("http://", "https://"))
 
-    def _open_transport(self, cluster_id: str | None) -> None:
-        self._transport = Transport(
-            self._seed_urls, self._token, self._ca_certificate, self._timeout_s, self._concurrency, cluster_id
+    @property
+    def _transport(self) -> Transport:
+        return self._process_state.get_value(self._open_transport)[0]
+
+    @property
+    def _writer(self) -> Writer:
+        return self._process_state.get_value(self._open_transport)[1]
+
+    def _open_transport(self) -> tuple[Transport, Writer]:
+        transport = Transport(
+            self._seed_urls, self._token, self._ca_certificate, self._timeout_s, self._concurrency, self._cluster_id
         )
-        self._transport.set_discovered_urls(self._discovered_urls)
-        self._writer = Writer(self._transport)
-        self._process_id = os.getpid()
+        transport.set_discovered_urls(self._discovered_urls)
+        return transport, Writer(transport)
 
     def _prepare_transport(self) -> Transport:
-        if self._process_id != os.getpid():
-            # With its parent's client ids, a child's writes would be discarded as duplicates.
-            self._open_transport(self.cluster_id)
         interval_s = min(_MAX_DISCOVERY_INTERVAL_S, _DISCOVERY_INTERVAL_PER_NODE_S * max(1, len(self._discovered_urls)))
         if (
             self._discover
@@ -228,8 +237,8 @@ class Client:
         ):
             self._discovery_time = time.monotonic()
             reply = self._transport.send("GET", "/v1/cluster/summary", b"", JSON_MEDIA_TYPE, _DISCOVERY_TIMEOUT_S)
-            if isinstance(reply, bytes):
-                self._record_nodes(json.loads(reply))
+            if isinstance(reply, Response):
+                self._record_nodes(json.loads(reply.body))
         return self._transport
 
     def _record_nodes(self, status: dict[str, Any]) -> None:

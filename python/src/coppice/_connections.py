@@ -1,15 +1,85 @@
 """Connection pools whose timeout for sending measures progress, not the whole body."""
 
-from collections.abc import Iterator
+import queue
+import socket
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any
 
 import urllib3
 from urllib3.connection import HTTPConnection, HTTPSConnection
+from urllib3.util import wait_for_read, wait_for_write
 
 _CONNECT_TIMEOUT_S = 2.0
 _CHUNK_BYTES = 64 << 10
 
 
-class _ShortConnectTimeout(HTTPConnection):
+@dataclass(frozen=True)
+class LivenessCheck:
+    """Tells a slow request from a paused node, which also keeps its connections open.
+
+    Attributes:
+        interval_s: How long a socket may make no progress before `is_alive` is called.
+        is_alive: Returns within `interval_s`. If it returns False, the request times out at once.
+    """
+
+    interval_s: float
+    is_alive: Callable[[], bool]
+
+
+LIVENESS_CHECK: ContextVar[LivenessCheck | None] = ContextVar("LIVENESS_CHECK", default=None)
+"""The check for the request that this thread is making."""
+
+
+class _CheckedConnection(HTTPConnection):
+    def send(self, data: Any) -> None:
+        self._wait_for_socket(wait_for_write)
+        super().send(data)
+
+    def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
+        self._wait_for_socket(wait_for_read)
+        return super().getresponse()
+
+    def _wait_for_socket(self, wait: Callable[[socket.socket, float], bool]) -> None:
+        check = LIVENESS_CHECK.get()
+        if check is None or self.sock is None or self.timeout is None:
+            return
+        deadline = time.monotonic() + self.timeout
+        while deadline - time.monotonic() > 2 * check.interval_s:
+            if wait(self.sock, check.interval_s):
+                return
+            if not check.is_alive() and not wait(self.sock, 0):
+                raise TimeoutError("the node does not answer /healthz")
+        if not wait(self.sock, max(deadline - time.monotonic(), 0)):
+            raise TimeoutError("timed out")
+
+
+class _IdleConnections:
+    """The part of `queue.LifoQueue` that a pool uses. An interrupt or a fork can leave that class locked."""
+
+    def __init__(self, max_size: int) -> None:
+        self._max_size = max_size
+        self._connections: deque[HTTPConnection | None] = deque()
+
+    def get(self, block: bool = False, timeout: float | None = None) -> HTTPConnection | None:
+        try:
+            return self._connections.pop()
+        except IndexError:
+            raise queue.Empty from None
+
+    def put(self, connection: HTTPConnection | None, block: bool = False) -> None:
+        if self.qsize() >= self._max_size:
+            raise queue.Full
+        self._connections.append(connection)
+
+    def qsize(self) -> int:
+        return len(self._connections)
+
+
+class _ShortConnectTimeout(_CheckedConnection):
     """urllib3 uses one timeout for connecting and for sending; this class separates them."""
 
     def connect(self) -> None:
@@ -28,10 +98,12 @@ class _SecureShortConnectTimeout(_ShortConnectTimeout, HTTPSConnection):
 
 class _Pool(urllib3.HTTPConnectionPool):
     ConnectionCls = _ShortConnectTimeout
+    QueueCls = _IdleConnections  # type: ignore[assignment]
 
 
 class _SecurePool(urllib3.HTTPSConnectionPool):
     ConnectionCls = _SecureShortConnectTimeout
+    QueueCls = _IdleConnections  # type: ignore[assignment]
 
 
 def create_pools(concurrency: int, ca_certificate: str | None) -> urllib3.PoolManager:

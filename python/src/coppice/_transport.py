@@ -1,24 +1,22 @@
 """HTTP requests with retries and failover between nodes."""
 
+import contextvars
 import json
 import math
 import random
 import ssl
 import threading
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass, replace
+from functools import partial
 from http.client import BadStatusLine
-from typing import Any, TypeVar
+from typing import Any
 
 import urllib3
 
-from coppice._connections import create_pools, split_body
+from coppice._connections import LIVENESS_CHECK, LivenessCheck, create_pools, split_body
 from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
-
-T = TypeVar("T")
 
 JSON_MEDIA_TYPE = "application/json"
 
@@ -29,9 +27,17 @@ _FIRST_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 1.0
 _NODE_PENALTY_S = 30.0
 _FOREIGN_NODE_PENALTY_S = 600.0
-_MAX_VOTING_SEED_COUNT = 5
+_MIN_LIVENESS_INTERVAL_S = 0.5
 _CLUSTER_ID_HEADER = "Coppice-Cluster-Id"
 _BINARY_PROTOCOL_MAGIC = "CPPC"
+
+
+@dataclass(frozen=True)
+class Response:
+    """The body of a successful response, and the node that sent it."""
+
+    url: str
+    body: bytes
 
 
 @dataclass(frozen=True)
@@ -43,6 +49,7 @@ class Failure:
         is_unanswered: Whether the request may have reached a node whose answer did not arrive.
         fields: The `error` object of the response, if there is one.
         is_foreign: Whether the node belongs to another cluster, or its certificate is not trusted.
+        is_timeout: Whether the node was silent, unlike one that refuses the connection.
     """
 
     error: CoppiceError
@@ -50,6 +57,7 @@ class Failure:
     is_unanswered: bool
     fields: dict[str, Any]
     is_foreign: bool = False
+    is_timeout: bool = False
 
 
 class Transport:
@@ -70,7 +78,7 @@ class Transport:
     ) -> None:
         self.cluster_id = cluster_id
         self.concurrency = concurrency
-        self._timeout_s = timeout_s
+        self.timeout_s = timeout_s
         self._seed_urls = list(seed_urls)
         self._urls = list(seed_urls)
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
@@ -97,7 +105,7 @@ class Transport:
 
     def generate_attempts(self) -> Iterator[float]:
         """Yields the timeout for each attempt, in seconds, and backs off between attempts."""
-        deadline = time.monotonic() + self._timeout_s
+        deadline = time.monotonic() + self.timeout_s
         backoff_s = _FIRST_BACKOFF_S
         while True:
             yield min(NODE_TIMEOUT_S, max(deadline - time.monotonic(), 0.001))
@@ -107,23 +115,27 @@ class Transport:
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
     def read_json(self, method: str, path: str, create_body: Callable[[float], bytes]) -> Any:
-        """Repeats a request without side effects until it succeeds, and returns its JSON body."""
+        """Returns the JSON body of `read_response`."""
+        return json.loads(self.read_response(method, path, create_body).body)
+
+    def read_response(self, method: str, path: str, create_body: Callable[[float], bytes]) -> Response:
+        """Repeats a JSON request without side effects until it succeeds."""
         for timeout_s in self.generate_attempts():
             reply = self.send(method, path, create_body(timeout_s), JSON_MEDIA_TYPE, timeout_s)
-            if isinstance(reply, bytes):
-                return json.loads(reply)
+            if isinstance(reply, Response):
+                return reply
             failure = reply
             if not failure.is_transient:
                 break
         raise failure.error
 
-    def send(self, method: str, path: str, body: bytes, media_type: str, timeout_s: float) -> bytes | Failure:
-        """Makes one attempt on one node of the cluster, and returns the body of a successful response."""
+    def send(self, method: str, path: str, body: bytes, media_type: str, timeout_s: float) -> Response | Failure:
+        """Makes one attempt on one node of the cluster."""
         rejected_urls = set()
         url = self._select_url()
         while True:
-            reply = self._send_to_node(url, method, path, body, media_type, timeout_s)
-            if isinstance(reply, bytes) or not reply.is_foreign:
+            reply = self.send_to_node(url, method, path, body, media_type, timeout_s)
+            if isinstance(reply, Response) or not reply.is_foreign:
                 return reply
             rejected_urls.add(url)
             with self._lock:
@@ -133,33 +145,43 @@ class Transport:
             if url in rejected_urls:
                 return replace(reply, is_transient=reply.is_transient or has_other_url)
 
-    def choose_cluster(self) -> None:
-        """Binds the transport to the cluster of most seeds, since another may have reused an address."""
-        urls = self._seed_urls[:_MAX_VOTING_SEED_COUNT]
-        answers: dict[str, str] = {}
-        executor = ThreadPoolExecutor(len(urls), thread_name_prefix="coppice")
-        futures = {executor.submit(self._fetch_cluster_id, url): url for url in urls}
-        executor.shutdown(wait=False)
-        for future in as_completed(futures):
-            if cluster_id := future.result():
-                answers[futures[future]] = cluster_id
-                if 2 * list(answers.values()).count(cluster_id) > len(urls):
-                    break
-        for cluster_id, count in Counter(answers.values()).most_common(1):
-            if 2 * count <= len(answers):
-                raise InvalidArgumentError(f"the urls belong to different clusters: {answers}")
-            self.cluster_id = cluster_id
+    def fetch_cluster_id(self, url: str) -> str | Failure:
+        """Asks one node, without binding the transport to its cluster."""
+        reply = self._probe_node(url, _RESPONSE_MARGIN_S)
+        if isinstance(reply, Failure):
+            self.record_failure(url)
+            return reply
+        error = CoppiceError(f"{url} has not joined a cluster", "UNAVAILABLE")
+        return reply.headers.get(_CLUSTER_ID_HEADER) or Failure(error, True, is_unanswered=False, fields={})
 
-    def _fetch_cluster_id(self, url: str) -> str | None:
+    def find_other_url(self, url: str) -> str | None:
+        """Returns a node other than `url` that has not failed recently."""
+        with self._lock:
+            other_urls = [other_url for other_url in self._list_healthy_urls(self.concurrency + 1) if other_url != url]
+        return self._random.choice(other_urls) if other_urls else None
+
+    def _probe_node(self, url: str, timeout_s: float) -> urllib3.BaseHTTPResponse | Failure:
+        request = partial(self._pools.request, "GET", url + "/healthz", timeout=timeout_s, redirect=False)
         try:
-            response = self._pools.request("GET", url + "/healthz", timeout=_RESPONSE_MARGIN_S, redirect=False)
-        except urllib3.exceptions.HTTPError:
-            return None
-        return response.headers.get(_CLUSTER_ID_HEADER)
+            # The empty context has no liveness check.
+            return contextvars.Context().run(request)
+        except urllib3.exceptions.HTTPError as cause:
+            return _describe_exception(url, cause)
 
-    def _send_to_node(
+    def _create_liveness_check(self, url: str) -> LivenessCheck:
+        interval_s = min(max(self.timeout_s / 8, _MIN_LIVENESS_INTERVAL_S), _RESPONSE_MARGIN_S)
+
+        def is_alive() -> bool:
+            # Without another node to ask, waiting is the only option. A node that refuses the probe
+            # may be shutting down, and still answer.
+            reply = self.find_other_url(url) and self._probe_node(url, interval_s)
+            return not (isinstance(reply, Failure) and reply.is_timeout)
+
+        return LivenessCheck(interval_s, is_alive)
+
+    def send_to_node(
         self, url: str, method: str, path: str, body: bytes, media_type: str, timeout_s: float
-    ) -> bytes | Failure:
+    ) -> Response | Failure:
         headers = {
             **self._headers,
             "Content-Type": media_type,
@@ -168,8 +190,11 @@ class Transport:
         }
         if self.cluster_id is not None:
             headers[_CLUSTER_ID_HEADER] = self.cluster_id
+        context = contextvars.copy_context()
+        context.run(LIVENESS_CHECK.set, self._create_liveness_check(url))
         try:
-            response = self._pools.request(
+            response = context.run(
+                self._pools.request,
                 method,
                 url + path,
                 body=split_body(body),
@@ -178,49 +203,39 @@ class Transport:
                 redirect=False,
             )
         except urllib3.exceptions.HTTPError as cause:
-            self._record_failure(url)
+            self.record_failure(url)
             return _describe_exception(url, cause)
         if response.status == 200:
             self.cluster_id = self.cluster_id or response.headers.get(_CLUSTER_ID_HEADER)
-            return response.data
+            return Response(url, response.data)
         failure = _parse_failure(url, response)
         if failure.is_transient:
-            self._record_failure(url)
+            self.record_failure(url)
         return failure
 
-    def run_tasks(self, tasks: Sequence[Callable[[threading.Event], T]]) -> list[T]:
-        """Runs tasks concurrently. Their argument is set when one raises, or on an interrupt."""
-        stop = threading.Event()
-        if len(tasks) == 1:
-            return [tasks[0](stop)]
-        executor = ThreadPoolExecutor(self.concurrency, thread_name_prefix="coppice")
-        try:
-            futures = [executor.submit(task, stop) for task in tasks]
-            for future in as_completed(futures):
-                future.result()
-            return [future.result() for future in futures]
-        finally:
-            stop.set()
-            executor.shutdown(cancel_futures=True)
+    def _list_healthy_urls(self, max_count: int) -> list[str]:
+        now = time.monotonic()
+        healthy_urls = []
+        for url in self._urls:
+            if (
+                now - self._failure_times.get(url, -math.inf) >= _NODE_PENALTY_S
+                and now - self._rejection_times.get(url, -math.inf) >= _FOREIGN_NODE_PENALTY_S
+            ):
+                healthy_urls.append(url)
+                if len(healthy_urls) == max_count:
+                    break
+        return healthy_urls
 
     def _select_url(self) -> str:
         with self._lock:
-            now = time.monotonic()
-            healthy_urls = []
-            for url in self._urls:
-                if (
-                    now - self._failure_times.get(url, -math.inf) >= _NODE_PENALTY_S
-                    and now - self._rejection_times.get(url, -math.inf) >= _FOREIGN_NODE_PENALTY_S
-                ):
-                    healthy_urls.append(url)
-                    if len(healthy_urls) == self.concurrency:
-                        break
+            healthy_urls = self._list_healthy_urls(self.concurrency)
             if not healthy_urls:
                 return min(self._urls, key=self._failure_times.__getitem__)
             self._request_count += 1
             return healthy_urls[self._request_count % len(healthy_urls)]
 
-    def _record_failure(self, url: str) -> None:
+    def record_failure(self, url: str) -> None:
+        """Avoids the node for a while."""
         with self._lock:
             self._failure_times[url] = time.monotonic()
 
@@ -234,7 +249,9 @@ def _describe_exception(url: str, cause: urllib3.exceptions.HTTPError) -> Failur
         return Failure(error, is_transient=False, is_unanswered=False, fields={}, is_foreign=True)
     # The subclass NewConnectionError covers refused connections and unknown hosts.
     is_unsent = isinstance(cause, urllib3.exceptions.ConnectTimeoutError)
-    return Failure(error, is_transient=True, is_unanswered=not is_unsent, fields={})
+    is_refused = isinstance(cause, urllib3.exceptions.NewConnectionError)
+    is_timeout = isinstance(cause, urllib3.exceptions.TimeoutError) and not is_refused
+    return Failure(error, is_transient=True, is_unanswered=not is_unsent, fields={}, is_timeout=is_timeout)
 
 
 def _is_binary_protocol_reply(cause: object) -> bool:

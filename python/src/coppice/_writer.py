@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coppice._errors import TRANSIENT_CODES, CoppiceError, WriteError
-from coppice._transport import NODE_TIMEOUT_S, Transport
+from coppice._tasks import StopFlag, run_tasks
+from coppice._transport import NODE_TIMEOUT_S, Response, Transport
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _NO_IDS = np.empty(0, dtype=np.uint64)
@@ -66,16 +67,14 @@ class Writer:
         stream_indexes = hashes % np.uint64(len(self._streams))
         tasks = []
         for index, stream in enumerate(self._streams):
-            rows = np.flatnonzero(stream_indexes == index)
+            rows = _select_last_rows(write.ids, np.flatnonzero(stream_indexes == index))
             if len(rows):
                 tasks.append(partial(self._write_rows, write, stream, rows))
-        outcomes = [outcome for outcome in self._transport.run_tasks(tasks) if outcome]
+        outcomes = [outcome for outcome in run_tasks(tasks, len(self._streams)) if outcome]
         if outcomes:
             raise _combine_outcomes(write.ids, outcomes)
 
-    def _write_rows(
-        self, write: Write, stream: _Stream, rows: NDArray[np.intp], stop: threading.Event
-    ) -> _Incomplete | None:
+    def _write_rows(self, write: Write, stream: _Stream, rows: NDArray[np.intp], stop: StopFlag) -> _Incomplete | None:
         for start in range(0, len(rows), write.batch_size):
             if stop.is_set():
                 return _Incomplete(None, write.ids[rows[start:]], _NO_IDS)
@@ -90,16 +89,14 @@ class Writer:
                 return _Incomplete(outcome.error, refused_ids, outcome.unknown_ids)
         return None
 
-    def _send_batch(
-        self, write: Write, ids: NDArray[np.uint64], body: bytes, stop: threading.Event
-    ) -> _Incomplete | None:
+    def _send_batch(self, write: Write, ids: NDArray[np.uint64], body: bytes, stop: StopFlag) -> _Incomplete | None:
         """Repeats one request. An id is refused only if every attempt certainly refused it."""
         pending_ids = ids
         uncertain_ids = _NO_IDS
         for _ in self._transport.generate_attempts():
             # A shorter timeout would turn a late refusal into an unknown outcome.
             reply = self._transport.send(write.method, write.path, body, write.media_type, NODE_TIMEOUT_S)
-            if isinstance(reply, bytes):
+            if isinstance(reply, Response):
                 return None
             failure = reply
             if failure.is_unanswered:
@@ -115,6 +112,12 @@ class Writer:
                 break
         is_uncertain = np.isin(pending_ids, uncertain_ids)
         return _Incomplete(failure.error, pending_ids[~is_uncertain], pending_ids[is_uncertain])
+
+
+def _select_last_rows(ids: NDArray[np.uint64], rows: NDArray[np.intp]) -> NDArray[np.intp]:
+    """Keeps the last of each id's `rows`, so that an id has one batch and one outcome."""
+    _, reversed_indexes = np.unique(ids[rows[::-1]], return_index=True)
+    return np.sort(rows[::-1][reversed_indexes])
 
 
 def _parse_ids(texts: list[str]) -> NDArray[np.uint64]:
