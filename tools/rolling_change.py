@@ -175,7 +175,8 @@ def run_change(cluster: Cluster, change: str, next_jar: str | None, duration_s: 
         cluster.wait_until_healthy(0)
         command = [str(LAUNCHER), "chaos", "record", str(history), f"--duration={duration_s}", "--points=5000"]
         command += [f"--seeds={cluster.get_seeds()}", f"--ca-certificate={cluster.client_ca}"]
-        recorder = subprocess.Popen([*command, f"--token-file={cluster.token_file}"], env=cluster.environment)
+        command += [f"--token-file={cluster.token_file}", "--until-eof"]
+        recorder = subprocess.Popen(command, env=cluster.environment, stdin=subprocess.PIPE)
         stack.callback(recorder.kill)
         url = f"https://{cluster.get_host(0)}:{cluster.port + 1}"
         client = coppice.Client(url, token=cluster.token_file.read_text(), ca_certificate=cluster.client_ca)
@@ -187,8 +188,8 @@ def run_change(cluster: Cluster, change: str, next_jar: str | None, duration_s: 
         apply_change(cluster, change, next_jar)
         change_s = round(time.monotonic() - start_time, 1)
         if recorder.poll() is not None:
-            raise TimeoutError(f"the change took {change_s} s, longer than the load's duration_s={duration_s}")
-        recorder.wait(120)
+            raise RuntimeError(f"the load ended during the change, with returncode={recorder.returncode}")
+        recorder.communicate(timeout=120)
     checker = subprocess.run([LAUNCHER, "chaos", "check", history, "--json"], capture_output=True, check=False)
     return {"change": change, "change_s": change_s, **python_counts.result(), **json.loads(checker.stdout)}
 
@@ -202,7 +203,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("change", choices=CHANGES)
     parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument("--duration", type=int, default=120, help="the seconds of load, which must outlast the change")
+    parser.add_argument("--duration", type=int, default=120, help="the minimum seconds of load")
     parser.add_argument("--port", type=int, help="the binary port of every node; HTTP is on the next one")
     parser.add_argument("--next-jar", help="the build to upgrade to")
     arguments = parser.parse_args()

@@ -4,12 +4,15 @@ import dev.coppice.bench.history.HistoryWriter;
 import dev.coppice.cli.chaos.RecordedLoad;
 import dev.coppice.client.ClientOptions;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,6 +28,11 @@ final class ChaosRecordCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The history file to create.")
   private Path historyPath;
 
+  @Option(
+      names = "--until-eof",
+      description = "Continue after --duration, until standard input has ended.")
+  private boolean waitsForEndOfInput;
+
   @Mixin private final ChaosLoadOptions loadOptions = new ChaosLoadOptions();
 
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
@@ -34,11 +42,15 @@ final class ChaosRecordCommand implements Callable<Integer> {
     RecordedLoad.Options options = loadOptions.toLoadOptions();
     Duration duration = loadOptions.getDuration();
     ClientOptions clientOptions = connection.toClientOptions();
+    var inputTask =
+        new FutureTask<>(
+            () -> waitsForEndOfInput ? System.in.transferTo(OutputStream.nullOutputStream()) : 0);
+    Thread.ofPlatform().daemon().start(inputTask);
     try (var history = new HistoryWriter(historyPath);
         var load = new RecordedLoad(clientOptions, options, history)) {
       load.insertPoints();
       long deadlineNanos = history.getNowNanos() + duration.toNanos();
-      load.sendRequestsUntil(() -> history.getNowNanos() >= deadlineNanos);
+      load.sendRequestsUntil(() -> history.getNowNanos() >= deadlineNanos && inputTask.isDone());
       load.readFinalState();
       history.finishFile();
     }
