@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,8 +28,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>For a cluster with many cells, rows are sorted in a file of up to 4 GiB in {@code
  * java.io.tmpdir}. A failure to write it throws {@link UncheckedIOException}.
+ *
+ * <p>A batch that still fails after 160 s of retries causes a {@link WriteException}. It lists
+ * every id whose last row may be missing, also from earlier calls. Those ids count as refused only
+ * if the importer has applied no row at all. After any failure other than an invalid argument,
+ * {@link #add} and {@link #finish} throw {@link IllegalStateException}; continue with a new
+ * importer.
+ *
+ * <p>All methods block, so they throw {@link IllegalStateException} on the client's I/O thread.
  */
 public final class BulkImporter {
+  private interface Step {
+    void run() throws IOException;
+  }
+
   /** Planning needs up to about 14 bytes of heap for each sampled component. */
   private static final int MAX_SAMPLE_COMPONENT_COUNT =
       (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 20);
@@ -53,21 +67,24 @@ public final class BulkImporter {
   /** The rows until the current run ends. Each run decides anew whether to sort. */
   private long remainingRunRowCount;
 
+  /** The exception that ended the import. */
+  private @Nullable Throwable failure;
+
   /**
    * Creates an importer that passes the row count of each durable batch to {@code onAcknowledged}.
    */
   public BulkImporter(CoppiceClient client, LongConsumer onAcknowledged) {
+    this(client, onAcknowledged, createUploader(client), BulkImporter::sleepNanos);
+  }
+
+  BulkImporter(
+      CoppiceClient client,
+      LongConsumer onAcknowledged,
+      UploadWindow.Uploader uploader,
+      LongConsumer sleepNanos) {
     this.client = client;
     dimension = client.getSettings().dimension();
-    String clientId = UUID.randomUUID().toString();
-    uploads =
-        new UploadWindow(
-            (batch, sequence) ->
-                client.upsertAsync(
-                    batch.ids(), batch.vectors(), new WriteIdentity(clientId, sequence)),
-            onAcknowledged,
-            System::nanoTime,
-            BulkImporter::sleepNanos);
+    uploads = new UploadWindow(uploader, onAcknowledged, System::nanoTime, sleepNanos);
     batcher =
         new ShardBatcher(
             client.getSettings(),
@@ -78,6 +95,7 @@ public final class BulkImporter {
 
   /** Returns how many random rows {@link #partition} needs; 0 if it would have no effect. */
   public int getSampleSize(long totalCount) {
+    client.checkCanBlock();
     CoppiceClient.await(client.<@Nullable Void>submitAdmin(AdminSender::syncMap));
     boolean isUndivided =
         CoppiceClient.await(
@@ -95,6 +113,7 @@ public final class BulkImporter {
    * its cells exist, so that each point is written once, to its final cell.
    */
   public void partition(float[] sample, long totalCount) {
+    client.checkCanBlock();
     if (sample.length == 0) {
       return;
     }
@@ -123,31 +142,89 @@ public final class BulkImporter {
   /** Copies the rows and sends them in the background. Blocks while too many are in flight. */
   public void add(long[] ids, float[] vectors) {
     Limits.checkVectors(ids, vectors, dimension);
-    try {
-      if (remainingRunRowCount <= 0) {
-        endRun();
-        startRun();
-      }
-      if (sorter == null) {
-        batcher.add(ids, vectors);
-      } else {
-        sorter.add(ids, vectors);
-      }
-    } catch (IOException e) {
-      throw createSortError(e);
-    }
-    remainingRunRowCount -= ids.length;
+    runStep(
+        ids,
+        () -> {
+          if (remainingRunRowCount <= 0) {
+            endRun();
+            startRun();
+          }
+          if (sorter == null) {
+            batcher.add(ids, vectors);
+          } else {
+            sorter.add(ids, vectors);
+          }
+          remainingRunRowCount -= ids.length;
+        });
   }
 
   /** Returns when every added row is durable. More rows may be added afterwards. */
   public void finish() {
-    try {
-      endRun();
-    } catch (IOException e) {
-      throw createSortError(e);
+    runStep(
+        new long[0],
+        () -> {
+          endRun();
+          batcher.flush();
+          uploads.awaitAll();
+        });
+  }
+
+  private static UploadWindow.Uploader createUploader(CoppiceClient client) {
+    String clientId = UUID.randomUUID().toString();
+    return (batch, sequence) ->
+        client.upsertAsync(batch.ids(), batch.vectors(), new WriteIdentity(clientId, sequence));
+  }
+
+  /** Runs {@code step}, which adds {@code newIds}. A failed step drops rows, so it is the last. */
+  private void runStep(long[] newIds, Step step) {
+    client.checkCanBlock();
+    if (failure != null) {
+      throw new IllegalStateException(
+          "an earlier call failed, and added rows may be missing; add them to a new BulkImporter",
+          failure);
     }
-    batcher.flush();
-    uploads.awaitAll();
+    try {
+      step.run();
+    } catch (WriteException e) {
+      abortImport(e);
+      throw createWriteError(e, newIds);
+    } catch (IOException e) {
+      abortImport(e);
+      throw createSortError(e);
+    } catch (RuntimeException | Error e) {
+      abortImport(e);
+      throw e;
+    }
+  }
+
+  /** Leaves no write in flight, which could overwrite one that the caller starts next. */
+  private void abortImport(Throwable cause) {
+    failure = cause;
+    uploads.awaitAttempts();
+    try {
+      if (sorter != null) {
+        sorter.close();
+      }
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+    }
+  }
+
+  /** Acknowledged ids are not retained, so after one applied row any id may have been written. */
+  private WriteException createWriteError(WriteException cause, long[] newIds) {
+    var idSet = new LongOpenHashSet(newIds);
+    uploads.streamIds().forEach(idSet::add);
+    batcher.streamIds().forEach(idSet::add);
+    if (sorter != null) {
+      sorter.streamIds().forEach(idSet::add);
+    }
+    long[] ids = idSet.toLongArray();
+    String message =
+        "the import failed with %d unacknowledged ids; in its last batch, %s"
+            .formatted(ids.length, cause.getMessage());
+    return uploads.areAllAttemptsRefused()
+        ? new WriteException(cause.getCode(), message, ids, new long[0])
+        : new WriteException(ErrorCode.OUTCOME_UNKNOWN, message, new long[0], ids);
   }
 
   private void startRun() throws IOException {
@@ -170,11 +247,11 @@ public final class BulkImporter {
 
   private void endRun() throws IOException {
     remainingRunRowCount = 0;
-    try (CellSorter run = sorter) {
+    CellSorter run = sorter;
+    if (run != null) {
+      run.emitRows(fetchTreeNodes(), batcher::add);
       sorter = null;
-      if (run != null) {
-        run.emitRows(fetchTreeNodes(), batcher::add);
-      }
+      run.close();
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Sorts one run of an import's rows by cell, so that a batch concerns few cells however many there
@@ -50,13 +51,20 @@ final class CellSorter implements AutoCloseable {
 
   /** Appends rows whose vectors are finite. A failed call adds none. */
   void add(long[] newIds, float[] vectors) throws IOException {
-    ByteBuffer bytes =
-        ByteBuffer.allocate(vectors.length * Float.BYTES).order(ByteOrder.nativeOrder());
-    bytes.asFloatBuffer().put(vectors);
-    while (bytes.hasRemaining()) {
-      file.write(bytes, getOffset(ids.size()) + bytes.position());
+    int chunkBytes = Math.min(CHUNK_COMPONENT_COUNT, vectors.length) * Float.BYTES;
+    ByteBuffer bytes = ByteBuffer.allocate(chunkBytes).order(ByteOrder.nativeOrder());
+    for (long first = 0; first < vectors.length; first += CHUNK_COMPONENT_COUNT) {
+      int count = (int) Math.min(CHUNK_COMPONENT_COUNT, vectors.length - first);
+      bytes.clear().limit(count * Float.BYTES).asFloatBuffer().put(vectors, (int) first, count);
+      while (bytes.hasRemaining()) {
+        file.write(bytes, getOffset(ids.size()) + first * Float.BYTES + bytes.position());
+      }
     }
     ids.addElements(ids.size(), newIds);
+  }
+
+  LongStream streamIds() {
+    return ids.longStream();
   }
 
   /** Passes all rows to {@code onRows}, cell by cell. The rows of one id keep their order. */

@@ -54,6 +54,7 @@ public final class CoppiceClient implements AutoCloseable {
   private CoppiceClient(ClientOptions options, EventLoop eventLoop, boolean ownsEventLoop) {
     this.eventLoop = eventLoop;
     this.ownsEventLoop = ownsEventLoop;
+    checkCanBlock();
     transport = new NettyTransport(eventLoop, CODEC, options.security());
     try {
       core =
@@ -299,7 +300,7 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   /** The I/O thread would wait for itself, and no request of the client would ever end. */
-  private void checkCanBlock() {
+  void checkCanBlock() {
     if (eventLoop.isOwnerThread()) {
       throw new IllegalStateException(
           "a blocking method was called on the client's I/O thread; in a callback, use the Async"

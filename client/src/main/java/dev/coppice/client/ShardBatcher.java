@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Collects rows into batches that each concern one ID shard. The shard's leader then has many rows
@@ -87,6 +88,11 @@ final class ShardBatcher {
     }
   }
 
+  /** Returns the ids of the buffered rows. A batch stays buffered if {@code onBatch} throws. */
+  LongStream streamIds() {
+    return Arrays.stream(buffers).flatMapToLong(buffer -> buffer.ids.longStream());
+  }
+
   private int computeTargetRowCount() {
     return Math.min(maxRowCount, preferredRowCount.getAsInt());
   }
@@ -94,8 +100,8 @@ final class ShardBatcher {
   private void emitBatch(int shardIndex) {
     Buffer buffer = buffers[shardIndex];
     var batch = new PointBatch(buffer.ids.toLongArray(), buffer.vectors.toFloatArray());
+    onBatch.accept(batch, shardIndex);
     buffer.ids.clear();
     buffer.vectors.clear();
-    onBatch.accept(batch, shardIndex);
   }
 }

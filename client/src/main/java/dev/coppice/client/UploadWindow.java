@@ -4,11 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.ErrorCode;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +29,14 @@ final class UploadWindow {
   private static final int INITIAL_SIZE = 4;
   private static final int MAX_SIZE = 64;
   private static final int MIN_BATCH_ROW_COUNT = 64;
-  private static final int MAX_ATTEMPT_COUNT = 8;
-
-  /** The delays double, and add up to about a minute, which outlasts the restart of a node. */
   private static final long FIRST_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MAX_RETRY_DELAY_NANOS = SECONDS.toNanos(32);
+
+  /**
+   * The delays double, and add up to 160 s. That outlasts the restart of a node, and the 120 s for
+   * which a rebuilt ID shard refuses writes.
+   */
+  private static final int MAX_ATTEMPT_COUNT = 11;
 
   private static final long TARGET_LATENCY_NANOS = SECONDS.toNanos(1);
 
@@ -43,6 +51,7 @@ final class UploadWindow {
   private double size = INITIAL_SIZE;
   private int batchRowCount = MIN_BATCH_ROW_COUNT;
   private long lastSequence;
+  private boolean areAllAttemptsRefused = true;
 
   UploadWindow(
       Uploader uploader,
@@ -77,6 +86,29 @@ final class UploadWindow {
     }
   }
 
+  /** Waits until no attempt is in flight, without retries. Failed batches stay in the window. */
+  void awaitAttempts() {
+    uploads.removeIf(
+        upload -> {
+          try {
+            awaitAttempt(upload, upload.latencyNanos());
+            return true;
+          } catch (RuntimeException _) {
+            return false;
+          }
+        });
+  }
+
+  /** Returns the ids of the batches that are not acknowledged. */
+  LongStream streamIds() {
+    return uploads.stream().flatMapToLong(upload -> Arrays.stream(upload.batch().ids()));
+  }
+
+  /** Returns whether every attempt that has been awaited certainly applied no row. */
+  boolean areAllAttemptsRefused() {
+    return areAllAttemptsRefused;
+  }
+
   private CompletableFuture<Long> startAttempt(PointBatch batch, long sequence) {
     long startNanos = nanoClock.getAsLong();
     return uploader.upload(batch, sequence).thenApply(_ -> nanoClock.getAsLong() - startNanos);
@@ -94,21 +126,36 @@ final class UploadWindow {
   }
 
   private void awaitOldest() {
-    Upload upload = uploads.remove();
+    Upload upload = uploads.element();
     CompletableFuture<Long> latencyNanos = upload.latencyNanos();
     for (int attempt = 1; ; attempt++) {
       try {
-        recordLatency(CoppiceClient.await(latencyNanos), upload.batch().ids().length);
-        onAcknowledged.accept(upload.batch().ids().length);
-        return;
+        awaitAttempt(upload, latencyNanos);
+        break;
       } catch (WriteException e) {
         if (attempt == MAX_ATTEMPT_COUNT || e.getCode() == ErrorCode.PERMISSION_DENIED) {
           throw e;
         }
         size = Math.max(1, size / 2);
-        sleepNanos.accept(FIRST_RETRY_DELAY_NANOS << (attempt - 1));
+        sleepNanos.accept(
+            Math.min(MAX_RETRY_DELAY_NANOS, FIRST_RETRY_DELAY_NANOS << (attempt - 1)));
         latencyNanos = startAttempt(upload.batch(), upload.sequence());
       }
+    }
+    uploads.remove();
+    onAcknowledged.accept(upload.batch().ids().length);
+  }
+
+  private void awaitAttempt(Upload upload, CompletableFuture<Long> latencyNanos) {
+    boolean isRefused = false;
+    try {
+      recordLatency(CoppiceClient.await(latencyNanos), upload.batch().ids().length);
+    } catch (WriteException e) {
+      isRefused =
+          new LongOpenHashSet(e.getRefusedIds()).containsAll(LongList.of(upload.batch().ids()));
+      throw e;
+    } finally {
+      areAllAttemptsRefused &= isRefused;
     }
   }
 }

@@ -2,9 +2,13 @@ package dev.coppice.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.floats.FloatList;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +66,33 @@ final class CellSorterTest {
       sorter.emitRows(createTreeNodes(), collectRows(actual));
     }
     assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
+  void storesAnAddOfManyChunks() throws IOException {
+    long[] ids = LongStream.range(0, 1_000_003).toArray();
+    var vectors = new float[2 * ids.length];
+    for (int row = 0; row < ids.length; row++) {
+      vectors[2 * row + 1] = row;
+    }
+    var emittedVectors = new FloatArrayList();
+    try (var sorter = new CellSorter(2, directory)) {
+      sorter.add(ids, vectors);
+      sorter.emitRows(createTreeNodes(), (_, rows) -> emittedVectors.addAll(FloatList.of(rows)));
+    }
+    assertThat(emittedVectors.toFloatArray()).isEqualTo(vectors);
+  }
+
+  /** A copy of all vectors would exceed the maximum buffer size from 2 GiB on. */
+  @Test
+  void addDoesNotCopyAllVectorsAtOnce() throws IOException {
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    var vectors = new float[4096 * 1024];
+    try (var sorter = new CellSorter(1024, directory)) {
+      long initialBytes = threads.getCurrentThreadAllocatedBytes();
+      sorter.add(new long[4096], vectors);
+      assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(4 << 20);
+    }
   }
 
   @Test

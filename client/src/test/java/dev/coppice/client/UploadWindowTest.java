@@ -31,14 +31,14 @@ final class UploadWindowTest {
   }
 
   @Test
-  void failsAfterRetryingForAboutAMinute() {
+  void failsAfterOutlastingTheWriteRefusalOfARebuiltShard() {
     failureCount = Integer.MAX_VALUE;
     window.sendBatch(BATCH, 0);
     assertThatThrownBy(window::awaitAll).isInstanceOf(WriteException.class);
-    assertThat(sequences).hasSize(8);
+    assertThat(sequences).hasSize(11);
     assertThat(delays).isSorted();
     assertThat(delays.stream().mapToLong(Long::longValue).sum())
-        .isBetween(60_000_000_000L, 70_000_000_000L);
+        .isBetween(150_000_000_000L, 160_000_000_000L);
     assertThat(acknowledgedCounts).isEmpty();
   }
 
