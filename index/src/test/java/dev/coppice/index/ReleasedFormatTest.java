@@ -3,12 +3,15 @@ package dev.coppice.index;
 import static dev.coppice.index.StoreFixtures.assertMatchesLinearScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.index.segment.RowChecksum;
 import dev.coppice.index.segment.Segment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +64,18 @@ class ReleasedFormatTest {
 
     assertThat(storage.getFileIds()).containsExactly(2);
     assertServesRows();
+  }
+
+  @Test
+  void detectsDamageToRowsThatHaveNoStoredChecksum() throws IOException {
+    openStore(2);
+    byte[] contents = storage.map(1).toArray(ValueLayout.JAVA_BYTE);
+    var segment = new Segment(1, MemorySegment.ofArray(contents));
+    assertThat(segment.isRowIntact(0, new RowChecksum())).isTrue();
+
+    int firstIdOffset = 64 + rows.size() * DIMENSION * Float.BYTES;
+    contents[firstIdOffset] ^= 1;
+    assertThat(segment.isRowIntact(0, new RowChecksum())).isFalse();
   }
 
   private void assertServesRows() {

@@ -1,28 +1,44 @@
 package dev.coppice.index.kernel;
 
+import static dev.coppice.index.kernel.ScoreKernels.INTS;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.SplittableRandom;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
- * A range of a mapped file in chunks of equal size, with a checksum of each on the heap. A checksum
- * is the sum, modulo 2^32, of the little-endian 32-bit words, each XORed with a salt of its chunk
- * and a salt of its index in the chunk. The salts make it depend on where each word is. Such sums
- * add up over any set of chunks, so a kernel compares once per call.
+ * A range of a mapped file in chunks of equal size, with a checksum of each on the heap.
+ *
+ * <p>Each little-endian 32-bit word is added to the salt of its index in the chunk. The checksum is
+ * the sum, modulo 2^64, of each pair of such words and of the product of its halves. The products
+ * are the NH hash, under which a change of a chunk passes for at most one in 2^32 choices of the
+ * salts. Adding the pair itself detects every change within one word. Each chunk is compared on its
+ * own, so damage to one cannot cancel damage to another.
  *
  * <p>Instances are immutable. The kernels read the fields directly.
  */
 public final class CheckedChunks {
-  static final ValueLayout.OfInt INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
-  /** By index in a chunk. The largest chunk is a block of 8-bit codes of 4,096 dimensions. */
-  static final int[] WORD_SALTS = new SplittableRandom(0).ints(36_000).toArray();
+  private static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
+  private static final long LOW_WORD_MASK = 0xFFFF_FFFFL;
+
+  /**
+   * By index in a chunk. The largest chunk is a block of 8-bit codes of 4,096 dimensions. With the
+   * seed 0, some salts would be twice others, and flips of adjacent bits in their words cancel.
+   */
+  private static final int[] WORD_SALTS =
+      new SplittableRandom(0x243F_6A88_85A3_08D3L).ints(36_000).toArray();
 
   final MemorySegment data;
   final int chunkBytes;
-  final int[] checksums;
+  final long[] checksums;
 
   /**
    * Computes the checksums of {@code data}, which must be known to be intact.
@@ -32,7 +48,7 @@ public final class CheckedChunks {
   public CheckedChunks(MemorySegment data, int chunkBytes) {
     this.data = data;
     this.chunkBytes = chunkBytes;
-    checksums = new int[chunkBytes == 0 ? 0 : (int) (data.byteSize() / chunkBytes)];
+    checksums = new long[chunkBytes == 0 ? 0 : (int) (data.byteSize() / chunkBytes)];
     for (int chunk = 0; chunk < checksums.length; chunk++) {
       checksums[chunk] = computeChecksum(chunk);
     }
@@ -43,16 +59,34 @@ public final class CheckedChunks {
     return computeChecksum(chunk) == checksums[chunk];
   }
 
-  static int getChunkSalt(int chunk) {
-    return chunk * 0x9E3779B9;
+  /** Returns whether {@code chunks[from..to)} match their checksums, and leaves them cached. */
+  public boolean areIntact(int[] chunks, int from, int to) {
+    long difference = 0;
+    for (int position = from; position < to; position++) {
+      difference |= computeChecksum(chunks[position]) ^ checksums[chunks[position]];
+    }
+    return difference == 0;
   }
 
-  private int computeChecksum(int chunk) {
+  private long computeChecksum(int chunk) {
     long offset = (long) chunk * chunkBytes;
-    int chunkSalt = getChunkSalt(chunk);
-    int sum = 0;
-    for (int index = 0; index < chunkBytes / Integer.BYTES; index++) {
-      sum += data.get(INT, offset + (long) index * Integer.BYTES) ^ WORD_SALTS[index] ^ chunkSalt;
+    int wordCount = chunkBytes / Integer.BYTES;
+    LongVector sums = LongVector.zero(LONGS);
+    int index = 0;
+    for (; index <= wordCount - INTS.length(); index += INTS.length()) {
+      LongVector pairs =
+          IntVector.fromMemorySegment(
+                  INTS, data, offset + (long) index * Integer.BYTES, LITTLE_ENDIAN)
+              .add(IntVector.fromArray(INTS, WORD_SALTS, index))
+              .reinterpretAsLongs();
+      sums = pairs.and(LOW_WORD_MASK).mul(pairs.lanewise(LSHR, Integer.SIZE)).add(pairs).add(sums);
+    }
+    long sum = sums.reduceLanes(ADD);
+    // Each remaining word is paired with zero.
+    for (; index < wordCount; index++) {
+      sum +=
+          Integer.toUnsignedLong(data.get(INT, offset + (long) index * Integer.BYTES))
+              * (Integer.toUnsignedLong(WORD_SALTS[index]) + 1);
     }
     return sum;
   }

@@ -1,14 +1,10 @@
 package dev.coppice.index.kernel;
 
-import static dev.coppice.index.kernel.CheckedChunks.WORD_SALTS;
-import static dev.coppice.index.kernel.CheckedChunks.getChunkSalt;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
@@ -27,7 +23,6 @@ public final class FloatKernels {
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final VectorSpecies<Float> SPECIES = FloatVector.SPECIES_PREFERRED;
-  private static final VectorSpecies<Integer> INTS = SPECIES.withLanes(int.class);
   private static final int LANES = SPECIES.length();
   private static final VectorShuffle<Float> SWAP_1 = createSwap(1);
   private static final VectorShuffle<Float> SWAP_2 = createSwap(2);
@@ -176,16 +171,12 @@ public final class FloatKernels {
   public static boolean estimateSquaredDistances(
       float[] query, CheckedChunks vectors, int[] rows, int from, int to, float[] estimates) {
     MemorySegment matrix = vectors.data;
-    int[] checksums = vectors.checksums;
-    IntVector wordSums = IntVector.zero(INTS);
-    int checksumDifference = 0;
     long rowBytes = (long) query.length * Float.BYTES;
     long lineStride = Math.min(CACHE_LINE_BYTES, rowBytes / 4);
     // Java has no prefetch instruction. So short a loop keeps dozens of cache misses in flight, and
     // storing the sum keeps the compiler from removing it.
     for (int position = from; position < to; position++) {
       long offset = rows[position] * rowBytes;
-      checksumDifference -= checksums[rows[position]];
       estimates[position - from] =
           (float)
               (matrix.get(JAVA_BYTE, offset)
@@ -195,30 +186,24 @@ public final class FloatKernels {
     }
     for (int position = from; position < to; position++) {
       long offset = rows[position] * rowBytes;
-      int chunkSalt = getChunkSalt(rows[position]);
       FloatVector sums = FloatVector.zero(SPECIES);
       int index = 0;
       for (; index <= query.length - LANES; index += LANES) {
         FloatVector components =
             FloatVector.fromMemorySegment(
                 SPECIES, matrix, offset + (long) index * Float.BYTES, ByteOrder.LITTLE_ENDIAN);
-        var salts =
-            IntVector.fromArray(INTS, WORD_SALTS, index)
-                .lanewise(XOR, IntVector.broadcast(INTS, chunkSalt));
-        wordSums = components.reinterpretAsInts().lanewise(XOR, salts).add(wordSums);
         FloatVector difference = components.sub(FloatVector.fromArray(SPECIES, query, index));
         sums = difference.mul(difference).add(sums);
       }
       float sum = sums.reduceLanes(VectorOperators.ADD);
       for (; index < query.length; index++) {
         int bits = matrix.get(CheckedChunks.INT, offset + (long) index * Float.BYTES);
-        checksumDifference += bits ^ WORD_SALTS[index] ^ chunkSalt;
         float difference = Float.intBitsToFloat(bits) - query[index];
         sum += difference * difference;
       }
       estimates[position - from] = sum;
     }
-    return wordSums.reduceLanes(VectorOperators.ADD) + checksumDifference == 0;
+    return vectors.areIntact(rows, from, to);
   }
 
   /** Returns an upper bound on the squared distance of which {@code estimate} is the estimate. */

@@ -95,7 +95,8 @@ public final class KernelWarmUp {
     List<Runnable> calls =
         List.of(
             this::scoreShortCodes,
-            () -> ShortCodeKernel.verifyBlocks(wordBlocks[MAX_WORD_COUNT], blocks, drawCount()),
+            () ->
+                wordBlocks[random.nextInt(1, MAX_WORD_COUNT + 1)].areIntact(blocks, 0, drawCount()),
             () ->
                 ScoreKernels.scoreBlocks(
                     drawLongStage(), terms, (short) 0, blocks, drawCount(), scores),

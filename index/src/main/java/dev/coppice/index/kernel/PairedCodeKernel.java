@@ -1,7 +1,5 @@
 package dev.coppice.index.kernel;
 
-import static dev.coppice.index.kernel.CheckedChunks.WORD_SALTS;
-import static dev.coppice.index.kernel.CheckedChunks.getChunkSalt;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 import static dev.coppice.index.kernel.ScoreKernels.GROUP_SIZE;
 import static dev.coppice.index.kernel.ScoreKernels.INTS;
@@ -11,9 +9,7 @@ import static dev.coppice.index.kernel.ScoreKernels.SHORTS;
 import static dev.coppice.index.kernel.ScoreKernels.TERM_STRIDE;
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
@@ -45,23 +41,12 @@ public final class PairedCodeKernel {
     // No helper methods: a vector that crosses a call that C2 does not inline is allocated.
     MemorySegment codes = stage.data;
     long blockBytes = stage.chunkBytes;
-    int[] checksums = stage.checksums;
-    IntVector wordSums = IntVector.zero(INTS);
-    int expectedChecksum = 0;
+    boolean isIntact = true;
     int quarter = Math.ceilDiv(blockCount, GROUP_SIZE);
     for (int position0 = 0; position0 < quarter; position0++) {
       int position1 = Math.min(position0 + quarter, blockCount - 1);
       int position2 = Math.min(position1 + quarter, blockCount - 1);
       int position3 = Math.min(position2 + quarter, blockCount - 1);
-      expectedChecksum +=
-          checksums[blocks[position0]]
-              + checksums[blocks[position1]]
-              + checksums[blocks[position2]]
-              + checksums[blocks[position3]];
-      var chunkSalt0 = IntVector.broadcast(INTS, getChunkSalt(blocks[position0]));
-      var chunkSalt1 = IntVector.broadcast(INTS, getChunkSalt(blocks[position1]));
-      var chunkSalt2 = IntVector.broadcast(INTS, getChunkSalt(blocks[position2]));
-      var chunkSalt3 = IntVector.broadcast(INTS, getChunkSalt(blocks[position3]));
       for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
         long offset0 = blocks[position0] * blockBytes + (long) lane * Short.BYTES;
         long offset1 = blocks[position1] * blockBytes + (long) lane * Short.BYTES;
@@ -83,12 +68,6 @@ public final class PairedCodeKernel {
           var word1 = ShortVector.fromMemorySegment(SHORTS, codes, offset1 + step, LITTLE_ENDIAN);
           var word2 = ShortVector.fromMemorySegment(SHORTS, codes, offset2 + step, LITTLE_ENDIAN);
           var word3 = ShortVector.fromMemorySegment(SHORTS, codes, offset3 + step, LITTLE_ENDIAN);
-          var salts = IntVector.fromArray(INTS, WORD_SALTS, (int) step / Integer.BYTES + lane / 2);
-          var salted0 = word0.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt0);
-          var salted1 = word1.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt1);
-          var salted2 = word2.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt2);
-          var salted3 = word3.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt3);
-          wordSums = salted0.add(salted1).add(salted2.add(salted3)).add(wordSums);
           shifts = firstTerms[term + 4];
           ShortVector multiplier =
               IntVector.broadcast(INTS, firstTerms[term]).reinterpretAsShorts();
@@ -162,8 +141,12 @@ public final class PairedCodeKernel {
         second2.intoArray(secondScores, position2 * BLOCK_SIZE + lane);
         second3.intoArray(secondScores, position3 * BLOCK_SIZE + lane);
       }
+      isIntact &=
+          stage.isIntact(blocks[position0])
+              && stage.isIntact(blocks[position1])
+              && stage.isIntact(blocks[position2])
+              && stage.isIntact(blocks[position3]);
     }
-    return ScoreKernels.isSumIntact(
-        stage, wordSums.reduceLanes(ADD) - expectedChecksum, blocks, blockCount);
+    return isIntact;
   }
 }

@@ -1,11 +1,7 @@
 package dev.coppice.index.kernel;
 
-import static dev.coppice.index.kernel.CheckedChunks.WORD_SALTS;
-import static dev.coppice.index.kernel.CheckedChunks.getChunkSalt;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
@@ -77,9 +73,7 @@ public final class ScoreKernels {
       CheckedChunks stage, int[] terms, short bias, int[] blocks, int blockCount, short[] scores) {
     MemorySegment codes = stage.data;
     long blockBytes = stage.chunkBytes;
-    int[] checksums = stage.checksums;
-    IntVector wordSums = IntVector.zero(INTS);
-    int expectedChecksum = 0;
+    boolean isIntact = true;
     // The four blocks come from the four quarters of the list: four sequential streams keep more
     // cache misses in flight than one. Positions past the end repeat the last block.
     int quarter = Math.ceilDiv(blockCount, GROUP_SIZE);
@@ -87,15 +81,6 @@ public final class ScoreKernels {
       int position1 = Math.min(position0 + quarter, blockCount - 1);
       int position2 = Math.min(position1 + quarter, blockCount - 1);
       int position3 = Math.min(position2 + quarter, blockCount - 1);
-      expectedChecksum +=
-          checksums[blocks[position0]]
-              + checksums[blocks[position1]]
-              + checksums[blocks[position2]]
-              + checksums[blocks[position3]];
-      var chunkSalt0 = IntVector.broadcast(INTS, getChunkSalt(blocks[position0]));
-      var chunkSalt1 = IntVector.broadcast(INTS, getChunkSalt(blocks[position1]));
-      var chunkSalt2 = IntVector.broadcast(INTS, getChunkSalt(blocks[position2]));
-      var chunkSalt3 = IntVector.broadcast(INTS, getChunkSalt(blocks[position3]));
       for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
         long offset0 = blocks[position0] * blockBytes + (long) lane * Short.BYTES;
         long offset1 = blocks[position1] * blockBytes + (long) lane * Short.BYTES;
@@ -118,12 +103,6 @@ public final class ScoreKernels {
               ShortVector.fromMemorySegment(SHORTS, codes, offset2 + step, LITTLE_ENDIAN);
           ShortVector word3 =
               ShortVector.fromMemorySegment(SHORTS, codes, offset3 + step, LITTLE_ENDIAN);
-          var salts = IntVector.fromArray(INTS, WORD_SALTS, (int) step / Integer.BYTES + lane / 2);
-          var salted0 = word0.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt0);
-          var salted1 = word1.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt1);
-          var salted2 = word2.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt2);
-          var salted3 = word3.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt3);
-          wordSums = salted0.add(salted1).add(salted2.add(salted3)).add(wordSums);
           shifts = terms[term + 4];
           ShortVector multiplier = IntVector.broadcast(INTS, terms[term]).reinterpretAsShorts();
           sum0 = word0.mul(multiplier).add(sum0);
@@ -161,14 +140,13 @@ public final class ScoreKernels {
         sum2.intoArray(scores, position2 * BLOCK_SIZE + lane);
         sum3.intoArray(scores, position3 * BLOCK_SIZE + lane);
       }
+      isIntact &=
+          stage.isIntact(blocks[position0])
+              && stage.isIntact(blocks[position1])
+              && stage.isIntact(blocks[position2])
+              && stage.isIntact(blocks[position3]);
     }
-    return isSumIntact(stage, wordSums.reduceLanes(ADD) - expectedChecksum, blocks, blockCount);
-  }
-
-  /** A repeated block counts twice in the sum, which cancels damage to a word's highest bit. */
-  static boolean isSumIntact(CheckedChunks stage, int difference, int[] blocks, int blockCount) {
-    return difference == 0
-        && (blockCount % GROUP_SIZE == 0 || stage.isIntact(blocks[blockCount - 1]));
+    return isIntact;
   }
 
   /**
@@ -184,7 +162,6 @@ public final class ScoreKernels {
       CheckedChunks blocks, int[] queryEdges, int blockCount, short[] scores) {
     MemorySegment boxes = blocks.data;
     int axisCount = blocks.chunkBytes / WORD_BYTES;
-    IntVector wordSums = IntVector.zero(INTS);
     var zero = ShortVector.zero(SHORTS);
     var lowByte = ShortVector.broadcast(SHORTS, (short) 0xFF);
     var maxGap = ShortVector.broadcast(SHORTS, MAX_BOX_GAP);
@@ -193,16 +170,11 @@ public final class ScoreKernels {
       long offset =
           (long) (item / BLOCK_SIZE) * axisCount * WORD_BYTES
               + (long) (item % BLOCK_SIZE) * Short.BYTES;
-      var chunkSalt = IntVector.broadcast(INTS, getChunkSalt(item / BLOCK_SIZE));
       ShortVector sum = zero;
       for (int axis = 0; axis < axisCount; axis++) {
         ShortVector edges =
             ShortVector.fromMemorySegment(
                 SHORTS, boxes, offset + (long) axis * WORD_BYTES, LITTLE_ENDIAN);
-        var salts =
-            IntVector.fromArray(INTS, WORD_SALTS, (axis * BLOCK_SIZE + item % BLOCK_SIZE) / 2);
-        wordSums =
-            edges.reinterpretAsInts().lanewise(XOR, salts).lanewise(XOR, chunkSalt).add(wordSums);
         var lower = IntVector.broadcast(INTS, queryEdges[2 * axis]).reinterpretAsShorts();
         var upper = IntVector.broadcast(INTS, queryEdges[2 * axis + 1]).reinterpretAsShorts();
         ShortVector below = edges.and(lowByte).sub(upper);
@@ -212,10 +184,10 @@ public final class ScoreKernels {
       }
       sum.intoArray(scores, item);
     }
-    int difference = wordSums.reduceLanes(ADD);
-    for (int checksum : blocks.checksums) {
-      difference -= checksum;
+    boolean isIntact = true;
+    for (int block = 0; block < blocks.checksums.length; block++) {
+      isIntact &= blocks.isIntact(block);
     }
-    return difference == 0;
+    return isIntact;
   }
 }

@@ -1,17 +1,13 @@
 package dev.coppice.index.kernel;
 
-import static dev.coppice.index.kernel.CheckedChunks.WORD_SALTS;
-import static dev.coppice.index.kernel.CheckedChunks.getChunkSalt;
 import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 import static dev.coppice.index.kernel.ScoreKernels.INTS;
 import static dev.coppice.index.kernel.ScoreKernels.LANES;
 import static dev.coppice.index.kernel.ScoreKernels.SHORTS;
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.LE;
 import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
 import jdk.incubator.vector.IntVector;
@@ -37,45 +33,10 @@ public final class ShortCodeKernel {
   private ShortCodeKernel() {}
 
   /**
-   * Returns whether {@code blocks[0..blockCount)} match their checksums, and leaves them cached.
-   */
-  public static boolean verifyBlocks(CheckedChunks stage, int[] blocks, int blockCount) {
-    MemorySegment codes = stage.data;
-    int[] checksums = stage.checksums;
-    IntVector sums = IntVector.zero(INTS);
-    int expectedChecksum = 0;
-    for (int lane = 0; lane < BLOCK_SIZE; lane += LANES) {
-      var salts0 = IntVector.fromArray(INTS, WORD_SALTS, lane / 2);
-      var salts1 = IntVector.fromArray(INTS, WORD_SALTS, (BLOCK_SIZE + lane) / 2);
-      var salts2 = IntVector.fromArray(INTS, WORD_SALTS, (2 * BLOCK_SIZE + lane) / 2);
-      var salts3 = IntVector.fromArray(INTS, WORD_SALTS, (3 * BLOCK_SIZE + lane) / 2);
-      var salts4 = IntVector.fromArray(INTS, WORD_SALTS, (4 * BLOCK_SIZE + lane) / 2);
-      // Each pass over the lanes computes the same value.
-      expectedChecksum = 0;
-      for (int position = 0; position < blockCount; position++) {
-        expectedChecksum += checksums[blocks[position]];
-        var chunkSalt = IntVector.broadcast(INTS, getChunkSalt(blocks[position]));
-        long start = blocks[position] * BLOCK_BYTES + (long) lane * Short.BYTES;
-        var word = IntVector.fromMemorySegment(INTS, codes, start, LITTLE_ENDIAN);
-        sums = word.lanewise(XOR, salts0).lanewise(XOR, chunkSalt).add(sums);
-        word = IntVector.fromMemorySegment(INTS, codes, start + WORD_BYTES, LITTLE_ENDIAN);
-        sums = word.lanewise(XOR, salts1).lanewise(XOR, chunkSalt).add(sums);
-        word = IntVector.fromMemorySegment(INTS, codes, start + 2 * WORD_BYTES, LITTLE_ENDIAN);
-        sums = word.lanewise(XOR, salts2).lanewise(XOR, chunkSalt).add(sums);
-        word = IntVector.fromMemorySegment(INTS, codes, start + 3 * WORD_BYTES, LITTLE_ENDIAN);
-        sums = word.lanewise(XOR, salts3).lanewise(XOR, chunkSalt).add(sums);
-        word = IntVector.fromMemorySegment(INTS, codes, start + 4 * WORD_BYTES, LITTLE_ENDIAN);
-        sums = word.lanewise(XOR, salts4).lanewise(XOR, chunkSalt).add(sums);
-      }
-    }
-    return sums.reduceLanes(ADD) == expectedChecksum;
-  }
-
-  /**
    * Does as {@link ScoreKernels#scoreBlocks} for {@code blocks[0..blockCount)}, and then moves the
    * blocks with a score of at most the threshold to the front. Returns their number.
    *
-   * @param stage blocks that {@link #verifyBlocks} has accepted
+   * @param stage blocks that {@link CheckedChunks#areIntact} has accepted
    * @param multipliers one per field, then the bias and the threshold, in the form of {@link
    *     ScoreKernels#packPair}
    * @param addsToScores whether to add the scores that the call for the previous stage left

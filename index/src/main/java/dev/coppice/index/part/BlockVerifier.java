@@ -1,7 +1,6 @@
 package dev.coppice.index.part;
 
 import dev.coppice.index.kernel.CheckedChunks;
-import dev.coppice.index.kernel.ShortCodeKernel;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -58,6 +57,6 @@ public final class BlockVerifier {
         flags[blocks[position]] = 0;
       }
     }
-    return ShortCodeKernel.verifyBlocks(codes, pendingBlocks, count);
+    return codes.areIntact(pendingBlocks, 0, count);
   }
 }

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,10 @@ public final class Segment implements RowSource {
   private final CheckedChunks idTableLines;
   private final CheckedChunks filterLines;
   private volatile @Nullable CheckedChunks checkedVectors;
+
+  /** The checksums of the rows, in a format that stores none; otherwise empty. */
+  private final int[] computedRowChecksums;
+
   private final List<Part> parts = new ArrayList<>();
 
   // The balls of all parts, contiguous because a query that misses the segment reads only these.
@@ -66,6 +71,9 @@ public final class Segment implements RowSource {
     filterWordCount = layout.getFilterWordCount();
     filter = file.asSlice(0, layout.getPartsOffset()).asSlice(layout.getFilterOffset());
     filterLines = new CheckedChunks(filter, LINE_BYTES);
+    computedRowChecksums = new int[layout.hasRowChecksums() ? 0 : rowCount];
+    var rowChecksum = new RowChecksum();
+    Arrays.setAll(computedRowChecksums, row -> computeRowChecksum(row, rowChecksum));
     readParts(layout.getPartsOffset());
     centroids = new float[parts.size() * dimension];
     radii = new double[parts.size()];
@@ -149,7 +157,7 @@ public final class Segment implements RowSource {
   }
 
   /**
-   * Computes the checksums that scans need, unless they exist. They take 4 bytes of heap per row. A
+   * Computes the checksums that scans need, unless they exist. They take 8 bytes of heap per row. A
    * searchable store calls this as soon as the file is verified.
    */
   public void computeVectorChecksums() {
@@ -208,13 +216,18 @@ public final class Segment implements RowSource {
     return keysOffset + row * keyBytes;
   }
 
-  /** Returns whether a row matches its checksum; true in a format that has none. */
+  /** Returns whether a row matches its checksum. */
   public boolean isRowIntact(int row, RowChecksum rowChecksum) {
-    long keyOffset = getKeyOffset(row);
-    return !layout.hasRowChecksums()
-        || file.get(INT, keyOffset + SegmentLayout.ROW_CHECKSUM_OFFSET)
-            == rowChecksum.computeChecksum(
-                file, layout.getVectorOffset(row), layout.getVectorBytes(), keyOffset);
+    int expectedChecksum =
+        layout.hasRowChecksums()
+            ? file.get(INT, getKeyOffset(row) + SegmentLayout.ROW_CHECKSUM_OFFSET)
+            : computedRowChecksums[row];
+    return computeRowChecksum(row, rowChecksum) == expectedChecksum;
+  }
+
+  private int computeRowChecksum(int row, RowChecksum rowChecksum) {
+    return rowChecksum.computeChecksum(
+        file, layout.getVectorOffset(row), layout.getVectorBytes(), getKeyOffset(row));
   }
 
   @Override

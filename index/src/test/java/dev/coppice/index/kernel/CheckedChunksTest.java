@@ -4,15 +4,20 @@ import static dev.coppice.index.kernel.ScoreKernels.BLOCK_SIZE;
 import static dev.coppice.index.kernel.ScoreKernels.TERM_STRIDE;
 import static dev.coppice.index.kernel.ScoreKernels.WORD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Checks that each kernel detects every flipped bit and every exchange of ranges in the chunks that
- * it reads.
+ * Checks that each kernel detects every flipped bit, pair of flipped bits and exchange of ranges in
+ * the chunks that it reads.
  */
 class CheckedChunksTest {
   private static final int[] CHUNKS = {0, 1};
@@ -21,8 +26,18 @@ class CheckedChunksTest {
   private final short[] scores = new short[CHUNKS.length * BLOCK_SIZE];
 
   @Test
-  void shortCodeKernelDetectsDamage() {
-    assertDetectsDamage(5 * WORD_BYTES, codes -> ShortCodeKernel.verifyBlocks(codes, CHUNKS, 2));
+  void shortCodeCheckDetectsDamage() {
+    assertDetectsDamage(5 * WORD_BYTES, codes -> codes.areIntact(CHUNKS, 0, 2));
+  }
+
+  /** The sizes are those of a line of the id index, and of vectors with and without a remainder. */
+  @ParameterizedTest
+  @CsvSource({"64, 0", "64, 255", "12, 0", "76, 0", "76, 129"})
+  void noTwoFlippedBitsCancel(int chunkBytes, int fillValue) {
+    byte[] bytes = new byte[chunkBytes];
+    Arrays.fill(bytes, (byte) fillValue);
+    var chunks = new CheckedChunks(MemorySegment.ofArray(bytes), chunkBytes);
+    assertDetectsBitPairs(bytes, 1, () -> chunks.isIntact(0));
   }
 
   @Test
@@ -70,10 +85,11 @@ class CheckedChunksTest {
     var chunks = new CheckedChunks(MemorySegment.ofArray(bytes), chunkBytes);
     assertThat(isIntact.test(chunks)).isTrue();
     for (int bit = 0; bit < bytes.length * Byte.SIZE; bit++) {
-      bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      flipBit(bytes, bit);
       assertThat(isIntact.test(chunks)).as("bit %d", bit).isFalse();
-      bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      flipBit(bytes, bit);
     }
+    assertDetectsBitPairs(bytes, Integer.SIZE, () -> isIntact.test(chunks));
     byte[] intact = bytes.clone();
     for (int length : new int[] {WORD_BYTES / 2, WORD_BYTES, chunkBytes}) {
       for (int first = 0; first + 2 * length <= bytes.length; first += length) {
@@ -85,5 +101,24 @@ class CheckedChunksTest {
         }
       }
     }
+  }
+
+  /** Flips each pair of the bits that end a range of {@code bitStride} bits. */
+  private static void assertDetectsBitPairs(byte[] bytes, int bitStride, BooleanSupplier isIntact) {
+    for (int first = bitStride - 1; first < bytes.length * Byte.SIZE; first += bitStride) {
+      flipBit(bytes, first);
+      for (int second = first + bitStride; second < bytes.length * Byte.SIZE; second += bitStride) {
+        flipBit(bytes, second);
+        if (isIntact.getAsBoolean()) {
+          fail("the flips of bits %d and %d cancel", first, second);
+        }
+        flipBit(bytes, second);
+      }
+      flipBit(bytes, first);
+    }
+  }
+
+  private static void flipBit(byte[] bytes, int bit) {
+    bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
   }
 }
