@@ -56,6 +56,7 @@ final class CheckpointTracker {
   void add(long subjectId, long sequence, int byteCount, long[] fileIds) {
     for (long fileId : fileIds) {
       fileReferenceCounts.addTo(fileId, 1);
+      segments.reserveFileId(fileId);
     }
     remove(subjectId, wal.getLastSequence());
     newest.put(subjectId, new Checkpoint(sequence, byteCount, fileIds));

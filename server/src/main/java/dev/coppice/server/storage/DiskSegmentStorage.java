@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Segment files on a {@link Disk}. Thread-safe; no lock is held during a write or a sync.
  *
  * <p>A file gets its final name only when it is complete and durable. File ids are positive, and
- * exceed the id of every file that exists.
+ * exceed the id of every file that exists or was passed to {@link #reserveFileId}.
  */
 public final class DiskSegmentStorage implements SegmentStorage {
   private static final Pattern FILE_NAME =
@@ -65,6 +65,11 @@ public final class DiskSegmentStorage implements SegmentStorage {
    */
   public void setDeletionListener(LongConsumer listener) {
     deletionListener = listener;
+  }
+
+  /** Keeps new files from taking an id that a checkpoint names, although its file is missing. */
+  public synchronized void reserveFileId(long fileId) {
+    lastFileId = Math.max(lastFileId, fileId);
   }
 
   /** Returns the ids of the complete files that have not been unlinked, in ascending order. */
@@ -178,7 +183,8 @@ public final class DiskSegmentStorage implements SegmentStorage {
 
   /**
    * A file being written. Thread-safe. A method that fails throws {@link UncheckedIOException} and
-   * aborts the file.
+   * aborts the file. A failed sync throws {@link IllegalStateException} instead, which stops the
+   * node: the device loses data, and a retry does not help.
    */
   public final class Incoming {
     private final long fileId;
@@ -212,10 +218,10 @@ public final class DiskSegmentStorage implements SegmentStorage {
       runOrAbort(
           () -> {
             Disk.Writer completeFile = writeBufferedParts();
-            completeFile.sync();
+            runSync(completeFile::sync);
             completeFile.close();
             disk.rename(temporaryName, getFileName(fileId));
-            disk.syncDirectory();
+            runSync(disk::syncDirectory);
           });
       isEnded = true;
       addFile(fileId, size);
@@ -251,6 +257,14 @@ public final class DiskSegmentStorage implements SegmentStorage {
       writer.append(bufferedParts);
       bufferedParts.clear();
       return writer;
+    }
+
+    private void runSync(Runnable sync) {
+      try {
+        sync.run();
+      } catch (UncheckedIOException failure) {
+        throw new IllegalStateException(failure.getMessage(), failure);
+      }
     }
 
     private void runOrAbort(Runnable action) {

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.index.CorruptSegmentException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskSegmentStorageTest {
   @Test
@@ -37,5 +42,22 @@ class DiskSegmentStorageTest {
     assertThatThrownBy(() -> reopened.map(deletedId))
         .isInstanceOf(CorruptSegmentException.class)
         .hasMessageContaining("missing");
+  }
+
+  /** A file is created, written, synced and renamed, and then the directory is synced. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, false", "4, true", "5, false"})
+  void onlyAFailedSyncIsNotRetriable(int failingOperation, boolean isRetriable) {
+    var failingDisk = new InMemoryDisk();
+    var operationCount = new AtomicInteger();
+    failingDisk.setOperationListener(
+        () -> {
+          if (operationCount.incrementAndGet() == failingOperation) {
+            throw new UncheckedIOException(new IOException("input/output error"));
+          }
+        });
+    assertThatThrownBy(
+            () -> new DiskSegmentStorage(failingDisk).write(MemorySegment.ofArray(new byte[8])))
+        .isInstanceOf(isRetriable ? UncheckedIOException.class : IllegalStateException.class);
   }
 }
