@@ -50,6 +50,9 @@ public interface Disk {
   /** Creates an empty file, replacing one of the same name. */
   Writer create(String name);
 
+  /** Opens an existing file, whose bytes from {@code offset} on the appends overwrite. */
+  Writer open(String name, long offset);
+
   /** Creates a file that takes {@code byteCount} bytes of the disk, and has no contents. */
   void allocate(String name, long byteCount);
 

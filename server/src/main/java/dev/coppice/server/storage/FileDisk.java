@@ -120,7 +120,15 @@ public final class FileDisk implements Disk, AutoCloseable {
   public Writer create(String name) {
     Path path = storeDirectory.resolve(name);
     return new FileWriter(
-        path, call("create", path, () -> FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)));
+        path,
+        call("create", path, () -> FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)),
+        0);
+  }
+
+  @Override
+  public Writer open(String name, long offset) {
+    Path path = storeDirectory.resolve(name);
+    return new FileWriter(path, call("open", path, () -> FileChannel.open(path, WRITE)), offset);
   }
 
   @Override
@@ -273,7 +281,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private long size;
     private long paddedSize;
 
-    FileWriter(Path path, FileChannel channel) {
+    FileWriter(Path path, FileChannel channel, long offset) {
+      size = offset;
       this.path = path;
       this.channel = channel;
     }

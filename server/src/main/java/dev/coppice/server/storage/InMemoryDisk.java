@@ -145,7 +145,12 @@ public final class InMemoryDisk implements Disk {
   public synchronized Writer create(String name) {
     var file = new File();
     changeDirectory(new DirectoryChange(null, name, file));
-    return new MemoryWriter(file);
+    return new MemoryWriter(file, 0);
+  }
+
+  @Override
+  public synchronized Writer open(String name, long offset) {
+    return new MemoryWriter(getFile(name), Math.toIntExact(offset));
   }
 
   @Override
@@ -254,6 +259,7 @@ public final class InMemoryDisk implements Disk {
     if (newSize > file.bytes.length) {
       file.bytes = Arrays.copyOf(file.bytes, Math.max(newSize, 2 * file.bytes.length));
     }
+    byte[] syncedBytes = Arrays.copyOfRange(file.bytes, offset, Math.max(offset, file.syncedSize));
     long position = offset;
     for (MemorySegment part : parts) {
       long byteCount = Math.min(part.byteSize(), newSize - position);
@@ -261,7 +267,11 @@ public final class InMemoryDisk implements Disk {
       position += byteCount;
     }
     file.size = newSize;
-    file.syncedSize = Math.min(file.syncedSize, offset);
+    // A crash cannot damage synced bytes that were overwritten with the same values.
+    int mismatchIndex =
+        Arrays.mismatch(
+            syncedBytes, 0, syncedBytes.length, file.bytes, offset, offset + syncedBytes.length);
+    file.syncedSize = mismatchIndex < 0 ? file.syncedSize : offset + mismatchIndex;
     if (newSize < endOffset) {
       throw createNoSpaceFailure();
     }
@@ -288,8 +298,9 @@ public final class InMemoryDisk implements Disk {
     private final File file;
     private int offset;
 
-    MemoryWriter(File file) {
+    MemoryWriter(File file, int offset) {
       this.file = file;
+      this.offset = offset;
     }
 
     @Override

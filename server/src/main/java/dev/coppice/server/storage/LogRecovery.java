@@ -1,21 +1,28 @@
 package dev.coppice.server.storage;
 
 import dev.coppice.server.storage.LogFormat.EntryHeader;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replays the log that an earlier process left.
  *
  * <p>A file ends at its first invalid entry. That is a torn write, and harmless, unless a sync
- * marker follows it or the next file does not continue the sequence. A torn tail is never
- * truncated, since the new process writes to a new file.
+ * marker follows it, the next file does not continue the sequence, or the log ends before the
+ * {@link SyncedSequence}. A torn tail is never truncated, since the new process writes to a new
+ * file.
  */
 final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
   /**
    * The state of the log.
    *
@@ -34,14 +41,15 @@ final class LogRecovery {
     }
     List<LogRange> ranges =
         names.stream().flatMap(name -> LogRange.parseFileName(name).stream()).toList();
-    if (ranges.isEmpty() && fileSizes.isEmpty()) {
+    long syncedSequence = SyncedSequence.parseFileNames(names);
+    if (ranges.isEmpty() && fileSizes.isEmpty() && syncedSequence == 0) {
       disk.create(LogRange.EMPTY.getFileName()).close();
       disk.syncDirectory();
       return new Result(LogRange.EMPTY, fileSizes, 0);
     }
     if (ranges.size() != 1) {
       // Another format version may keep its range elsewhere, and must not be reported as damage.
-      fileSizes.keySet().forEach(firstSequence -> replayFile(disk, firstSequence, _ -> {}));
+      fileSizes.keySet().forEach(firstSequence -> replayFile(disk, firstSequence, false, _ -> {}));
       throw new CorruptLogException("expected one wal-range file, but found " + ranges);
     }
     LogRange range = ranges.getFirst();
@@ -60,7 +68,12 @@ final class LogRecovery {
             "expected sequence=%d, but the log continues with %s"
                 .formatted(nextSequence, LogFormat.getFileName(firstSequence)));
       }
-      nextSequence = replayFile(disk, firstSequence, replay);
+      nextSequence = replayFile(disk, firstSequence, firstSequence == fileSizes.lastKey(), replay);
+    }
+    if (nextSequence <= syncedSequence) {
+      throw new CorruptLogException(
+          "the log ends at sequence=%d, but was synced up to sequence=%d"
+              .formatted(nextSequence - 1, syncedSequence));
     }
 
     disk.syncDirectory();
@@ -75,7 +88,8 @@ final class LogRecovery {
   /**
    * Makes the replay read only what is durable. After a process crash, the page cache holds dirty
    * pages. After a failed sync, Linux marks them clean without writing them, so that no later sync
-   * persists them (journal/library-assumptions.md).
+   * persists them (journal/library-assumptions.md). Eviction is only advice, so {@link
+   * #rewriteTail} covers the pages that stay.
    */
   private static void syncAndEvict(Disk disk, String name) {
     disk.sync(name);
@@ -84,9 +98,12 @@ final class LogRecovery {
 
   /** Returns the sequence after the last valid record of the file. */
   private static long replayFile(
-      Disk disk, long firstSequence, Consumer<WriteAheadLog.Record> replay) {
+      Disk disk, long firstSequence, boolean isNewest, Consumer<WriteAheadLog.Record> replay) {
     String name = LogFormat.getFileName(firstSequence);
     long nextSequence = firstSequence;
+    // The last sync marker and the records after it, which no sync is known to have covered.
+    List<MemorySegment> tailParts = new ArrayList<>();
+    long tailOffset = LogFormat.FILE_HEADER_BYTES;
     try (Disk.Mapping mapping = disk.map(name)) {
       MemorySegment file = mapping.getContents();
       LogFormat format = LogFormat.decodeFileHeader(firstSequence, file);
@@ -100,6 +117,9 @@ final class LogRecovery {
           break;
         }
         if (header.isSyncMarker()) {
+          tailOffset = offset;
+          tailParts.clear();
+          tailParts.add(format.encodeEntryHeader(offset, header));
           offset = payloadOffset;
           continue;
         }
@@ -108,13 +128,31 @@ final class LogRecovery {
         if (FileHeader.computeChecksum(payload, payload.length) != header.payloadChecksum()) {
           break;
         }
+        tailParts.add(format.encodeEntryHeader(offset, header));
+        tailParts.add(MemorySegment.ofArray(payload));
         replay.accept(new WriteAheadLog.Record(nextSequence++, payload));
         offset = payloadOffset + payload.length;
       }
       checkUnsynced(format, file, offset);
     }
+    if (isNewest) {
+      rewriteTail(disk, name, tailOffset, tailParts);
+    }
     disk.evictFromCache(name);
     return nextSequence;
+  }
+
+  /** Writes replayed bytes again, so that they are durable even if their first sync has failed. */
+  private static void rewriteTail(Disk disk, String name, long offset, List<MemorySegment> parts) {
+    try (Disk.Writer writer = disk.open(name, offset)) {
+      try {
+        writer.append(parts);
+      } catch (UncheckedIOException failure) {
+        // A full copy-on-write file system refuses the write, but must still start.
+        LOGGER.warn("Cannot rewrite the end of the log: {}", failure.getMessage());
+      }
+      writer.sync();
+    }
   }
 
   private static void checkUnsynced(LogFormat format, MemorySegment file, long invalidOffset) {

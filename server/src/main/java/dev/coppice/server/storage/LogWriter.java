@@ -22,6 +22,7 @@ final class LogWriter {
   private record OpenFile(LogFormat format, Disk.Writer writer) {}
 
   private final Disk disk;
+  private final SyncedSequence syncedSequence;
   private LogRange range;
   private @Nullable OpenFile file;
   private long offset;
@@ -29,6 +30,7 @@ final class LogWriter {
   LogWriter(Disk disk, LogRange range) {
     this.disk = disk;
     this.range = range;
+    syncedSequence = new SyncedSequence(disk);
   }
 
   /**
@@ -70,6 +72,7 @@ final class LogWriter {
     offset = endOffset;
     writer.sync();
     offset += appendSyncMarker(currentFile, offset, sequence);
+    syncedSequence.advance(sequence - 1);
     return Optional.empty();
   }
 

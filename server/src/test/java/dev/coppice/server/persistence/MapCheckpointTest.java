@@ -32,7 +32,10 @@ final class MapCheckpointTest {
     var random = new Random(1);
     var crashedDisks = new ArrayList<InMemoryDisk>();
     long firstSequence = store.getWal().getLastSequence();
-    for (int step = 0; step < 30; step++) {
+    int step = 0;
+    // The crashes draw from the same generator, so 30 steps may complete too few checkpoints.
+    for (; step < 30 || store.getWal().getLastSequence() <= firstSequence + step + 6; step++) {
+      assertThat(step).isLessThan(60);
       // Each filler record grows the log towards its limit of four times the checkpoints.
       store.saveMapChange(new ArrayList<>(map.getActivePlacements()));
       store.truncateLog(0, _ -> {});
@@ -41,7 +44,6 @@ final class MapCheckpointTest {
       crashedDisks.getLast().crash(random);
     }
 
-    assertThat(store.getWal().getLastSequence()).isGreaterThan(firstSequence + 30 + 6);
     assertThat(disk.list()).doesNotContain("wal-000000000000000001.log");
     for (InMemoryDisk crashedDisk : crashedDisks) {
       ClusterMap recovered = requireNonNull(openStore(crashedDisk, new ManualScheduler()).getMap());

@@ -1,6 +1,7 @@
 package dev.coppice.server.persistence;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.index.StoreManifest;
 import dev.coppice.raft.PersistentState;
@@ -8,6 +9,7 @@ import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.replica.ManualScheduler;
 import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.lang.foreign.MemorySegment;
@@ -76,7 +78,25 @@ final class SegmentRetentionTest {
     try (Disk.Writer writer = disk.create(logName)) {
       writer.append(List.of(MemorySegment.ofArray(logPrefix)));
     }
+    assertThatThrownBy(() -> lacksFile(disk.copy())).isInstanceOf(CorruptLogException.class);
+    disk.list().stream().filter(name -> name.startsWith("synced-")).forEach(disk::delete);
     assertThat(lacksFile(disk.copy())).isTrue();
+  }
+
+  @Test
+  void releaseOfAMissingFileDeletesNoNewFile() {
+    long missingFileId = writeFile();
+    writeCheckpoint(1, missingFileId);
+    scheduler.advanceMillis(1);
+    InMemoryDisk damagedDisk = disk.copy();
+    damagedDisk.delete("segment-" + missingFileId + ".seg");
+
+    NodeStore recovered = openStore(damagedDisk, scheduler);
+    recovered.releaseFile(missingFileId);
+    recovered.removeReplica(1, 1);
+    long newFileId = recovered.getSegments().write(MemorySegment.ofArray(new byte[8]));
+    scheduler.advanceMillis(1);
+    assertThat(recovered.getSegments().listFileIds()).containsExactly(newFileId);
   }
 
   private void deleteUnusedFiles() {

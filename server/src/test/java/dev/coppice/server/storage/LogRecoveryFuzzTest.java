@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Recovers logs with one damaged file. Recovery reports the damage, or replays a prefix of the
- * records. That prefix is shorter than the log only if the damage reached the last sync marker.
+ * records. That prefix is shorter than the log only if the damage reached the last sync marker, and
+ * a power loss has also undone the {@link SyncedSequence}.
  */
 class LogRecoveryFuzzTest {
   @Test
@@ -33,6 +34,14 @@ class LogRecoveryFuzzTest {
       try (Disk.Writer writer = disk.create(name)) {
         writer.append(List.of(MemorySegment.ofArray(damaged)));
       }
+      try {
+        assertThat(LogRecovery.recover(disk.copy(), _ -> {}).lastSequence())
+            .as("seed %d", seed)
+            .isEqualTo(payloads.size());
+      } catch (CorruptLogException _) {
+        // The damage is reported.
+      }
+      disk.delete("synced-" + payloads.size());
       var replayed = new ArrayList<byte[]>();
       try {
         LogRecovery.recover(disk, record -> replayed.add(record.payload()));

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.server.replica.ManualScheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -112,7 +115,7 @@ class WriteAheadLogTest {
       append(log, random);
       scheduler.runTasks(100);
     }
-    for (String name : disk.list()) {
+    for (String name : disk.list().stream().filter(name -> name.startsWith("wal-")).toList()) {
       InMemoryDisk incomplete = disk.copy();
       incomplete.delete(name);
       assertThatThrownBy(() -> recover(incomplete)).isInstanceOf(CorruptLogException.class);
@@ -123,6 +126,26 @@ class WriteAheadLogTest {
         assertThatThrownBy(() -> recover(damaged)).isInstanceOf(CorruptLogException.class);
       }
     }
+  }
+
+  @Test
+  void detectsLossOfTheLastBatchTogetherWithItsSyncMarker() {
+    var disk = new InMemoryDisk();
+    WriteAheadLog log = recover(disk);
+    payloads.addAll(List.of(new byte[] {1}, new byte[] {2}));
+    log.append(payloads.get(0));
+    scheduler.runTasks(100);
+    String name = LogFormat.getFileName(1);
+    long batchOffset = disk.getSize(name);
+    log.append(payloads.get(1));
+    scheduler.runTasks(100);
+
+    try (Disk.Writer writer = disk.open(name, batchOffset)) {
+      writer.append(List.of(MemorySegment.ofArray(new byte[512])));
+    }
+    assertThatThrownBy(() -> recover(disk))
+        .isInstanceOf(CorruptLogException.class)
+        .hasMessageContaining("synced up to sequence=2");
   }
 
   @Test
@@ -160,8 +183,7 @@ class WriteAheadLogTest {
     log.append(payloads.get(0));
     scheduler.runTasks(100);
     InMemoryDisk device = pageCache.copy();
-    log.append(payloads.get(1));
-    scheduler.runTasks(100);
+    appendUntilSync(log, pageCache, payloads.get(1));
 
     var readSource = new AtomicReference<>(pageCache);
     var disk =
@@ -176,5 +198,41 @@ class WriteAheadLogTest {
                   return method.invoke(readSource.get(), arguments);
                 });
     assertThat(recover(disk).getDurableSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void persistsRecordsOfAFailedSyncThatThePageCacheDoesNotEvict() {
+    var pageCache = new InMemoryDisk();
+    WriteAheadLog log = recover(pageCache);
+    payloads.addAll(List.of(new byte[] {1}, new byte[] {2}));
+    log.append(payloads.get(0));
+    scheduler.runTasks(100);
+    InMemoryDisk device = pageCache.copy();
+    appendUntilSync(log, pageCache, payloads.get(1));
+
+    // The cached pages are clean, so only a new write reaches the device.
+    var disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) ->
+                    method.invoke(method.getName().equals("open") ? device : pageCache, arguments));
+    assertThat(recover(disk).getDurableSequence()).isEqualTo(2);
+    device.crash(new Random(1));
+    assertThat(recover(device).getDurableSequence()).isEqualTo(2);
+  }
+
+  /** Appends a record whose write succeeds and whose sync fails. */
+  private void appendUntilSync(WriteAheadLog log, InMemoryDisk disk, byte[] payload) {
+    var operationCount = new AtomicInteger();
+    disk.setOperationListener(
+        () -> {
+          if (operationCount.incrementAndGet() == 2) {
+            throw new UncheckedIOException(new IOException("the sync fails"));
+          }
+        });
+    log.append(payload);
+    assertThatThrownBy(() -> scheduler.runTasks(100)).hasMessageContaining("the sync fails");
   }
 }
