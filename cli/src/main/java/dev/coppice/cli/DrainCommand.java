@@ -74,10 +74,7 @@ final class DrainCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "no node has address=%s; 'coppice status' lists the nodes".formatted(address));
     }
-    long otherCount =
-        status.nodes().stream()
-            .filter(node -> node.state() == NodeState.UP && !node.address().equals(address))
-            .count();
+    long otherCount = countOtherNodes(status);
     if (otherCount < CELL_VOTER_COUNT) {
       throw new CoppiceException(
           ErrorCode.UNAVAILABLE,
@@ -87,21 +84,39 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   private void waitUntilEmpty(CoppiceClient client) throws InterruptedException {
-    long previousCount = 0;
+    String previousProgress = "";
     while (true) {
       ClusterStatus status = client.getStatusSummary();
       long replicaCount = countReplicas(status);
       if (status.isDirectoryAvailable() && replicaCount == 0) {
         return;
       }
-      if (replicaCount != previousCount) {
-        spec.commandLine()
-            .getErr()
-            .printf("%s has %s left%n", address, formatCount(replicaCount, "replica"));
-        previousCount = replicaCount;
+      String progress =
+          "%s has %s left%s"
+              .formatted(address, formatCount(replicaCount, "replica"), describeObstacle(status));
+      if (!progress.equals(previousProgress)) {
+        spec.commandLine().getErr().println(progress);
+        previousProgress = progress;
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  private String describeObstacle(ClusterStatus status) {
+    if (!status.isDirectoryAvailable()) {
+      return "; the drain waits for the directory";
+    }
+    long otherCount = countOtherNodes(status);
+    return otherCount >= CELL_VOTER_COUNT
+        ? ""
+        : "; the drain waits for %d other nodes that are up, but there are %d; start or add a node"
+            .formatted(CELL_VOTER_COUNT, otherCount);
+  }
+
+  private long countOtherNodes(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(node -> node.state() == NodeState.UP && !node.address().equals(address))
+        .count();
   }
 
   private long countReplicas(ClusterStatus status) {

@@ -1,5 +1,7 @@
 package dev.coppice.server.balancer;
 
+import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
+
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import java.util.Collections;
@@ -125,15 +127,17 @@ final class MembershipPolicy {
   /**
    * Returns whether a voter is removed even if no node can take over. One that is down stays, since
    * it may return. So does one that exists but is not serving: a slow or cut link may be the cause.
-   * One that its node lacks goes if the others serve, so that the node can rejoin.
+   * One that its node lacks goes if the others serve, so that the node can rejoin. One that is
+   * draining goes if three that are not draining serve.
    */
   private boolean canLeaveUnreplaced(Defect defect, ReplicaModel member, Membership members) {
     return switch (defect) {
       case DOWN -> false;
       case DRAINING ->
-          model.downNodeCount == 0
-              && members.voters().stream()
-                  .anyMatch(voter -> voter.node.isEligible() && voter.isServing());
+          members.voters().stream()
+                  .filter(voter -> voter.node.state == NodeState.UP && voter.isServing())
+                  .count()
+              >= CELL_VOTER_COUNT;
       case BROKEN ->
           member.report == null
               && members.voters().stream()

@@ -230,10 +230,22 @@ public final class DirectoryLeader implements LeaderRole {
       request.replyError(ErrorCode.NOT_FOUND, "no node has address=" + drain.address());
       return;
     }
-    if (drain.isDraining()) {
-      drainingNodeIds.add(node.get().nodeId());
-    } else {
-      drainingNodeIds.remove(node.get().nodeId());
+    long nodeId = node.get().nodeId();
+    long otherCount =
+        nodes.values().stream()
+            .filter(other -> other.nodeId() != nodeId && other.state() == NodeState.UP)
+            .filter(other -> !drainingNodeIds.contains(other.nodeId()))
+            .count();
+    if (!drain.isDraining()) {
+      drainingNodeIds.remove(nodeId);
+    } else if (otherCount >= ClusterSettings.CELL_VOTER_COUNT) {
+      drainingNodeIds.add(nodeId);
+    } else if (!drainingNodeIds.contains(nodeId)) {
+      request.replyError(
+          ErrorCode.INVALID_ARGUMENT,
+          "a drain needs %d other nodes that are up and not draining, but there are %d"
+              .formatted(ClusterSettings.CELL_VOTER_COUNT, otherCount));
+      return;
     }
     replica.propose(
         DirectoryUpdate.CODEC.encode(

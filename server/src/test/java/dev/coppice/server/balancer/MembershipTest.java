@@ -78,6 +78,27 @@ final class MembershipTest {
     assertThat(cluster.getCells()).allMatch(cell -> cell.getNodes(true).size() == 3);
   }
 
+  @Test
+  void keepsThreeVotersWhileTooManyNodesDrain() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(4, 4, 6);
+    LongStream.of(2, 3, 4)
+        .mapToObj(cluster.nodes::get)
+        .forEach(node -> node.record = node.record.withState(NodeState.DRAINING));
+    cluster.runFor(60);
+    assertThat(cluster.groups.values()).allMatch(group -> group.getNodes(true).size() >= 3);
+  }
+
+  @Test
+  void emptiesDrainingNodeWhileAnotherIsDown() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(4, 5, 6);
+    cluster.nodes.get(5L).isRunning = false;
+    cluster.runFor(10);
+    SimulatedNode node = cluster.nodes.get(4L);
+    node.record = node.record.withState(NodeState.DRAINING);
+    cluster.runFor(60);
+    assertThat(node.groups).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 8})
   void replacesDestroyedReplica(int nodeCount) {
