@@ -1,11 +1,14 @@
 package dev.coppice.server.replica;
 
 import dev.coppice.index.PointStore;
+import dev.coppice.raft.Configuration;
+import dev.coppice.raft.Entry;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Starts the replicas that the WAL held. Their files are verified in parallel, and no replica
@@ -47,9 +50,7 @@ final class ReplicaRecovery {
     replicas
         .getScrubber()
         .reportCorruption(
-            checkpoint.groupId(),
-            checkpoint.raft().snapshot().configuration(),
-            checkpoint.image().getFileIds());
+            checkpoint.groupId(), isSoleCopy(checkpoint), checkpoint.image().getFileIds());
     Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::releaseFile);
     if (isSoleCopy(checkpoint)) {
       replicas.store.removeReplica(checkpoint.groupId(), checkpoint.memberId());
@@ -57,7 +58,13 @@ final class ReplicaRecovery {
   }
 
   private static boolean isSoleCopy(ReplicaCheckpoint checkpoint) {
-    return checkpoint.raft().snapshot().configuration().voters().length == 1;
+    Configuration configuration =
+        checkpoint.raft().entries().reversed().stream()
+            .map(Entry::configuration)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(checkpoint.raft().snapshot().configuration());
+    return Scrubber.isSoleVoter(configuration, checkpoint.memberId());
   }
 
   private void completeOne() {

@@ -80,11 +80,10 @@ public final class Scrubber {
 
   void removeCorruptReplica(Replica replica) {
     if (!replica.isClosed()) {
-      reportCorruption(
-          replica.getGroupId(),
-          replica.getRaft().getConfiguration(),
-          getFileIds(replica).toArray());
-      if (replica.getRaft().getConfiguration().voters().length == 1) {
+      boolean isSoleVoter =
+          isSoleVoter(replica.getRaft().getConfiguration(), replica.getRaft().getMemberId());
+      reportCorruption(replica.getGroupId(), isSoleVoter, getFileIds(replica).toArray());
+      if (isSoleVoter) {
         replicas.remove(replica);
       } else {
         replicas.startEmptyReplica(replica.getGroupId(), replica.getRaft().getMemberId());
@@ -93,10 +92,15 @@ public final class Scrubber {
     }
   }
 
+  /** Returns whether no peer can restore a member; {@code configuration} must be its latest. */
+  static boolean isSoleVoter(Configuration configuration, long memberId) {
+    return configuration.voters().length == 1 && configuration.isVoter(memberId);
+  }
+
   /** Logs that a replica is about to be dropped, and preserves its files if no voter has a copy. */
-  void reportCorruption(long groupId, Configuration configuration, long[] fileIds) {
+  void reportCorruption(long groupId, boolean isSoleVoter, long[] fileIds) {
     context.counters().increment(Counter.CORRUPT_SEGMENTS);
-    if (configuration.voters().length == 1) {
+    if (isSoleVoter) {
       replicas.store.getSegments().preserveFiles(fileIds);
       LOGGER.error(
           "A segment file of {} is corrupt, and the group has no other voter. The replica is"
