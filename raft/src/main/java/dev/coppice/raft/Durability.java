@@ -51,8 +51,12 @@ final class Durability {
     return durableIndex;
   }
 
+  boolean isHoldingMessages() {
+    return isBarrierUnsubmitted || barrierSequence != 0;
+  }
+
   void sendMessage(long toMemberId, RaftMessage message, boolean isDeferrable) {
-    if (isBarrierUnsubmitted || barrierSequence != 0) {
+    if (isHoldingMessages()) {
       heldMessages.add(new HeldMessage(toMemberId, message));
     } else {
       host.send(toMemberId, message, isDeferrable);

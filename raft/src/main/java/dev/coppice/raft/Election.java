@@ -13,7 +13,8 @@ import java.util.random.RandomGenerator;
  * Failure detection and voting on a member that does not lead.
  *
  * <p>The timer runs only while the member has demand for a leader. It then pings the leader, and
- * starts a pre-vote if the leader does not answer for the randomized timeout.
+ * starts a pre-vote if the leader does not answer for the randomized timeout. After a vote, the
+ * timeout starts when that is durable, and is extended by the {@link VoteLatency}.
  */
 final class Election {
   private enum Phase {
@@ -31,6 +32,7 @@ final class Election {
 
   private final Replica replica;
   private final RandomGenerator random;
+  private final VoteLatency voteLatency;
 
   private Phase phase = Phase.FOLLOWING;
 
@@ -42,12 +44,14 @@ final class Election {
   private long lastPingNanos = Long.MIN_VALUE;
   private long lastContactNanos = Long.MIN_VALUE;
   private boolean isPingUnanswered;
+  private boolean isVoteUnsynced;
   private boolean areTermsRandom;
 
   Election(Replica replica, RandomGenerator random) {
     this.replica = replica;
     this.random = random;
     ballot = new Ballot(replica);
+    voteLatency = new VoteLatency(replica.options.maxElectionTimeoutNanos());
   }
 
   /** Returns whether a quorum has voted for this member in the current term. */
@@ -127,12 +131,16 @@ final class Election {
       // A vote is never repeated: the candidate may have led this term before it lost its state.
       replica.recordVote(candidateId);
       stopTimer();
+      isVoteUnsynced = true;
       sendGrant(candidateId, request, nowNanos);
     }
   }
 
   void onVoteGrant(long voterId, VoteGrant grant, long nowNanos) {
     ballot.recordContact(voterId, grant.status(), nowNanos);
+    if (!grant.isPreVote()) {
+      voteLatency.recordGrant(nowNanos);
+    }
     if (phase == (grant.isPreVote() ? Phase.PRE_VOTING : Phase.VOTING)
         && grant.candidateBootId() == replica.getStatus().bootId()) {
       replica.leaseHorizon.extend(nowNanos, grant.leaseHorizonNanos());
@@ -157,6 +165,7 @@ final class Election {
     replica.advanceTerm(
         replica.getTerm() + (areTermsRandom ? random.nextLong(1, MAX_RANDOM_TERM_INCREMENT) : 1));
     replica.recordVote(replica.memberId);
+    isVoteUnsynced = true;
     // The new term may depose a leader, so this member is responsible for finding the next one.
     isProbing = true;
     requestVotes(Phase.VOTING, nowNanos);
@@ -173,6 +182,15 @@ final class Election {
     }
     if (timeoutDeadlineNanos == NO_DEADLINE) {
       restartTimer(nowNanos);
+    }
+    if (isVoteUnsynced) {
+      if (replica.durability.isHoldingMessages()) {
+        return;
+      }
+      isVoteUnsynced = false;
+      voteLatency.startRound(nowNanos);
+      restartTimer(nowNanos);
+      timeoutDeadlineNanos += voteLatency.getExtensionNanos(nowNanos);
     }
     if (isProbing || replica.leaderId == 0) {
       pingDeadlineNanos = Math.min(pingDeadlineNanos, getEarliestPingNanos(nowNanos));
@@ -301,5 +319,6 @@ final class Election {
     timeoutDeadlineNanos = NO_DEADLINE;
     pingDeadlineNanos = NO_DEADLINE;
     isPingUnanswered = false;
+    isVoteUnsynced = false;
   }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.raft.RaftCounters.Event;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Failure detection, elections and transfers in a simulated group. Durations are virtual. */
 final class ElectionTest {
@@ -18,6 +20,27 @@ final class ElectionTest {
     group.scheduler.runFor(600 * SECOND);
     assertThat(group.network.messageCount).isEqualTo(messageCount);
     assertThat(group.readUntilReady(4)).isLessThan(SECOND);
+  }
+
+  /** Member 1 leads and fails, and the last {@code slowCount} voters have slow disks. */
+  @ParameterizedTest
+  @CsvSource({"3, 2, 350", "3, 1, 700", "3, 2, 3000", "3, 1, 3000", "5, 2, 1500", "5, 4, 1500"})
+  void majorityElectsLeaderDespiteSlowSyncs(int voterCount, int slowCount, long syncMillis) {
+    for (long seed = 0; seed < 20; seed++) {
+      SimulatedGroup group = SimulatedGroup.createIdle(seed, voterCount, 0);
+      for (int memberId = voterCount - slowCount + 1; memberId <= voterCount; memberId++) {
+        group.getMember(memberId).disk.delayNanos = syncMillis * MILLISECOND;
+      }
+      group.getMember(1).crash();
+      for (int memberId = 2; memberId <= voterCount; memberId++) {
+        group.getMember(memberId).startRead();
+      }
+      group.scheduler.runFor(20 * syncMillis * MILLISECOND);
+      assertThat(group.getMembers())
+          .as("seed %d", seed)
+          .filteredOn(SimulatedMember::isRunning)
+          .noneMatch(SimulatedMember::hasPendingReads);
+    }
   }
 
   @Test
