@@ -1,5 +1,6 @@
 package dev.coppice.cli;
 
+import java.io.PrintWriter;
 import java.security.Security;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -65,6 +66,9 @@ public final class CoppiceCommand {
   static CommandLine createCommandLine() {
     var errorHandler = new ErrorHandler();
     return new CommandLine(new CoppiceCommand())
+        // Unlike picocli's default writer, this one reports the errors of System.out.
+        .setOut(new PrintWriter(System.out, true, System.out.charset()))
+        .setExecutionStrategy(StandardOutput::executeCommand)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(errorHandler)
         .setExecutionExceptionHandler(errorHandler);

@@ -9,6 +9,7 @@ import dev.coppice.client.CoppiceClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import me.tongfei.progressbar.ProgressBar;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Spec;
           + " replaced only when the export is complete."
     },
     footer = {
-      "  coppice export backup --resume",
+      "  coppice export backup-0108 --resume",
       "  coppice export backup.npy     # also writes backup.ids.npy",
       "  coppice export backup.jsonl --seeds db1:7400"
     })
@@ -38,7 +39,7 @@ final class ExportCommand implements Callable<Integer> {
   /** A node keeps at most this many export cursors open. */
   private static final int MAX_THREAD_COUNT = 64;
 
-  private record Report(long pointCount, List<String> files) {}
+  private record Report(long pointCount, List<String> files, String startedAt, int keptPartCount) {}
 
   @Spec private CommandSpec spec;
 
@@ -49,7 +50,7 @@ final class ExportCommand implements Callable<Integer> {
 
   @Option(
       names = "--resume",
-      description = "Keep the finished parts of an export in the directory.")
+      description = "Continue an unfinished export in the directory, and keep its intact parts.")
   private boolean isResumed;
 
   @Option(
@@ -80,10 +81,16 @@ final class ExportCommand implements Callable<Integer> {
         .println(
             isJson
                 ? Json.MAPPER.writeValueAsString(report)
-                : "Exported %s to %s."
+                : "Exported %s to %s%s."
                     .formatted(
                         formatCount(report.pointCount(), "point"),
-                        String.join(" and ", report.files())));
+                        String.join(" and ", report.files()),
+                        report.keptPartCount() == 0
+                            ? ""
+                            : ", with %s from the run that started at %s"
+                                .formatted(
+                                    formatCount(report.keptPartCount(), "part"),
+                                    report.startedAt())));
     return ExitCode.OK;
   }
 
@@ -96,14 +103,17 @@ final class ExportCommand implements Callable<Integer> {
                 client.getSettings().shardCount(),
                 isResumed);
         ProgressBar progress = startProgress(client)) {
+      int keptPartCount = client.getSettings().shardCount() - writer.findMissingParts().size();
       progress.stepTo(writer.getPointCount());
       new PartExporter(client, writer, progress::stepBy).exportParts(threadCount);
       progress.maxHint(progress.getCurrent());
-      return new Report(writer.getPointCount(), List.of(output.toString()));
+      return new Report(
+          writer.getPointCount(), List.of(output.toString()), writer.getStartTime(), keptPartCount);
     }
   }
 
   private Report exportFile(CoppiceClient client) throws IOException {
+    String startedAt = Instant.now().toString();
     try (PointWriter writer = PointWriter.create(output, client.getSettings().dimension());
         ProgressBar progress = startProgress(client)) {
       client.export(
@@ -117,7 +127,10 @@ final class ExportCommand implements Callable<Integer> {
           });
       progress.maxHint(progress.getCurrent());
       return new Report(
-          progress.getCurrent(), writer.commit().stream().map(Path::toString).toList());
+          progress.getCurrent(),
+          writer.commit().stream().map(Path::toString).toList(),
+          startedAt,
+          0);
     }
   }
 

@@ -129,6 +129,8 @@ final class QueryCommand implements Callable<Integer> {
   }
 
   private void printResult(SearchResult result) {
+    // After a lost line, the position of a later result would name another query.
+    StandardOutput.checkWritten(spec.commandLine());
     PrintWriter output = spec.commandLine().getOut();
     if (isJson) {
       output.println(JsonResponses.formatResult(result));

@@ -81,6 +81,11 @@ public final class NpyArray {
     return columnCount;
   }
 
+  /** Returns the number of bytes that follow the last element. */
+  public long getTrailingByteCount() {
+    return data.byteSize() - rowCount * columnCount * header.type().getByteCount();
+  }
+
   /** Copies {@code count} rows to the start of {@code target}, row-major and rounded to float32. */
   public void readRows(long firstRow, int count, float[] target) {
     Objects.checkFromIndexSize(firstRow, count, rowCount);

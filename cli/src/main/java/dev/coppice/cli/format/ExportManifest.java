@@ -64,15 +64,14 @@ record ExportManifest(
   }
 
   ExportManifest withPart(Part part) {
-    return new ExportManifest(
-        version,
-        clusterId,
-        startedAt,
-        dimension,
-        partCount,
+    return withParts(
         Stream.concat(parts.stream(), Stream.of(part))
             .sorted(Comparator.comparingInt(Part::index))
             .toList());
+  }
+
+  ExportManifest withParts(List<Part> newParts) {
+    return new ExportManifest(version, clusterId, startedAt, dimension, partCount, newParts);
   }
 
   long countPoints() {

@@ -5,11 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -32,31 +30,22 @@ record ExportTrailer(int vectorChecksum, int idChecksum) {
   private static final byte[] MAGIC = "COPPICE-EXPORT".getBytes(US_ASCII);
   private static final int VERSION = 1;
   private static final int MAX_BUFFER_BYTES = 1 << 24;
-  private static final int BYTES = 3 * Integer.BYTES + MAGIC.length;
+  static final int BYTES = 3 * Integer.BYTES + MAGIC.length;
 
   /** Returns the ids file of an export: {@code backup.ids.npy} for {@code backup.npy}. */
   static Path getIdPath(Path vectorPath) {
     return vectorPath.resolveSibling(FilenameUtils.getBaseName(vectorPath.toString()) + ".ids.npy");
   }
 
-  /** Like {@link #getIdPath}, where either file may have been compressed since. */
-  static Path findIdPath(Path vectorPath) {
-    Path idPath = getIdPath(InputFiles.removeGzipExtension(vectorPath));
-    Path compressedPath = Path.of(idPath + ".gz");
-    return !Files.exists(idPath) && Files.exists(compressedPath) ? compressedPath : idPath;
-  }
-
-  static ExportTrailer append(Path vectorPath, Path idPath) throws IOException {
-    var trailer = new ExportTrailer(computeChecksum(vectorPath), computeChecksum(idPath));
+  void appendTo(Path vectorPath) throws IOException {
     ByteBuffer buffer =
         ByteBuffer.allocate(BYTES)
             .order(LITTLE_ENDIAN)
-            .putInt(trailer.vectorChecksum)
-            .putInt(trailer.idChecksum)
+            .putInt(vectorChecksum)
+            .putInt(idChecksum)
             .putInt(VERSION)
             .put(MAGIC);
     Files.write(vectorPath, buffer.array(), APPEND);
-    return trailer;
   }
 
   /** Returns the trailer of a .npy file, after it has verified the vectors, if there is one. */
@@ -82,25 +71,9 @@ record ExportTrailer(int vectorChecksum, int idChecksum) {
     return Optional.of(trailer);
   }
 
-  /** Maps {@code idPath}, and throws unless it was exported with these vectors. */
-  MemorySegment mapIds(Path idPath) throws IOException {
-    if (!Files.exists(idPath)) {
-      throw new IllegalArgumentException(
-          "the file is an export, but its ids file %s is missing; pass --ids".formatted(idPath));
-    }
-    MemorySegment file = InputFiles.mapContent(idPath);
-    if (computeChecksum(file) != idChecksum) {
-      throw new IllegalArgumentException(
-          "ids file %s is corrupt or belongs to another export".formatted(idPath));
-    }
-    return file;
-  }
-
-  private static int computeChecksum(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path);
-        Arena arena = Arena.ofConfined()) {
-      return computeChecksum(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
-    }
+  /** Returns whether {@code idFile} was exported with these vectors. */
+  boolean matchesIds(MemorySegment idFile) {
+    return computeChecksum(idFile) == idChecksum;
   }
 
   private static int computeChecksum(MemorySegment bytes) {

@@ -18,7 +18,7 @@ final class IdFiles {
   static LongUnaryOperator openIds(Path path, long expectedCount) throws IOException {
     try {
       return FileFormat.findByExtension(path).orElse(FileFormat.CSV) == FileFormat.NPY
-          ? openArray(NpyArray.parse(InputFiles.mapContent(path)), expectedCount)
+          ? openArray(InputFiles.parseNpy(InputFiles.mapContent(path)), expectedCount)
           : readText(path, expectedCount);
     } catch (IllegalArgumentException | NpyFileException | ZipException | EOFException e) {
       throw new IllegalArgumentException("ids file %s: %s".formatted(path, e.getMessage()), e);

@@ -1,5 +1,6 @@
 package dev.coppice.cli.format;
 
+import dev.coppice.bench.npy.NpyArray;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
@@ -33,6 +34,18 @@ final class InputFiles {
       input.close();
       throw e;
     }
+  }
+
+  /** Parses the content of a .npy file, which must end with its last element. */
+  static NpyArray parseNpy(MemorySegment content) throws IOException {
+    NpyArray array = NpyArray.parse(content);
+    if (array.getTrailingByteCount() > 0) {
+      throw new IllegalArgumentException(
+          ("%d bytes follow the array's %d rows: the file is a damaged export, or holds several"
+                  + " arrays, which numpy.concatenate can join")
+              .formatted(array.getTrailingByteCount(), array.getRowCount()));
+    }
+    return array;
   }
 
   /** Maps the content into memory. The garbage collector releases the mapping. */

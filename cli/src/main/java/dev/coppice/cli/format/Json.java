@@ -1,5 +1,7 @@
 package dev.coppice.cli.format;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +24,8 @@ public final class Json {
     try (var file = new AtomicFile(path)) {
       Files.writeString(
           file.getTemporaryPath(),
-          MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+          MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n",
+          WRITE);
       file.commit();
     }
   }

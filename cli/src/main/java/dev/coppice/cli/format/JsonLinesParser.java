@@ -24,12 +24,13 @@ final class JsonLinesParser {
 
   static void parseRows(BufferedReader input, ReadOptions options, RowSpool spool)
       throws IOException {
+    var checksum = new JsonLinesChecksum();
     long lineNumber = 0;
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       lineNumber++;
       try (JsonParser parser = READER.createParser(line)) {
         while (parser.nextToken() != null) {
-          parseRow(parser, options, spool);
+          parseRow(parser, options, spool, checksum);
         }
       } catch (JacksonException e) {
         throw TextValues.addLineNumber(
@@ -39,9 +40,11 @@ final class JsonLinesParser {
         throw TextValues.addLineNumber(lineNumber, e);
       }
     }
+    checksum.checkComplete();
   }
 
-  private static void parseRow(JsonParser parser, ReadOptions options, RowSpool spool)
+  private static void parseRow(
+      JsonParser parser, ReadOptions options, RowSpool spool, JsonLinesChecksum checksum)
       throws IOException {
     String vectorKey = requireNonNullElse(options.vectorColumn(), "vector");
     if (parser.currentToken() != JsonToken.START_OBJECT) {
@@ -67,17 +70,32 @@ final class JsonLinesParser {
         throw new IllegalArgumentException("the key \"%s\" is repeated".formatted(vectorKey));
       }
     }
-    if (vector == null) {
+    int versionIndex = keys.indexOf(JsonLinesChecksum.VERSION_KEY);
+    int checksumIndex = keys.indexOf(JsonLinesChecksum.CHECKSUM_KEY);
+    // The checksum covers the ids.
+    boolean isVerified = !options.ignoresIds();
+    if (isVerified && versionIndex >= 0) {
+      checksum.startExport(values.get(versionIndex));
+    }
+    if (vector != null) {
+      int idIndex =
+          Columns.findIdAmongFields(
+              keys, "id", index -> TextValues.isId(values.get(index)), options);
+      OptionalLong id =
+          idIndex == Columns.NONE
+              ? OptionalLong.empty()
+              : OptionalLong.of(TextValues.parseId(values.get(idIndex)));
+      spool.addRow(id, vector);
+      checksum.addRow(id.orElse(0), vector.toFloatArray());
+    } else if (versionIndex >= 0 && checksumIndex >= 0) {
+      spool.allowEmpty();
+    } else {
       throw new IllegalArgumentException(
           "the key \"%s\" is missing; --vector-column names another".formatted(vectorKey));
     }
-    int idIndex =
-        Columns.findIdAmongFields(keys, "id", index -> TextValues.isId(values.get(index)), options);
-    spool.addRow(
-        idIndex == Columns.NONE
-            ? OptionalLong.empty()
-            : OptionalLong.of(TextValues.parseId(values.get(idIndex))),
-        vector);
+    if (isVerified && checksumIndex >= 0) {
+      checksum.endExport(values.get(checksumIndex));
+    }
   }
 
   private static FloatArrayList parseVector(JsonParser parser) {

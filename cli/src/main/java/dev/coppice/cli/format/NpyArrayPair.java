@@ -9,12 +9,13 @@ import java.nio.file.Path;
 
 /** Appends float32 vectors to one .npy file and their uint64 ids to another. */
 final class NpyArrayPair implements Closeable {
+  private final Path vectorPath;
   private final NpyAppender vectors;
   private final NpyAppender ids;
   private long rowCount;
-  private boolean isClosed;
 
   NpyArrayPair(Path vectorPath, Path idPath, int dimension) throws IOException {
+    this.vectorPath = vectorPath;
     vectors = new NpyAppender(vectorPath, NpyType.FLOAT32, dimension);
     ids = new NpyAppender(idPath, NpyType.UINT64);
   }
@@ -29,13 +30,17 @@ final class NpyArrayPair implements Closeable {
     rowCount += batch.ids().length;
   }
 
+  /** Completes both files, and returns the trailer. The trailer itself is not yet durable. */
+  ExportTrailer finishFiles() throws IOException {
+    var trailer = new ExportTrailer(vectors.finishFile(), ids.finishFile());
+    trailer.appendTo(vectorPath);
+    return trailer;
+  }
+
   @Override
   public void close() throws IOException {
-    if (!isClosed) {
-      isClosed = true;
-      try (ids) {
-        vectors.close();
-      }
+    try (ids) {
+      vectors.close();
     }
   }
 }

@@ -47,7 +47,7 @@ final class NpzFiles {
       if (input.getChecksum().getValue() != entry.getCrc()) {
         throw new ZipException("the checksum of %s does not match".formatted(entry.getName()));
       }
-      return NpyArray.parse(content);
+      return InputFiles.parseNpy(content);
     }
   }
 }

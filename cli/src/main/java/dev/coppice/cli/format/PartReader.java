@@ -64,8 +64,8 @@ final class PartReader implements PointSource {
     parts.forEach(PointReader::close);
   }
 
-  private static PointReader openPart(
-      Path directory, ExportManifest.Part part, ReadOptions options) {
+  /** Verifies the files of {@code part} against their checksums and the manifest. */
+  static PointReader openPart(Path directory, ExportManifest.Part part, ReadOptions options) {
     Path path = ExportManifest.getPartPath(directory, part.index());
     try {
       var reader = new PointReader(path, options);

@@ -1,14 +1,11 @@
 package dev.coppice.cli.format;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.coppice.client.PointBatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -26,25 +23,28 @@ public final class PartWriter implements Closeable {
   private static final String LOCK_FILE_NAME = ".lock";
 
   private final Path directory;
-  private final FileChannel lockFile;
+  private final ExportLock lockFile;
   private volatile ExportManifest manifest;
 
-  /** Starts an export in a new or empty directory, or with {@code isResumed} continues one. */
+  /**
+   * Starts an export in a new or empty directory, or with {@code isResumed} continues an unfinished
+   * one, whose damaged parts then count as missing.
+   */
   public PartWriter(Path directory, long clusterId, int dimension, int partCount, boolean isResumed)
       throws IOException {
     this.directory = directory;
     if (!Files.isDirectory(directory)) {
       Files.createDirectory(directory);
+    }
+    // Whoever created the directory may not have made it durable.
+    if (Files.isReadable(directory.resolve(".."))) {
       AtomicFile.syncPath(directory.resolve(".."));
     }
     if (!hasManifest()) {
       checkEmpty();
     }
-    lockFile = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+    lockFile = new ExportLock(directory.resolve(LOCK_FILE_NAME), directory);
     try {
-      if (lockFile.tryLock() == null) {
-        throw new IllegalArgumentException(directory + ": another export is writing to it");
-      }
       manifest = openManifest(Long.toHexString(clusterId), dimension, partCount, isResumed);
     } catch (IOException | RuntimeException e) {
       lockFile.close();
@@ -54,6 +54,11 @@ public final class PartWriter implements Closeable {
 
   public long getPointCount() {
     return manifest.countPoints();
+  }
+
+  /** Returns the time before which every acknowledged write is in the export. */
+  public String getStartTime() {
+    return manifest.startedAt();
   }
 
   public List<Integer> findMissingParts() {
@@ -70,6 +75,7 @@ public final class PartWriter implements Closeable {
     Path vectorPath = ExportManifest.getPartPath(directory, index);
     Path idPath = ExportTrailer.getIdPath(vectorPath);
     long pointCount;
+    ExportTrailer trailer;
     try (var arrays = new NpyArrayPair(vectorPath, idPath, manifest.dimension())) {
       source.accept(
           batch -> {
@@ -80,8 +86,8 @@ public final class PartWriter implements Closeable {
             }
           });
       pointCount = arrays.getRowCount();
+      trailer = arrays.finishFiles();
     }
-    ExportTrailer trailer = ExportTrailer.append(vectorPath, idPath);
     for (Path path : List.of(vectorPath, idPath, directory)) {
       AtomicFile.syncPath(path);
     }
@@ -133,6 +139,14 @@ public final class PartWriter implements Closeable {
       return created;
     }
     ExportManifest existing = ExportManifest.read(directory);
+    if (existing.parts().size() == existing.partCount()) {
+      // The earlier export may have been killed before it synced its last manifest.
+      AtomicFile.syncPath(directory);
+      throw new IllegalArgumentException(
+          ("%s holds a finished export that started at %s, so nothing was exported; choose another"
+                  + " directory")
+              .formatted(directory, existing.startedAt()));
+    }
     if (!isResumed) {
       throw new IllegalArgumentException(
           "%s has %d of %d parts of an export that started at %s; pass --resume to continue it, or choose another directory"
@@ -144,6 +158,23 @@ public final class PartWriter implements Closeable {
           "%s is an export of cluster_id=%s, but the seeds have cluster_id=%s"
               .formatted(directory, existing.clusterId(), clusterId));
     }
-    return existing;
+    ExportManifest verified =
+        existing.withParts(
+            existing.parts().parallelStream().filter(part -> isIntact(part, dimension)).toList());
+    verified.write(directory);
+    return verified;
+  }
+
+  private boolean isIntact(ExportManifest.Part part, int dimension) {
+    try (var _ = PartReader.openPart(directory, part, ReadOptions.createDefault(dimension))) {
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof NoSuchFileException) {
+        return false;
+      }
+      throw e;
+    }
   }
 }

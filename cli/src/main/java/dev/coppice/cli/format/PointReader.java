@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -127,8 +128,10 @@ public final class PointReader implements PointSource {
       case NPY -> {
         MemorySegment file = InputFiles.mapContent(path);
         trailer = ExportTrailer.read(file).orElse(null);
-        yield new FileContent(
-            BinaryMatrices.openNpy(NpyArray.parse(file), options.dimension()), null);
+        NpyArray array =
+            InputFiles.parseNpy(
+                trailer == null ? file : file.asSlice(0, file.byteSize() - ExportTrailer.BYTES));
+        yield new FileContent(BinaryMatrices.openNpy(array, options.dimension()), null);
       }
       case NPZ -> NpzFiles.openContent(path, options);
       case FVECS -> new FileContent(BinaryMatrices.openFvecs(InputFiles.mapContent(path)), null);
@@ -171,18 +174,51 @@ public final class PointReader implements PointSource {
       return;
     }
     if (trailer != null && !options.ignoresIds()) {
-      Path exportedPath = ExportTrailer.findIdPath(path);
-      if (idPath == null
-          || (Files.exists(exportedPath) && Files.isSameFile(exportedPath, idPath))) {
-        ids = IdFiles.openArray(NpyArray.parse(trailer.mapIds(exportedPath)), matrix.rowCount());
-        idSource = exportedPath.toString();
+      List<Path> candidates = ExportIdFiles.findCandidates(path, trailer);
+      if (idPath == null || containsFile(candidates, idPath)) {
+        selectExportedIds(trailer, candidates);
         return;
       }
     }
     if (idPath != null) {
       ids = IdFiles.openIds(idPath, matrix.rowCount());
       idSource = idPath.toString();
+    } else if (!options.ignoresIds() && findFormat() == FileFormat.NPY) {
+      List<Path> idPaths = ExportIdFiles.findExistingPaths(path);
+      if (!idPaths.isEmpty()) {
+        throw new IllegalArgumentException(
+            ("%s could hold the ids, but the file does not end in the checksum of an export; pass"
+                    + " --ids, or --row-ids to use the row index")
+                .formatted(idPaths.getFirst()));
+      }
     }
+  }
+
+  private void selectExportedIds(ExportTrailer exportTrailer, List<Path> candidates)
+      throws IOException {
+    for (Path candidate : candidates) {
+      MemorySegment file = InputFiles.mapContent(candidate);
+      if (exportTrailer.matchesIds(file)) {
+        ids = IdFiles.openArray(NpyArray.parse(file), matrix.rowCount());
+        idSource = candidate.toString();
+        return;
+      }
+    }
+    throw new IllegalArgumentException(
+        candidates.isEmpty()
+            ? "the file is an export, but its ids file %s is missing; pass --ids"
+                .formatted(ExportTrailer.getIdPath(InputFiles.removeGzipExtension(path)))
+            : "ids file %s is corrupt or belongs to another export"
+                .formatted(candidates.getFirst()));
+  }
+
+  private static boolean containsFile(List<Path> paths, Path file) throws IOException {
+    for (Path other : paths) {
+      if (Files.isSameFile(other, file)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void checkFinite(long firstRow, float[] vectors) {

@@ -8,7 +8,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Writes an export. Closing it without {@link #commit} leaves existing files unchanged. */
+/**
+ * Writes an export. At every instant, the earlier export or the new one can be imported. A second
+ * writer for the same file is refused.
+ */
 public interface PointWriter extends Closeable {
   /** Returns whether {@code path} names a file, as opposed to a directory of parts. */
   static boolean isFileName(Path path) {
@@ -21,7 +24,7 @@ public interface PointWriter extends Closeable {
 
   /** Creates a writer for the format that the extension of {@code path} denotes. */
   static PointWriter create(Path path, int dimension) throws IOException {
-    Path directory = path.toAbsolutePath().resolveSibling("");
+    Path directory = AtomicFile.resolveLinks(path).resolveSibling("");
     if (!Files.isDirectory(directory)) {
       throw new NoSuchFileException(directory.toString());
     }

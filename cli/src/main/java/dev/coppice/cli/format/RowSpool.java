@@ -12,6 +12,7 @@ final class RowSpool implements Closeable {
   private final SpoolFile idFile = new SpoolFile();
   private long rowCount;
   private boolean hasIds;
+  private boolean isEmptyAllowed;
 
   RowSpool(ReadOptions options) throws IOException {
     this.options = options;
@@ -33,8 +34,13 @@ final class RowSpool implements Closeable {
     }
   }
 
+  /** Accepts a file without rows, which states that it has none. */
+  void allowEmpty() {
+    isEmptyAllowed = true;
+  }
+
   FileContent mapContent() throws IOException {
-    if (rowCount == 0) {
+    if (rowCount == 0 && !isEmptyAllowed) {
       throw new IllegalArgumentException("the file has no data rows");
     }
     return new FileContent(

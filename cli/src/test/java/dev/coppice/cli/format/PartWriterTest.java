@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartWriterTest {
   private static final ReadOptions OPTIONS = ReadOptions.createDefault(3);
@@ -51,6 +53,40 @@ class PartWriterTest {
     for (int row = 0; row < points.ids().length; row++) {
       assertThat(points.vectors()[3 * row]).isEqualTo((float) points.ids()[row]);
     }
+  }
+
+  @Test
+  void resumeRefusesAFinishedExport() throws IOException {
+    completeExport();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> openWriter(1, true))
+        .withMessageContaining("finished export that started at");
+    assertThat(read(directory, OPTIONS).ids()).hasSize(4000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "part-00000.npy, -1",
+    "part-00000.npy, 1000",
+    "part-00000.ids.npy, -1",
+    "part-00000.ids.npy, 0"
+  })
+  void resumeRewritesADamagedPart(String name, int remainingBytes) throws IOException {
+    try (PartWriter writer = openWriter(1, false)) {
+      writer.writePart(0, sink -> sink.accept(createPart(0)));
+      writer.writePart(2, sink -> sink.accept(createPart(2)));
+    }
+    Path path = directory.resolve(name);
+    if (remainingBytes < 0) {
+      Files.delete(path);
+    } else {
+      Files.write(path, Arrays.copyOf(Files.readAllBytes(path), remainingBytes));
+    }
+    try (PartWriter writer = openWriter(1, true)) {
+      assertThat(writer.findMissingParts()).containsExactly(0, 1);
+    }
+    completeExport();
+    assertThat(read(directory, OPTIONS).ids()).hasSize(4000);
   }
 
   @Test
