@@ -29,7 +29,7 @@ public final class ConnectionOptions {
   @Option(
       names = "--cluster-id",
       paramLabel = "ID",
-      description = "Connect only to the cluster with this id (default: that of most seeds).")
+      description = "Connect only to the cluster with this id (default: that of the seeds).")
   private String clusterId = "0";
 
   @Option(

@@ -10,9 +10,10 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "init",
     description = {
-      "Let the first seed create a new cluster. Only a cluster with one or two seeds needs this.",
+      "Let the first seed create a new cluster.",
       "Run it once, as the node's user, before or after the node starts. Never run it for a"
-          + " replaced disk, or from a start script. It has no effect if any seed has a cluster."
+          + " replaced disk, or from a start script. It has no effect if any seed has a cluster,"
+          + " or a member with the same seeds is running."
     },
     footer = "  coppice init --data-dir /var/lib/coppice")
 final class InitCommand implements Runnable {

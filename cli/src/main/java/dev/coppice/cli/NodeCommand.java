@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
     name = "node",
     description = {
       "Run one node in the foreground.",
-      "The first seed creates the cluster, with its own settings, once every other seed has"
-          + " answered that it has none; with fewer than three seeds, only after 'coppice init'."
+      "After 'coppice init', the first seed creates the cluster, with its own settings, once every"
+          + " other seed has answered that it has none."
           + " Other nodes take the settings from the cluster. On SIGTERM the node transfers its"
           + " leaderships and exits."
     },

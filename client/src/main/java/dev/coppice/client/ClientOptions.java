@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param seeds the addresses ({@code host:port}) of any nodes; one reachable node is enough
  * @param timeout the deadline of each request, retries included
- * @param clusterId the only cluster to connect to, or 0 for that of most seeds
+ * @param clusterId the only cluster to connect to, or 0 for that of the seeds, which must agree
  */
 public record ClientOptions(
     List<String> seeds, Duration timeout, TransportSecurity security, long clusterId) {

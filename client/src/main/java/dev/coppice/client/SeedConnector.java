@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeedConnector {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  private static final String ADVICE = "; correct the seeds, or give the cluster id";
 
   private final Rpc rpc;
   private final Scheduler scheduler;
@@ -28,11 +29,13 @@ final class SeedConnector {
   private final long deadlineNanos;
   private final int firstSeedIndex;
   private final CompletableFuture<ClusterMap> future = new CompletableFuture<>();
-  private long clusterId;
+  private final long clusterId;
+  private @Nullable SeedVote vote;
+  private @Nullable String missingMajority;
   private int attemptCount;
   private @Nullable ErrorReply rejection;
 
-  /** {@code clusterId} 0 selects the cluster of most seeds. */
+  /** {@code clusterId} 0 selects the cluster of the seeds; see {@link SeedVote}. */
   SeedConnector(Rpc rpc, List<String> seeds, long timeoutNanos, long clusterId) {
     this.clusterId = clusterId;
     this.rpc = rpc;
@@ -53,17 +56,27 @@ final class SeedConnector {
       startAttempt();
       return;
     }
-    var _ =
-        SeedVote.findClusterId(rpc, seeds)
-            .whenComplete(
-                (majorityId, failure) -> {
-                  if (failure == null) {
-                    clusterId = majorityId;
-                    startAttempt();
-                  } else {
-                    future.completeExceptionally(failure);
-                  }
-                });
+    long timeoutNanos =
+        Math.min(SeedVote.TIMEOUT_NANOS, (deadlineNanos - scheduler.nanoTime()) / 2);
+    SeedVote.askSeeds(
+        rpc,
+        seeds,
+        timeoutNanos,
+        newVote -> {
+          vote = newVote;
+          if (!failIfSeedsDisagree(newVote)) {
+            startAttempt();
+          }
+        });
+  }
+
+  private boolean failIfSeedsDisagree(SeedVote currentVote) {
+    String disagreement = currentVote.describeDisagreement();
+    if (disagreement != null) {
+      future.completeExceptionally(
+          new CoppiceException(ErrorCode.INVALID_ARGUMENT, disagreement + ADVICE));
+    }
+    return disagreement != null;
   }
 
   private void startAttempt() {
@@ -75,17 +88,36 @@ final class SeedConnector {
         MapPageRequest.FIRST,
         deadlineNanos - scheduler.nanoTime(),
         2 * roundCount,
-        this::handleReply);
+        reply -> handleReply(seed, reply));
   }
 
-  private void handleReply(Message reply) {
+  /** Returns whether the connection attempt has ended. */
+  private boolean completeWithMap(String seed, ClusterMap map) {
+    if (vote != null) {
+      vote.recordAnswer(seed, map.getClusterId());
+      if (failIfSeedsDisagree(vote)) {
+        return true;
+      }
+      missingMajority = vote.describeMissingMajority(map);
+    }
+    if (missingMajority == null) {
+      future.complete(map);
+    }
+    return missingMajority == null;
+  }
+
+  private void handleReply(String seed, Message reply) {
+    if (reply instanceof MapPage page && completeWithMap(seed, ClusterMap.create(page))) {
+      return;
+    }
     if (rpc.getLastRejection() != null) {
       rejection = rpc.getLastRejection();
     }
     boolean isRoundComplete = attemptCount % seeds.size() == 0;
     boolean isExpired = scheduler.nanoTime() >= deadlineNanos;
-    if (reply instanceof MapPage page) {
-      future.complete(ClusterMap.create(page));
+    if (isExpired && missingMajority != null) {
+      future.completeExceptionally(
+          new CoppiceException(ErrorCode.UNAVAILABLE, missingMajority + ADVICE));
     } else if (rejection != null
         && (isExpired || (isRoundComplete && rejection.code() != ErrorCode.UNAVAILABLE))) {
       future.completeExceptionally(rejection.toException());

@@ -53,7 +53,10 @@ final class Ballot {
   }
 
   boolean hasQuorum() {
-    return Quorum.isReached(replica, id -> withErasedVoter(id, findGrantedState(id)));
+    return Quorum.isReached(replica, id -> withErasedVoter(id, findGrantedState(id)))
+        && replica.mayLead(
+            Arrays.stream(replica.getQuorumVoters())
+                .noneMatch(id -> findGrantedState(id) == RecoveryState.RECOVERED));
   }
 
   /** Returns the {@linkplain RaftHost#isErased erased} voters if the quorum depends on them. */

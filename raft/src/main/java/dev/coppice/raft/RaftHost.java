@@ -39,6 +39,16 @@ public interface RaftHost {
    */
   boolean isErased(long memberId);
 
+  /**
+   * Returns whether this member may win an election now. The host may first have to rule out that
+   * the group has gone on with other members. The candidate asks again in each round.
+   *
+   * @param areAllRecovering every voter of the quorum has restarted
+   */
+  default boolean mayLead(boolean areAllRecovering) {
+    return true;
+  }
+
   /** Applies a committed entry. {@link RaftNode#getAppliedIndex} already includes it. */
   void apply(Entry entry);
 

@@ -400,6 +400,13 @@ public final class RaftNode {
     return replica.getConfiguration();
   }
 
+  /** Returns whether this member is a quorum by itself. */
+  public boolean isSoleVoter() {
+    return getConfiguration().voters().length == 1
+        && getConfiguration().isVoter(replica.memberId)
+        && replica.getQuorumVoters().length == 1;
+  }
+
   public Configuration getAppliedConfiguration() {
     return replica.getAppliedConfiguration();
   }

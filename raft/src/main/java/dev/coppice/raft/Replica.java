@@ -93,6 +93,10 @@ final class Replica {
     return host.isErased(otherId);
   }
 
+  boolean mayLead(boolean areAllRecovering) {
+    return host.mayLead(areAllRecovering);
+  }
+
   /** Halts this member durably, and then tells the others. */
   void halt() {
     isHalted = true;

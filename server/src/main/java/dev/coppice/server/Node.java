@@ -77,10 +77,10 @@ public final class Node {
   /**
    * Starts a node. Call it on the scheduler's thread.
    *
-   * @param onEvicted the cluster has evicted this node: the caller must stop this node, call {@link
-   *     #resetDisk} and start a new one
+   * @param onEvicted the cluster has evicted this node, or its disk is old: the caller must stop
+   *     this node, call {@link #setDataAside} and start a new one
    * @param queryLoops if present, their owner transport must be {@code transport}
-   * @throws CorruptLogException if the WAL is damaged; the caller reacts in the same way
+   * @throws CorruptLogException if the WAL is damaged; the caller then calls {@link #resetDisk}
    */
   public Node(
       NodeConfig config,
@@ -116,8 +116,12 @@ public final class Node {
   /** Sets the disk's contents aside, so that the node rejoins with a new identity. */
   public static void resetDisk(Disk disk) {
     disk.quarantine();
-    disk.create(ClusterJoiner.REJOIN_MARKER).close();
-    disk.syncDirectory();
+  }
+
+  /** The same for a stopped node that has run {@code onEvicted}. It rejoins only its cluster. */
+  public void setDataAside() {
+    resetDisk(disk);
+    ClusterJoiner.createRejoinMarker(disk, clusterId);
   }
 
   public boolean isReady() {
@@ -198,9 +202,7 @@ public final class Node {
 
   private void recoverReplicas(ClusterMap map) {
     clusterId = map.getClusterId();
-    if (disk.list().contains(ClusterJoiner.FOUNDING_MARKER)) {
-      disk.delete(ClusterJoiner.FOUNDING_MARKER);
-    }
+    ClusterJoiner.deleteMarkers(disk);
     LOGGER.info("The cluster has id {} and {}", Ids.formatClusterId(clusterId), map.getSettings());
     if (map.getSettings().isLeaseEnabled() && !config.settings().isLeaseEnabled()) {
       LOGGER.warn("--no-leases has no effect, because the cluster was created with leases");
@@ -257,6 +259,7 @@ public final class Node {
         announcer.learnAnnouncement(announcement);
         if (services != null) {
           services.recovery.notifyIfEvicted(announcement.node());
+          services.replicas.getSoleVoterCheck().checkAnnouncer(announcement.node());
         }
       }
       case Announcement announcement when joiner != null -> joiner.recordAnnouncement(announcement);

@@ -182,9 +182,6 @@ public final class NodeProcess implements AutoCloseable {
             MachineId.read());
     Runnable onEvicted =
         () -> {
-          LOGGER.error(
-              "A recovery has evicted this node. It sets its data aside and rejoins as a new"
-                  + " node.");
           loop.close();
           Thread.ofPlatform().start(() -> restartWithEmptyDisk(loop));
         };
@@ -203,8 +200,9 @@ public final class NodeProcess implements AutoCloseable {
         failedLoop.close();
         run.queryThreads().close();
         run.workers().close();
-        Node.resetDisk(disk);
+        run.node().setDataAside();
         run = startRun();
+        httpServer.dropClusterClient();
       } catch (RuntimeException e) {
         halt(e);
       }

@@ -97,6 +97,8 @@ final class NodeServices implements GroupFactory {
   private final NodeContext context;
   private final NodeRecord self;
   private final PlannerOptions plannerOptions;
+  private final List<String> seeds;
+  private final Runnable onEvicted;
   private final CellWriter cellWriter;
   private final Admission admission;
   private final ScanService scanService;
@@ -118,7 +120,9 @@ final class NodeServices implements GroupFactory {
       Runnable onEvicted) {
     this.context = context;
     this.self = self;
+    this.onEvicted = onEvicted;
     plannerOptions = config.plannerOptions();
+    seeds = config.seeds();
     replicas = new ReplicaSet(context, store, this);
     recoveryMonitor = new RecoveryMonitor(replicas, self);
     health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
@@ -144,12 +148,15 @@ final class NodeServices implements GroupFactory {
         .map()
         .setChangeListener(
             facts -> {
-              store.saveMapChange(facts);
               recovery.checkEviction();
               for (Fact fact : facts) {
                 if (fact instanceof Placement placement) {
                   replicas.onPlacementChanged(placement);
                 }
+              }
+              // An operator can then start a node on the data that is set aside, to export it.
+              if (!recovery.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
+                store.saveMapChange(facts);
               }
             });
   }
@@ -163,6 +170,7 @@ final class NodeServices implements GroupFactory {
         replicas.bootstrapGroup(placement);
       }
     }
+    replicas.getSoleVoterCheck().start(seeds, onEvicted);
     reporter.scheduleReport();
     context.scheduler().scheduleRepeating(TICK_INTERVAL_NANOS, this::tick);
   }
@@ -290,6 +298,7 @@ final class NodeServices implements GroupFactory {
 
   private void tick() {
     recovery.tick();
+    replicas.getSoleVoterCheck().tick();
     replicas.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();

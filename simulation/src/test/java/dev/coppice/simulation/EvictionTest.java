@@ -91,6 +91,21 @@ final class EvictionTest {
   }
 
   @Test
+  void evictedNodeRejoinsOnlyItsOwnCluster() {
+    victims.forEach(Server::kill);
+    runRecovery(survivor);
+    Server evicted = cluster.start(SEEDS.getLast(), SEEDS, victims.getLast().disk);
+    cluster.waitUntil(() -> evicted.isEvicted);
+    List<String> foreignSeeds = SEEDS.subList(0, 2);
+    cluster.foundCluster(foreignSeeds, foreignSeeds.size());
+
+    Server successor = evicted.rejoin(SEEDS);
+    cluster.waitUntil(successor.node::isReady);
+
+    assertThat(successor.node.getClusterId()).isEqualTo(survivor.node.getClusterId());
+  }
+
+  @Test
   void recoveriesOnBothSidesOfAPartitionSetNoDataAside() {
     partitionSurvivor();
     runRecovery(survivor);

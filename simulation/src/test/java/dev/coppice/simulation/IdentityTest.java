@@ -12,6 +12,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeConflictException;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -32,22 +33,24 @@ final class IdentityTest {
   private final ManualCluster cluster = new ManualCluster(1);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void fewEmptySeedsFoundNoClusterUnasked(int seedCount) {
+  @ValueSource(ints = {1, 2, 3, 5})
+  void emptySeedsFoundNoClusterUnasked(int seedCount) {
     List<Server> servers = startEmpty(createAddresses("a", seedCount));
     cluster.runSeconds(30);
     assertThat(servers).noneMatch(server -> server.node.isReady());
   }
 
   @Test
-  void threeEmptySeedsFoundOneCluster() {
+  void threeEmptySeedsFoundOneClusterAfterInit() {
     List<Server> servers = startEmpty(createAddresses("a", 3));
+    cluster.runSeconds(5);
+    servers.getFirst().disk.create(ClusterJoiner.FOUNDING_MARKER).close();
     cluster.waitUntilRecovered(servers);
     assertThat(servers.stream().map(server -> server.node.getClusterId()).distinct()).hasSize(1);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "1, true", "2, false", "2, true", "3, false"})
+  @CsvSource({"1, false", "1, true", "2, false", "2, true", "3, false", "3, true"})
   void seedsWithReplacedDisksRejoin(int seedCount, boolean areMembersDown) {
     List<String> addresses = createAddresses("a", 5);
     List<String> seeds = addresses.subList(0, seedCount);
@@ -63,6 +66,50 @@ final class IdentityTest {
       cluster.runSeconds(10);
     }
     assertThat(newSeeds).allMatch(server -> server.node.getClusterId() == clusterId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void restoredInitMarkerFoundsNoClusterBesideRunningMembers(int seedCount) {
+    List<String> addresses = createAddresses("a", 5);
+    List<String> seeds = addresses.subList(0, seedCount);
+    List<Server> servers = cluster.foundCluster(addresses, seedCount);
+    servers.subList(0, seedCount).forEach(Server::kill);
+
+    seeds.stream().skip(1).forEach(seed -> cluster.start(seed, seeds, new InMemoryDisk()));
+    Server restored = cluster.start(seeds.getFirst(), seeds, ManualCluster.createFoundingDisk());
+    cluster.waitUntil(restored.node::isReady);
+
+    assertThat(restored.node.getClusterId()).isEqualTo(servers.getLast().node.getClusterId());
+  }
+
+  @Test
+  void seedOfAnotherClusterDoesNotWinWhileTheOthersAreSilent() {
+    List<Server> servers = cluster.foundCluster(createAddresses("a", 3), 3);
+    cluster.foundCluster(List.of("f0:1"), 1);
+    List<String> seeds = List.of("a0:1", "a1:1", "f0:1");
+    servers.subList(0, 2).forEach(Server::kill);
+
+    Server joining = cluster.start("b0:1", seeds, new InMemoryDisk());
+    assertThatThrownBy(() -> cluster.connect(seeds)).hasMessageContaining("[a0:1, a1:1]");
+    assertThat(joining.node.getClusterId()).isZero();
+    // One seed suffices if its map has the others.
+    cluster.connect(createAddresses("a", 3));
+
+    cluster.start("a0:1", seeds, servers.getFirst().disk);
+    cluster.waitUntil(joining.node::isReady);
+    assertThat(joining.node.getClusterId()).isEqualTo(servers.getLast().node.getClusterId());
+  }
+
+  @Test
+  void clientAsksEverySeed() {
+    cluster.foundCluster(createAddresses("a", 3), 3);
+    cluster.foundCluster(List.of("f0:1"), 1);
+    var seeds = new ArrayList<>(createAddresses("retired", 4));
+    seeds.add("f0:1");
+    seeds.addAll(createAddresses("a", 3));
+    assertThatThrownBy(() -> cluster.connect(seeds))
+        .hasMessageContainingAll("different clusters", "f0:1 to", "a2:1 to");
   }
 
   /** A delayed report of an earlier node at its address replaces a node that is down. */
@@ -98,13 +145,12 @@ final class IdentityTest {
 
     for (int id = 0; id < 10; id++) {
       long[] ids = {id};
-      ClientCore client = id % 2 == 0 ? earlyClient : cluster.connect(seeds);
+      ClientCore client = id % 2 == 0 ? earlyClient : cluster.connect(seeds.subList(1, 3));
       cluster.await(() -> client.upsert(ids, new float[] {1}, null));
       ClientCore ownClient = cluster.connect(seeds.subList(1, 3));
       assertThat(cluster.await(() -> ownClient.get(ids[0]))).isPresent();
     }
-    assertThatThrownBy(() -> cluster.connect(seeds.subList(0, 2)))
-        .hasMessageContaining("different clusters");
+    assertThatThrownBy(() -> cluster.connect(seeds)).hasMessageContaining("different clusters");
 
     Server joining = cluster.start("b0:1", seeds, new InMemoryDisk());
     Server undecided = cluster.start("b1:1", seeds.subList(0, 2), new InMemoryDisk());
@@ -190,7 +236,9 @@ final class IdentityTest {
     List<String> seeds = createAddresses("a", 9);
     var servers = new ArrayList<Server>();
     for (String seed : seeds) {
-      servers.add(cluster.start(seed, seeds, new InMemoryDisk(), "machine" + servers.size() / 3));
+      InMemoryDisk disk =
+          servers.isEmpty() ? ManualCluster.createFoundingDisk() : new InMemoryDisk();
+      servers.add(cluster.start(seed, seeds, disk, "machine" + servers.size() / 3));
     }
     cluster.waitUntil(servers.getFirst().node::isReady);
     ClusterMap map = getMap(servers.getFirst());

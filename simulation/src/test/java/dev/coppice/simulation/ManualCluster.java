@@ -56,6 +56,12 @@ final class ManualCluster {
       kill();
     }
 
+    /** Starts the successor of an evicted node, as its process does. */
+    Server rejoin(List<String> seeds) {
+      node.setDataAside();
+      return start(address, seeds, disk);
+    }
+
     void kill() {
       process.kill();
       network.closeConnections(address);

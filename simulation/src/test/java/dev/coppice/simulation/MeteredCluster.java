@@ -173,20 +173,14 @@ final class MeteredCluster {
             parameters.tuning(),
             parameters.planner(),
             Math.max(1, parameters.queryLoopCount()));
+    InMemoryDisk disk =
+        address.equals(seeds.getFirst()) ? ManualCluster.createFoundingDisk() : new InMemoryDisk();
     var host = new MeteredHost(environment, network, address, Role.NODE);
     QueryLoops queryLoops = host.startQueryLoops(parameters.queryLoopCount());
     Transport transport = queryLoops == null ? host : queryLoops.getOwnerTransport();
     host.process.execute(
         () ->
-            nodes.add(
-                new Node(
-                    config,
-                    host.process,
-                    transport,
-                    host,
-                    new InMemoryDisk(),
-                    () -> {},
-                    queryLoops)));
+            nodes.add(new Node(config, host.process, transport, host, disk, () -> {}, queryLoops)));
   }
 
   private void startClient(

@@ -2,67 +2,93 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
-import dev.coppice.protocol.message.CoppiceException;
-import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the cluster of most seeds, because another cluster may have reused a seed's address. */
+/**
+ * The clusters to which the seeds belong. Another cluster may have reused a seed's address, and
+ * that seed may be the only one that answers.
+ */
 public final class SeedVote {
-  private static final int MAX_SEED_COUNT = 5;
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+  public static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  private final int seedCount;
+  private final List<String> seeds;
+
+  /** The answers; 0 for a seed that has no cluster yet. */
   private final Map<String, Long> clusterIdsBySeed = new LinkedHashMap<>();
-  private final CompletableFuture<Long> result = new CompletableFuture<>();
+
   private int replyCount;
 
-  private SeedVote(int seedCount) {
-    this.seedCount = seedCount;
+  private SeedVote(List<String> seeds) {
+    this.seeds = seeds;
+  }
+
+  /** Asks every seed, and then runs {@code onDone}. {@code rpc} must not be bound to a cluster. */
+  public static void askSeeds(
+      Rpc rpc, List<String> seeds, long timeoutNanos, Consumer<SeedVote> onDone) {
+    var vote = new SeedVote(seeds.stream().distinct().toList());
+    for (String seed : vote.seeds) {
+      rpc.call(
+          seed, new PingRequest(), timeoutNanos, 2, reply -> vote.countReply(seed, reply, onDone));
+    }
+  }
+
+  /** Records that {@code seed} has sent the map of a cluster. */
+  public void recordAnswer(String seed, long clusterId) {
+    clusterIdsBySeed.put(seed, clusterId);
+  }
+
+  /** Names the seeds' clusters if there are several, and returns null otherwise. */
+  public @Nullable String describeDisagreement() {
+    return clusterIdsBySeed.values().stream().filter(id -> id != 0).distinct().count() < 2
+        ? null
+        : clusterIdsBySeed.entrySet().stream()
+            .filter(entry -> entry.getValue() != 0)
+            .map(entry -> entry.getKey() + " to " + Ids.formatClusterId(entry.getValue()))
+            .collect(joining(", ", "the seeds belong to different clusters: ", ""));
   }
 
   /**
-   * Returns the cluster id that more than half of the answers name, or 0 if no seed names one. It
-   * fails with a {@link CoppiceException} otherwise. {@code rpc} must not be bound to a cluster.
+   * Returns null if more than half of the seeds belong to the cluster of {@code map}, and otherwise
+   * a description of the others. A seed that has not answered belongs to it if the map has its
+   * address. Seeds that have answered that they have no cluster do not count.
    */
-  public static CompletableFuture<Long> findClusterId(Rpc rpc, List<String> seeds) {
-    List<String> askedSeeds = seeds.stream().distinct().limit(MAX_SEED_COUNT).toList();
-    var vote = new SeedVote(askedSeeds.size());
-    for (String seed : askedSeeds) {
-      rpc.call(seed, new PingRequest(), TIMEOUT_NANOS, 2, reply -> vote.countReply(seed, reply));
-    }
-    return vote.result;
+  public @Nullable String describeMissingMajority(ClusterMap map) {
+    Set<String> addresses = map.getNodes().stream().map(NodeRecord::address).collect(toSet());
+    List<String> countedSeeds =
+        seeds.stream().filter(seed -> clusterIdsBySeed.getOrDefault(seed, -1L) != 0).toList();
+    List<String> otherSeeds =
+        countedSeeds.stream()
+            .filter(
+                seed ->
+                    clusterIdsBySeed.containsKey(seed)
+                        ? clusterIdsBySeed.get(seed) != map.getClusterId()
+                        : !addresses.contains(seed))
+            .toList();
+    return 2 * otherSeeds.size() < countedSeeds.size()
+        ? null
+        : ("cluster %s may be the wrong one: the seeds %s do not answer as its members, and its map"
+                + " does not list them")
+            .formatted(Ids.formatClusterId(map.getClusterId()), otherSeeds);
   }
 
-  private void countReply(String seed, Message reply) {
-    if (reply instanceof PingReply(long clusterId) && clusterId != 0) {
-      clusterIdsBySeed.put(seed, clusterId);
+  private void countReply(String seed, Message reply, Consumer<SeedVote> onDone) {
+    if (reply instanceof PingReply ping) {
+      recordAnswer(seed, ping.clusterId());
     }
-    boolean isComplete = ++replyCount == seedCount;
-    int voterCount = isComplete ? clusterIdsBySeed.size() : seedCount;
-    for (long clusterId : clusterIdsBySeed.values()) {
-      if (2 * Collections.frequency(clusterIdsBySeed.values(), clusterId) > voterCount) {
-        result.complete(clusterId);
-        return;
-      }
-    }
-    if (isComplete && clusterIdsBySeed.isEmpty()) {
-      result.complete(0L);
-    } else if (isComplete) {
-      result.completeExceptionally(
-          new CoppiceException(
-              ErrorCode.INVALID_ARGUMENT,
-              clusterIdsBySeed.entrySet().stream()
-                  .map(entry -> entry.getKey() + " to " + Ids.formatClusterId(entry.getValue()))
-                  .collect(joining(", ", "the seeds belong to different clusters: ", ""))));
+    if (++replyCount == seeds.size()) {
+      onDone.accept(this);
     }
   }
 }

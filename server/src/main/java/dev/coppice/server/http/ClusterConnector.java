@@ -41,8 +41,14 @@ final class ClusterConnector implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
+    disconnect();
+  }
+
+  /** Closes the client. The next request connects to the cluster that the node has by then. */
+  synchronized void disconnect() {
     if (connection != null) {
       var _ = connection.thenAccept(Cluster::close);
+      connection = null;
     }
   }
 

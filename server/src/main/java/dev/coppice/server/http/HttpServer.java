@@ -138,6 +138,11 @@ public final class HttpServer implements AutoCloseable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
+  /** Makes the next request connect again, so that no map of a former node stays in use. */
+  public void dropClusterClient() {
+    connector.disconnect();
+  }
+
   /**
    * Stops accepting connections, waits up to 15 s for the requests in flight, and stops the
    * threads. Call it while the node still serves, and not on the node's event loop.

@@ -1,12 +1,13 @@
 package dev.coppice.server.membership;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Rpc;
@@ -16,8 +17,10 @@ import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
 import dev.coppice.server.storage.Disk;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,22 +29,20 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets the map from the cluster of most seeds, or founds a cluster; see journal/node-identity.md.
  *
- * <p>Only the first seed founds one, and only once every seed has answered that it has none. An
- * empty disk may be a replaced one, so it also needs {@link #FOUNDING_MARKER}, or else more empty
- * seeds than any group can lose, and no announcement from a member of an existing cluster.
+ * <p>Only the first seed founds one, and only with {@link #FOUNDING_MARKER}, because an empty disk
+ * may be a replaced one. The marker may be from a restored disk, so every seed must have answered
+ * that it has no cluster, and no member with the same seeds may have announced itself.
  */
 public final class ClusterJoiner {
   /** The file by which an operator asks for a new cluster. It is deleted once the node has one. */
   public static final String FOUNDING_MARKER = "found-cluster";
 
-  /** Exists on a disk whose earlier contents were set aside. */
-  public static final String REJOIN_MARKER = "rejoin";
+  /** Precedes the cluster id in the name of a file on a disk whose contents were set aside. */
+  private static final String REJOIN_MARKER_PREFIX = "rejoin-";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
-  private static final long LISTEN_NANOS = NodeAnnouncer.INTERVAL_NANOS * 5 / 2;
-  private static final int MIN_UNMARKED_SEED_COUNT = ClusterSettings.METADATA_VOTER_COUNT / 2 + 1;
 
   private final Rpc rpc;
   private final Disk disk;
@@ -52,7 +53,13 @@ public final class ClusterJoiner {
   private final long startNanos;
   private final Map<String, NodeRecord> emptySeeds = new HashMap<>();
   private final Map<String, String> lastReasons = new HashMap<>();
-  private @Nullable Announcement announcement;
+
+  /** The cluster that the node was a member of before its data was set aside, or 0. */
+  private final long formerClusterId;
+
+  /** The last node that has announced itself with the same seeds. */
+  private @Nullable NodeRecord member;
+
   private boolean isAskingMember;
   private boolean isDone;
 
@@ -70,6 +77,27 @@ public final class ClusterJoiner {
     this.foundingSettings = foundingSettings;
     this.onJoined = onJoined;
     startNanos = rpc.getScheduler().nanoTime();
+    formerClusterId =
+        disk.list().stream()
+            .filter(name -> name.startsWith(REJOIN_MARKER_PREFIX))
+            .mapToLong(
+                name ->
+                    HexFormat.fromHexDigitsToLong(name.substring(REJOIN_MARKER_PREFIX.length())))
+            .findFirst()
+            .orElse(0);
+  }
+
+  /** Makes the node of an empty {@code disk} join no other cluster than {@code clusterId}. */
+  public static void createRejoinMarker(Disk disk, long clusterId) {
+    disk.create(REJOIN_MARKER_PREFIX + Ids.formatClusterId(clusterId)).close();
+    disk.syncDirectory();
+  }
+
+  /** Call it once the node's map is durable. */
+  public static void deleteMarkers(Disk disk) {
+    disk.list().stream()
+        .filter(name -> name.equals(FOUNDING_MARKER) || name.startsWith(REJOIN_MARKER_PREFIX))
+        .forEach(disk::delete);
   }
 
   public void start() {
@@ -77,8 +105,16 @@ public final class ClusterJoiner {
   }
 
   /** Records that a running cluster counts this address among its seeds or members. */
-  public void recordAnnouncement(Announcement newAnnouncement) {
-    announcement = newAnnouncement;
+  public void recordAnnouncement(Announcement announcement) {
+    if (isDone) {
+      return;
+    }
+    if (formerClusterId != 0) {
+      askMember(announcement.node().address());
+    } else if (Set.copyOf(announcement.seeds()).equals(Set.copyOf(seeds))) {
+      // With other seeds, it may be a member of the cluster that has had this address before.
+      member = announcement.node();
+    }
   }
 
   private void askSeed(String seed) {
@@ -95,8 +131,13 @@ public final class ClusterJoiner {
     emptySeeds.remove(seed);
     if (!(reply instanceof JoinReply join)) {
       retryJoin(seed, "it is unreachable");
-    } else if (join.map() != null) {
-      joinIfMostSeedsAgree(seed, join.map());
+    } else if (join.map() != null && formerClusterId == 0) {
+      joinIfMostSeedsAgree(seed, ClusterMap.create(join.map()));
+    } else if (join.map() != null && join.map().clusterId() == formerClusterId) {
+      finishJoin(ClusterMap.create(join.map()));
+    } else if (formerClusterId != 0) {
+      retryJoin(
+          seed, "it is no member of this node's cluster " + Ids.formatClusterId(formerClusterId));
     } else {
       emptySeeds.put(seed, join.node());
       retryJoin(seed, "it has no cluster yet");
@@ -106,42 +147,34 @@ public final class ClusterJoiner {
     }
   }
 
-  private void joinIfMostSeedsAgree(String seed, MapDelta map) {
-    var _ =
-        SeedVote.findClusterId(rpc, seeds)
-            .whenComplete(
-                // The callback is deferred because a future would swallow its exceptions.
-                (clusterId, failure) ->
-                    rpc.getScheduler()
-                        .defer(
-                            () -> {
-                              if (failure != null) {
-                                retryJoin(seed, String.valueOf(failure.getMessage()));
-                              } else if (clusterId == 0 || clusterId == map.clusterId()) {
-                                finishJoin(ClusterMap.create(map));
-                              } else {
-                                retryJoin(seed, "it belongs to another cluster than most seeds");
-                              }
-                            }));
+  private void joinIfMostSeedsAgree(String seed, ClusterMap map) {
+    SeedVote.askSeeds(
+        rpc,
+        seeds,
+        SeedVote.TIMEOUT_NANOS,
+        vote -> {
+          vote.recordAnswer(seed, map.getClusterId());
+          String missingMajority = vote.describeMissingMajority(map);
+          if (missingMajority == null) {
+            finishJoin(map);
+          } else {
+            retryJoin(seed, requireNonNullElse(vote.describeDisagreement(), missingMajority));
+          }
+        });
   }
 
   private void foundOrRejoin() {
-    List<NodeRecord> nodes =
-        seeds.stream().map(seed -> requireNonNull(emptySeeds.get(seed))).distinct().toList();
-    List<String> fileNames = disk.list();
-    if (fileNames.contains(FOUNDING_MARKER)) {
-      foundCluster(nodes);
-    } else if (announcement != null && announcement.seeds().equals(seeds)) {
-      askMember(announcement.node().address());
-    } else if (announcement != null
-        || fileNames.contains(REJOIN_MARKER)
-        || nodes.size() < MIN_UNMARKED_SEED_COUNT) {
+    if (member != null) {
+      logWaiting("member " + member.address(), "its cluster has the same seeds as this node");
+      askMember(member.address());
+    } else if (!disk.list().contains(FOUNDING_MARKER)) {
       logWaiting(
           "a cluster",
           "no seed has one. If this is a new cluster, run `coppice init --data-dir DIR` with this"
               + " node's data directory. Otherwise start a member, or add one to --seeds.");
-    } else if (rpc.getScheduler().nanoTime() - startNanos >= LISTEN_NANOS) {
-      foundCluster(nodes);
+    } else if (rpc.getScheduler().nanoTime() - startNanos >= NodeAnnouncer.LISTEN_NANOS) {
+      foundCluster(
+          seeds.stream().map(seed -> requireNonNull(emptySeeds.get(seed))).distinct().toList());
     }
   }
 
@@ -154,7 +187,9 @@ public final class ClusterJoiner {
           TIMEOUT_NANOS,
           reply -> {
             isAskingMember = false;
-            if (reply instanceof JoinReply join && join.map() != null) {
+            if (reply instanceof JoinReply join
+                && join.map() != null
+                && (formerClusterId == 0 || join.map().clusterId() == formerClusterId)) {
               finishJoin(ClusterMap.create(join.map()));
             }
           });

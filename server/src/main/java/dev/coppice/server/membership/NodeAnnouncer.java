@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
  * increments the version, when it changes the state.
  */
 public final class NodeAnnouncer {
-  static final long INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** The time within which a seed gets announcements from the running members of its cluster. */
+  public static final long LISTEN_NANOS = INTERVAL_NANOS * 5 / 2;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeAnnouncer.class);
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -144,8 +147,9 @@ public final class NodeAnnouncer {
           .forEach(node -> addresses.add(node.address()));
     } else if (random.nextInt(countLiveNodes()) >= SEED_ANNOUNCEMENT_COUNT) {
       return;
-    } else if (hasSupersededRecord(known)) {
-      // A node that is down may have evicted this one, and does not know its new address.
+    } else {
+      // A node that is down may have evicted this one, and not know its new address. Or it may run
+      // on a disk from before this one joined.
       List<NodeRecord> downNodes =
           map.getNodes().stream().filter(node -> node.state() == NodeState.DOWN).toList();
       if (!downNodes.isEmpty()) {

@@ -86,6 +86,10 @@ public final class RecoveryService {
     return isEvicted || evictionCheck.isRunning();
   }
 
+  public boolean isEvicted() {
+    return isEvicted;
+  }
+
   /** Notifies {@code node} if it is evicted; its address may be unknown to the map. */
   public void notifyIfEvicted(NodeRecord node) {
     if (fence.isEvicted(node.nodeId())) {
@@ -97,7 +101,8 @@ public final class RecoveryService {
   public void checkEviction() {
     if (!isEvicted && fence.isEvicted(context.nodeId())) {
       isEvicted = true;
-      LOGGER.error("'coppice recover' evicted this node in its absence. It rejoins as a new node.");
+      LOGGER.error(
+          "A recovery has evicted this node. It sets its data aside and rejoins as a new node.");
       onEvicted.run();
     }
   }

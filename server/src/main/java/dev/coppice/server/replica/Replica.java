@@ -406,8 +406,15 @@ public final class Replica {
 
     @Override
     public void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
-      owner.outbox.add(
-          new RaftPacket(groupId, raft.getMemberId(), toMemberId, message), isDeferrable);
+      if (owner.getSoleVoterCheck().maySend(Replica.this, Ids.getNodeId(toMemberId))) {
+        owner.outbox.add(
+            new RaftPacket(groupId, raft.getMemberId(), toMemberId, message), isDeferrable);
+      }
+    }
+
+    @Override
+    public boolean mayLead(boolean areAllRecovering) {
+      return owner.getSoleVoterCheck().mayLead(Replica.this);
     }
 
     @Override

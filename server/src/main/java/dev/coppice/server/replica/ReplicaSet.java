@@ -59,6 +59,7 @@ public final class ReplicaSet {
   private final LogBackpressure backpressure;
   private final PeerContacts contacts;
   private final GroupFounder founder;
+  private final SoleVoterCheck soleVoterCheck;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
 
   /** New groups of this node. The donor's leader may crash before it sends CreateGroup. */
@@ -83,6 +84,7 @@ public final class ReplicaSet {
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
     founder = new GroupFounder(this);
+    soleVoterCheck = new SoleVoterCheck(this);
     leaderMonitor = new LeaderMonitor(this);
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
@@ -178,6 +180,10 @@ public final class ReplicaSet {
     return founder;
   }
 
+  public SoleVoterCheck getSoleVoterCheck() {
+    return soleVoterCheck;
+  }
+
   public void handleLeaderRequest(long groupId, Request request) {
     if (request.getMessage() instanceof WriteRequest write) {
       writeAdmission.addClientWrite(write, request);
@@ -266,7 +272,11 @@ public final class ReplicaSet {
         packet.message(), replica != null && memory.isBufferFull(replica))) {
       return;
     }
-    contacts.recordContact(Ids.getNodeId(packet.fromMemberId()));
+    long senderNodeId = Ids.getNodeId(packet.fromMemberId());
+    contacts.recordContact(senderNodeId);
+    if (replica != null && !soleVoterCheck.admitMessage(replica, senderNodeId)) {
+      return;
+    }
     if (replica != null
         && !replica.isHalted()
         && replica.getRaft().getMemberId() < packet.toMemberId()) {
@@ -298,6 +308,9 @@ public final class ReplicaSet {
 
   /** Removes the local replica if {@code placement} shows that its group has dropped it. */
   public void onPlacementChanged(Placement placement) {
+    if (soleVoterCheck.detectRollback(placement)) {
+      return;
+    }
     Replica replica = replicas.get(placement.groupId());
     if (replica != null
         && !replica.isHalted()
