@@ -9,8 +9,8 @@ A first start and a replaced disk look the same to a node whose peers are down, 
 |---|---|
 | Wait for members to call, then found | Wrong if they are down or cut off |
 | A flag of `node` | It stays in the unit file, and so is present when the disk is replaced |
-| `coppice init` for every cluster | Sound, but it breaks the documented deployment with three seeds |
-| `init` for one or two seeds; three or more empty seeds wait 2.5 s for members to call (chosen) | A second cluster needs three lost disks, more than any group survives, while no member can reach the first seed |
+| `coppice init` for every cluster | Sound; it adds one step to a deployment with three seeds (chosen after 0.5.0) |
+| `init` for one or two seeds; three or more empty seeds wait 2.5 s for members to call (until 0.5.0; [the failure](empty-seeds-found-second-cluster.md)) | A second cluster needs three lost disks, more than any group survives, while no member can reach the first seed |
 
 `init` writes a file into the data directory, so it needs no credentials and its effect is lost with the disk. Members announce
 themselves to their seeds, which is how a wiped only seed finds them. It follows only an announcement with its own seed list, since

@@ -64,19 +64,8 @@ final class SeedConnector {
         timeoutNanos,
         newVote -> {
           vote = newVote;
-          if (!failIfSeedsDisagree(newVote)) {
-            startAttempt();
-          }
+          startAttempt();
         });
-  }
-
-  private boolean failIfSeedsDisagree(SeedVote currentVote) {
-    String disagreement = currentVote.describeDisagreement();
-    if (disagreement != null) {
-      future.completeExceptionally(
-          new CoppiceException(ErrorCode.INVALID_ARGUMENT, disagreement + ADVICE));
-    }
-    return disagreement != null;
   }
 
   private void startAttempt() {
@@ -88,28 +77,36 @@ final class SeedConnector {
         MapPageRequest.FIRST,
         deadlineNanos - scheduler.nanoTime(),
         2 * roundCount,
-        reply -> handleReply(seed, reply));
+        reply -> {
+          SeedVote currentVote = vote;
+          if (currentVote != null) {
+            currentVote.runWhenComplete(() -> checkVote(currentVote, seed, reply));
+          } else if (reply instanceof MapPage page) {
+            future.complete(ClusterMap.create(page));
+          } else {
+            retryOrFail(reply);
+          }
+        });
   }
 
-  /** Returns whether the connection attempt has ended. */
-  private boolean completeWithMap(String seed, ClusterMap map) {
-    if (vote != null) {
-      vote.recordAnswer(seed, map.getClusterId());
-      if (failIfSeedsDisagree(vote)) {
-        return true;
-      }
-      missingMajority = vote.describeMissingMajority(map);
+  private void checkVote(SeedVote completeVote, String seed, Message reply) {
+    ClusterMap map = reply instanceof MapPage page ? ClusterMap.create(page) : null;
+    if (map != null) {
+      completeVote.recordAnswer(seed, map.getClusterId());
+      missingMajority = completeVote.describeMissingMajority(map);
     }
-    if (missingMajority == null) {
+    String disagreement = completeVote.describeDisagreement();
+    if (disagreement != null) {
+      future.completeExceptionally(
+          new CoppiceException(ErrorCode.INVALID_ARGUMENT, disagreement + ADVICE));
+    } else if (map != null && missingMajority == null) {
       future.complete(map);
+    } else {
+      retryOrFail(reply);
     }
-    return missingMajority == null;
   }
 
-  private void handleReply(String seed, Message reply) {
-    if (reply instanceof MapPage page && completeWithMap(seed, ClusterMap.create(page))) {
-      return;
-    }
+  private void retryOrFail(Message reply) {
     if (rpc.getLastRejection() != null) {
       rejection = rpc.getLastRejection();
     }

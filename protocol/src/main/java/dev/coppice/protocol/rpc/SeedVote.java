@@ -9,6 +9,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.Message;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,18 +30,35 @@ public final class SeedVote {
   private final Map<String, Long> clusterIdsBySeed = new LinkedHashMap<>();
 
   private int replyCount;
+  private boolean isDecided;
+  private Runnable onComplete = () -> {};
 
   private SeedVote(List<String> seeds) {
     this.seeds = seeds;
   }
 
-  /** Asks every seed, and then runs {@code onDone}. {@code rpc} must not be bound to a cluster. */
+  /**
+   * Asks every seed. {@code onDecided} runs once most seeds have named one cluster, or all calls
+   * have ended. {@code rpc} must not be bound to a cluster.
+   */
   public static void askSeeds(
-      Rpc rpc, List<String> seeds, long timeoutNanos, Consumer<SeedVote> onDone) {
+      Rpc rpc, List<String> seeds, long timeoutNanos, Consumer<SeedVote> onDecided) {
     var vote = new SeedVote(seeds.stream().distinct().toList());
     for (String seed : vote.seeds) {
       rpc.call(
-          seed, new PingRequest(), timeoutNanos, 2, reply -> vote.countReply(seed, reply, onDone));
+          seed,
+          new PingRequest(),
+          timeoutNanos,
+          2,
+          reply -> vote.countReply(seed, reply, onDecided));
+    }
+  }
+
+  /** Runs {@code task} once all calls have ended, possibly at once. It replaces an earlier task. */
+  public void runWhenComplete(Runnable task) {
+    onComplete = task;
+    if (replyCount == seeds.size()) {
+      task.run();
     }
   }
 
@@ -83,12 +101,21 @@ public final class SeedVote {
             .formatted(Ids.formatClusterId(map.getClusterId()), otherSeeds);
   }
 
-  private void countReply(String seed, Message reply, Consumer<SeedVote> onDone) {
+  private void countReply(String seed, Message reply, Consumer<SeedVote> onDecided) {
+    boolean hasMajority = false;
     if (reply instanceof PingReply ping) {
-      recordAnswer(seed, ping.clusterId());
+      long clusterId = ping.clusterId();
+      recordAnswer(seed, clusterId);
+      hasMajority =
+          clusterId != 0
+              && 2 * Collections.frequency(clusterIdsBySeed.values(), clusterId) > seeds.size();
     }
-    if (++replyCount == seeds.size()) {
-      onDone.accept(this);
+    boolean isComplete = ++replyCount == seeds.size();
+    if (!isDecided && (hasMajority || isComplete)) {
+      isDecided = true;
+      onDecided.accept(this);
+    } else if (isComplete) {
+      onComplete.run();
     }
   }
 }
