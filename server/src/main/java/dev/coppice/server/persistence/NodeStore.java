@@ -73,7 +73,7 @@ public final class NodeStore {
         .forEach(disk::delete);
     segments = new DiskSegmentStorage(disk);
     reserve = new SpaceReserve(disk, 2 * tuning.walFileBytes());
-    wal.setFailureListener(reserve::release);
+    wal.setReserve(reserve);
     segments.setSpaceGuard(reserve::isInUse);
     checkpoints = new CheckpointTracker(wal, segments, workers);
     List<RecoveredState.RecoveredReplica> replicas = state.takeReplicas();

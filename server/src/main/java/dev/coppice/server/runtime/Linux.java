@@ -11,7 +11,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
-import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A clock and performance hints that the JDK does not offer. The hints do nothing on other systems,
@@ -120,24 +120,30 @@ public final class Linux {
         descriptor -> invoke(Libc.POSIX_FADVISE, descriptor, 0L, 0L, POSIX_FADV_DONTNEED));
   }
 
-  /** Allocates {@code byteCount} bytes of the disk to {@code file}, whose size stays the same. */
-  public static void allocateFile(Path file, long byteCount) {
-    runOnFile(
+  /**
+   * Allocates {@code byteCount} bytes of the disk to {@code file}, whose size stays the same.
+   * Returns false if that fails or the file system does not support it.
+   */
+  public static boolean allocateFile(Path file, long byteCount) {
+    return runOnFile(
         file,
         O_WRONLY,
         descriptor -> invoke(Libc.FALLOCATE, descriptor, FALLOC_FL_KEEP_SIZE, 0L, byteCount));
   }
 
-  private static void runOnFile(Path file, int flags, IntConsumer action) {
+  /** Returns whether {@code action}, which takes the descriptor, has run and returned 0. */
+  private static boolean runOnFile(Path file, int flags, IntUnaryOperator action) {
     if (IS_LINUX) {
       try (Arena arena = Arena.ofConfined()) {
         int descriptor = invoke(Libc.OPEN, arena.allocateFrom(file.toString()), flags);
         if (descriptor >= 0) {
-          action.accept(descriptor);
+          int result = action.applyAsInt(descriptor);
           invoke(Libc.CLOSE, descriptor);
+          return result == 0;
         }
       }
     }
+    return false;
   }
 
   /** Sets the nice value of one thread; Linux keeps one per thread. */

@@ -20,6 +20,9 @@ public interface Disk {
      */
     void append(List<MemorySegment> parts);
 
+    /** Removes the bytes that a failed append has left. */
+    void truncate();
+
     /**
      * Announces small appends with a sync after each. The file may get a tail of zeros, which they
      * overwrite, and which remains when it is closed.
@@ -53,7 +56,10 @@ public interface Disk {
   /** Opens an existing file, whose bytes from {@code offset} on the appends overwrite. */
   Writer open(String name, long offset);
 
-  /** Creates a file that takes {@code byteCount} bytes of the disk, and has no contents. */
+  /**
+   * Creates a file that is empty or holds zeros, and takes {@code byteCount} bytes of the disk.
+   * Writing that many to it needs no free space.
+   */
   void allocate(String name, long byteCount);
 
   Mapping map(String name);

@@ -16,6 +16,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -211,8 +212,12 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void allocate(String name, long byteCount) {
-    create(name).close();
-    Linux.allocateFile(storeDirectory.resolve(name), byteCount);
+    try (Writer writer = create(name)) {
+      if (!Linux.allocateFile(storeDirectory.resolve(name), byteCount)) {
+        int partCount = Math.toIntExact(Math.ceilDiv(byteCount, ZEROS.capacity()));
+        writer.append(Collections.nCopies(partCount, MemorySegment.ofBuffer(ZEROS)));
+      }
+    }
   }
 
   /** Releases the lock. */
@@ -319,6 +324,11 @@ public final class FileDisk implements Disk, AutoCloseable {
       }
       buffer.clear();
       return endOffset;
+    }
+
+    @Override
+    public void truncate() {
+      run("truncate", path, () -> channel.truncate(size));
     }
 
     /** A sync that changes neither the size nor the extents skips the file system's journal. */

@@ -255,7 +255,11 @@ public final class InMemoryDisk implements Disk {
     operationListener.run();
     int endOffset =
         Math.toIntExact(offset + parts.stream().mapToLong(MemorySegment::byteSize).sum());
-    int newSize = file.size + (int) Math.min(getFreeBytes(), Math.max(0, endOffset - file.size));
+    int growthBytes = Math.max(0, endOffset - file.size);
+    int allocatedBytes = (int) Math.min(file.allocatedBytes, growthBytes);
+    int newSize =
+        file.size + allocatedBytes + (int) Math.min(getFreeBytes(), growthBytes - allocatedBytes);
+    file.allocatedBytes -= allocatedBytes;
     if (newSize > file.bytes.length) {
       file.bytes = Arrays.copyOf(file.bytes, Math.max(newSize, 2 * file.bytes.length));
     }
@@ -276,6 +280,12 @@ public final class InMemoryDisk implements Disk {
       throw createNoSpaceFailure();
     }
     return endOffset;
+  }
+
+  private synchronized void truncateFile(File file, int size) {
+    operationListener.run();
+    file.size = size;
+    file.syncedSize = Math.min(file.syncedSize, size);
   }
 
   private File getFile(String name) {
@@ -306,6 +316,11 @@ public final class InMemoryDisk implements Disk {
     @Override
     public void append(List<MemorySegment> parts) {
       offset = writeParts(file, offset, parts);
+    }
+
+    @Override
+    public void truncate() {
+      truncateFile(file, offset);
     }
 
     @Override

@@ -25,6 +25,7 @@ final class LogWriter {
   private final SyncedSequence syncedSequence;
   private LogRange range;
   private @Nullable OpenFile file;
+  private @Nullable String spareFileName;
   private long offset;
 
   LogWriter(Disk disk, LogRange range) {
@@ -77,6 +78,17 @@ final class LogWriter {
   }
 
   /**
+   * Ends the current file before the batch that has failed, and makes the next one take the blocks
+   * of an {@linkplain Disk#allocate allocated} file.
+   */
+  void switchToSpareFile(String name) {
+    if (file != null) {
+      file.writer().truncate();
+    }
+    spareFileName = name;
+  }
+
+  /**
    * Returns the bytes appended. The marker needs no sync of its own: the next batch or the kernel's
    * writeback persists it.
    */
@@ -95,7 +107,7 @@ final class LogWriter {
     completeFile();
     Disk.Writer writer = null;
     try {
-      writer = disk.create(TEMPORARY_NAME);
+      writer = createTemporaryFile();
       writer.append(List.of(format.encodeFileHeader()));
     } catch (UncheckedIOException failure) {
       if (writer != null) {
@@ -111,6 +123,16 @@ final class LogWriter {
     file = new OpenFile(format, writer);
     offset = LogFormat.FILE_HEADER_BYTES;
     return Optional.empty();
+  }
+
+  private Disk.Writer createTemporaryFile() {
+    String name = spareFileName;
+    spareFileName = null;
+    if (name == null) {
+      return disk.create(TEMPORARY_NAME);
+    }
+    disk.rename(name, TEMPORARY_NAME);
+    return disk.open(TEMPORARY_NAME, 0);
   }
 
   /**

@@ -39,13 +39,25 @@ public final class WriteAheadLog {
   @SuppressWarnings("AvoidCommonTypeNames") // Always used as WriteAheadLog.Record.
   public record Record(long sequence, byte[] payload) {}
 
+  /** Space that is set aside for the log. */
+  public interface Reserve {
+    /** Frees space if that is possible, after a write has failed. */
+    void release();
+
+    /** Returns the size of each file of {@link #takeSpareFile}. */
+    long getSpareFileBytes();
+
+    /** Gives up an {@linkplain Disk#allocate allocated} file that was not freed, if one is left. */
+    Optional<String> takeSpareFile();
+  }
+
   private record Waiter(long sequence, long arrivalIndex, Runnable callback) {}
 
   /** Consecutive records of one file. */
   private static final class Batch {
-    final LogFormat file;
     final long firstSequence;
     final List<byte[]> payloads = new ArrayList<>();
+    LogFormat file;
     long byteCount;
 
     Batch(LogFormat file, long firstSequence) {
@@ -71,7 +83,7 @@ public final class WriteAheadLog {
   private @Nullable LogFormat currentFile;
 
   private Executor commitExecutor;
-  private Runnable failureListener = () -> {};
+  private @Nullable Reserve reserve;
   private long currentFileBytes;
   private long lastSequence;
   private long durableSequence;
@@ -176,9 +188,9 @@ public final class WriteAheadLog {
     return fileSizes.isEmpty() ? 1 : fileSizes.firstKey();
   }
 
-  /** Sets the listener that runs when a write has failed, before its retry. */
-  public void setFailureListener(Runnable failureListener) {
-    this.failureListener = failureListener;
+  /** Sets the space that the retry of a failed write may use. */
+  public void setReserve(Reserve reserve) {
+    this.reserve = reserve;
   }
 
   public long getLastSequence() {
@@ -292,9 +304,62 @@ public final class WriteAheadLog {
     if (!isStalled()) {
       LOGGER.error("Writes are stalled until the log can be written: {}", cause.getMessage());
     }
-    failureListener.run();
+    if (reserve != null) {
+      reserve.release();
+      moveToSpareFile(batch, reserve);
+    }
     retryDelayNanos = Math.clamp(2 * retryDelayNanos, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
     scheduler.schedule(retryDelayNanos, () -> submitBatch(batch));
+  }
+
+  /** Continues the log at the failed {@code batch} in a spare file, if a record of it fits one. */
+  private void moveToSpareFile(Batch batch, Reserve source) {
+    long maxBytes =
+        source.getSpareFileBytes() - LogFormat.FILE_HEADER_BYTES - LogFormat.ENTRY_HEADER_BYTES;
+    int recordCount = 0;
+    long byteCount = 0;
+    for (byte[] payload : batch.payloads) {
+      if (byteCount + LogFormat.ENTRY_HEADER_BYTES + payload.length > maxBytes) {
+        break;
+      }
+      byteCount += LogFormat.ENTRY_HEADER_BYTES + payload.length;
+      recordCount++;
+    }
+    Optional<String> name = recordCount == 0 ? Optional.empty() : source.takeSpareFile();
+    if (name.isEmpty()) {
+      return;
+    }
+    splitBatch(batch, recordCount, byteCount);
+    LogFormat oldFile = batch.file;
+    batch.file = new LogFormat(batch.firstSequence, scheduler.getRandom().nextLong());
+    for (Batch queued : queuedBatches) {
+      queued.file = queued.file.equals(oldFile) ? batch.file : queued.file;
+    }
+    if (oldFile.equals(currentFile)) {
+      currentFile = batch.file;
+      currentFileBytes = pendingBytes;
+    }
+    workers.submit(
+        Lane.LOG,
+        () -> {
+          writer.switchToSpareFile(name.get());
+          return true;
+        },
+        _ -> {});
+  }
+
+  /** Queues the records of the running batch that follow its first {@code recordCount}. */
+  private void splitBatch(Batch batch, int recordCount, long byteCount) {
+    List<byte[]> laterPayloads = batch.payloads.subList(recordCount, batch.payloads.size());
+    if (!laterPayloads.isEmpty()) {
+      var remainder = new Batch(batch.file, batch.firstSequence + recordCount);
+      remainder.payloads.addAll(laterPayloads);
+      remainder.byteCount = batch.byteCount - byteCount;
+      laterPayloads.clear();
+      batch.byteCount = byteCount;
+      queuedBatches.addFirst(remainder);
+      isCommitRequested = true;
+    }
   }
 
   private void completeBatch(Batch batch) {

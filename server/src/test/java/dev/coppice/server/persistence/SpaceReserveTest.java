@@ -8,6 +8,8 @@ import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class SpaceReserveTest {
@@ -30,7 +32,12 @@ final class SpaceReserveTest {
     disk.setCapacityBytes(Long.MAX_VALUE);
     store.truncateLog(Long.MAX_VALUE, _ -> {});
     assertThat(store.isDiskFull()).isFalse();
-    assertThat(disk.getSize("reserve")).isEqualTo(2 * WAL_FILE_BYTES);
+    assertThat(
+            disk.list().stream()
+                .filter(name -> name.startsWith("reserve"))
+                .mapToLong(disk::getSize)
+                .sum())
+        .isEqualTo(2 * WAL_FILE_BYTES);
   }
 
   @Test
@@ -45,6 +52,40 @@ final class SpaceReserveTest {
     }
   }
 
+  /** As on ext4 after root has filled the disk, no deletion makes space available. */
+  @Test
+  void nodeWritesAndRestartsIfFreedSpaceIsUnusable() {
+    NodeStore store = openStore();
+    var random = new Random(1);
+    var crashedDisks = new ArrayList<InMemoryDisk>();
+    disk.setOperationListener(
+        () -> {
+          crashedDisks.add(disk.copy());
+          crashedDisks.getLast().crash(random);
+        });
+    disk.setCapacityBytes(0);
+    // The first batch is larger than a spare file, and the second ends beyond one.
+    for (int memberId = 1; memberId <= 50; memberId++) {
+      store.removeReplica(1, memberId);
+      if (memberId % 25 == 0) {
+        scheduler.advanceMillis(1000);
+      }
+    }
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      store = openStore();
+      assertThat(store.isRemoved(1, 50)).isTrue();
+      assertThat(store.isDiskFull()).isTrue();
+      store.removeReplica(1, 50);
+      scheduler.advanceMillis(1000);
+      assertThat(store.getWal().getPendingBytes()).isZero();
+    }
+
+    for (InMemoryDisk crashedDisk : crashedDisks) {
+      assertThat(openStore(crashedDisk, new ManualScheduler()).getNodeId())
+          .isEqualTo(store.getNodeId());
+    }
+  }
+
   private void assertLogIsWritable(NodeStore store) {
     store.removeReplica(1, 1);
     scheduler.advanceMillis(100);
@@ -56,6 +97,10 @@ final class SpaceReserveTest {
   }
 
   private NodeStore openStore() {
+    return openStore(disk, scheduler);
+  }
+
+  private static NodeStore openStore(InMemoryDisk disk, ManualScheduler scheduler) {
     NodeTuning defaults = NodeTuning.createDefault();
     var tuning = new NodeTuning(defaults.raft(), defaults.store(), WAL_FILE_BYTES, 0, 1, 1, 1);
     var store = new NodeStore(disk, scheduler, scheduler, tuning);

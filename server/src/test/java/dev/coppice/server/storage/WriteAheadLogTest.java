@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,6 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class WriteAheadLogTest {
+  private static final int SPARE_FILE_BYTES = 500;
+
   private ManualScheduler scheduler = new ManualScheduler();
   private final List<byte[]> payloads = new ArrayList<>();
   private long acknowledgedSequence;
@@ -65,6 +69,38 @@ class WriteAheadLogTest {
   @ParameterizedTest
   @MethodSource("createSeeds")
   void survivesACrashBeforeEveryDiskOperation(long seed) {
+    crashAtEveryOperation(seed, /* hasSpareFiles= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("createSeeds")
+  void survivesACrashWhileItMovesToSpareFiles(long seed) {
+    crashAtEveryOperation(seed, /* hasSpareFiles= */ true);
+  }
+
+  /** Returns a reserve of files that hold one or a few records. */
+  private static WriteAheadLog.Reserve createReserve(InMemoryDisk disk) {
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    var names = new ArrayDeque<>(List.of("spare-1", "spare-2", "spare-3", "spare-4"));
+    names.forEach(name -> disk.allocate(name, SPARE_FILE_BYTES));
+    disk.setCapacityBytes(0);
+    return new WriteAheadLog.Reserve() {
+      @Override
+      public void release() {}
+
+      @Override
+      public long getSpareFileBytes() {
+        return SPARE_FILE_BYTES;
+      }
+
+      @Override
+      public Optional<String> takeSpareFile() {
+        return Optional.ofNullable(names.poll());
+      }
+    };
+  }
+
+  private void crashAtEveryOperation(long seed, boolean hasSpareFiles) {
     var random = new Random(seed);
     var disk = new InMemoryDisk();
     List<InMemoryDisk> snapshots = new ArrayList<>();
@@ -72,6 +108,9 @@ class WriteAheadLogTest {
       WriteAheadLog log = recover(disk);
       acknowledgedSequence = log.getDurableSequence();
       payloads.subList((int) acknowledgedSequence, payloads.size()).clear();
+      if (hasSpareFiles) {
+        log.setReserve(createReserve(disk));
+      }
       InMemoryDisk liveDisk = disk;
       snapshots.clear();
       snapshots.add(disk.copy());
