@@ -151,7 +151,7 @@ public final class DiskSegmentStorage implements SegmentStorage {
   /** Removes a file from the disk, if it exists. The file may reappear after a crash. */
   public void unlink(long fileId) {
     unmap(fileId);
-    if (preservedFileIds.remove(fileId)) {
+    if (preservedFileIds.remove(fileId) && disk.list().contains(getFileName(fileId))) {
       disk.rename(getFileName(fileId), "segment-" + fileId + ".dropped");
     } else {
       disk.delete(getFileName(fileId));

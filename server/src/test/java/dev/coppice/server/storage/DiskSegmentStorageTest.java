@@ -29,6 +29,18 @@ class DiskSegmentStorageTest {
   }
 
   @Test
+  void unlinksAPreservedFileThatAnotherProgramHasDeleted() {
+    var disk = new InMemoryDisk();
+    var storage = new DiskSegmentStorage(disk);
+    long fileId = storage.write(MemorySegment.ofArray(new byte[8]));
+    disk.delete("segment-" + fileId + ".seg");
+    storage.preserveFiles(new long[] {fileId});
+    storage.unlink(fileId);
+
+    assertThat(storage.listFileIds()).isEmpty();
+  }
+
+  @Test
   void reportsAMissingFileAsCorrupt() {
     var disk = new InMemoryDisk();
     var storage = new DiskSegmentStorage(disk);
