@@ -1,6 +1,7 @@
 package dev.coppice.geometry;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable rule that assigns every vector of a region to exactly one child. Centers are
@@ -15,6 +16,9 @@ public sealed interface Division {
 
   /** Returns the number of children. */
   int getChildCount();
+
+  /** Compares the elements of the arrays, which {@code equals} does not. */
+  boolean hasSameValues(@Nullable Division other);
 
   /**
    * Closed balls and, as the last child, the remainder outside all of them. Ball {@code i} contains
@@ -46,6 +50,14 @@ public sealed interface Division {
     public int getChildCount() {
       return radii.length + 1;
     }
+
+    @Override
+    public boolean hasSameValues(@Nullable Division other) {
+      return other instanceof Balls balls
+          && isCover == balls.isCover
+          && Arrays.equals(radii, balls.radii)
+          && Arrays.equals(centers, balls.centers);
+    }
   }
 
   /** A vector goes to the child of its nearest center; a tie goes to the lowest index. */
@@ -53,6 +65,13 @@ public sealed interface Division {
     @Override
     public int getChildCount() {
       return centerCount;
+    }
+
+    @Override
+    public boolean hasSameValues(@Nullable Division other) {
+      return other instanceof NearestCenter nearest
+          && centerCount == nearest.centerCount
+          && Arrays.equals(centers, nearest.centers);
     }
   }
 }

@@ -44,6 +44,13 @@ public record TreeNode(
     return LongStream.range(0, getChildCount()).map(index -> firstChildId + index);
   }
 
+  /** Returns this node with the division object of {@code other}, if that has the same values. */
+  public TreeNode shareDivision(@Nullable TreeNode other) {
+    return division != null && other != null && division.hasSameValues(other.division)
+        ? new TreeNode(id, version, owner, other.division, firstChildId)
+        : this;
+  }
+
   /** Returns the next version of this node, owned by {@code newOwner}. */
   public TreeNode withOwner(long newOwner) {
     return new TreeNode(id, version + 1, newOwner, division, firstChildId);

@@ -84,7 +84,7 @@ public final class Cell implements StateMachine {
   private final WatermarkTable watermarks = new WatermarkTable();
 
   private final DepartureLog departures;
-  private final CellLoad load = new CellLoad();
+  private final CellLoad load;
   private final CellHandoffs handoffs;
   private final ActivationGate activationGate;
   private final RegionPublisher regionPublisher;
@@ -109,7 +109,8 @@ public final class Cell implements StateMachine {
     startNanos = context.nanoTime();
     regionPublisher = new RegionPublisher(context);
     stagger = new ReplicaStagger(context, label);
-    departures = new DepartureLog(context.nanoTime());
+    departures = new DepartureLog(context.nanoTime(), context.caches().departures());
+    load = new CellLoad(context.caches().querySamples());
     Metadata metadata =
         encodedMetadata.length == 0
             ? new Metadata(
@@ -443,5 +444,6 @@ public final class Cell implements StateMachine {
       facts.add(Placement.createRetired(label));
     }
     regionPublisher.publish(paths, facts);
+    regions = regions.shareCenters(context.map().getTree());
   }
 }

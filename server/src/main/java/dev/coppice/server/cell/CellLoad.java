@@ -2,6 +2,7 @@ package dev.coppice.server.cell;
 
 import dev.coppice.geometry.partition.CellSample;
 import dev.coppice.geometry.partition.QueryBall;
+import dev.coppice.server.runtime.CacheBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class CellLoad {
    */
   private static final double MAX_COST_RATIO = 4;
 
+  private final CacheBudget sampleBudget;
   private final Deque<QueryBall> querySample = new ArrayDeque<>();
   private double meanScanNanos = INITIAL_SCAN_NANOS;
   private long completedScanCount;
@@ -34,24 +36,48 @@ public final class CellLoad {
   private long writeCount;
   private long reportedTerm;
 
+  CellLoad(CacheBudget sampleBudget) {
+    this.sampleBudget = sampleBudget;
+  }
+
   /** Counts a scan that was asked for, whether or not it is then shed. */
   public synchronized void recordOfferedScans(int scanCount) {
     offeredScanCount += scanCount;
   }
 
-  public synchronized void recordCompletedScan(
+  public void recordCompletedScan(
+      double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
+    if (recordScan(scanNanos, query, squaredRadius, isUseful)) {
+      chargeQuery(query);
+    }
+  }
+
+  /** Returns whether the sample has grown. */
+  private synchronized boolean recordScan(
       double scanNanos, float[] query, double squaredRadius, boolean isUseful) {
     meanScanNanos +=
         COST_SMOOTHING * (Math.min(scanNanos, MAX_COST_RATIO * meanScanNanos) - meanScanNanos);
     intervalScanNanos += scanNanos;
     intervalScanCount++;
-    if ((querySample.size() < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
+    int oldSize = querySample.size();
+    if ((oldSize < SAMPLE_CAPACITY || completedScanCount++ % SAMPLE_INTERVAL == 0)
         && Double.isFinite(squaredRadius)) {
-      if (querySample.size() == SAMPLE_CAPACITY) {
-        emptyScanCount -= querySample.remove().isUseful() ? 0 : 1;
+      if (oldSize == SAMPLE_CAPACITY) {
+        dropOldestQuery();
       }
       addToSample(new QueryBall(query, Math.sqrt(squaredRadius), isUseful));
       unexaminedQueryCount++;
+    }
+    return querySample.size() > oldSize;
+  }
+
+  private void chargeQuery(float[] query) {
+    sampleBudget.chargeEntry((long) query.length * Float.BYTES, this::dropOldestQuery);
+  }
+
+  private synchronized void dropOldestQuery() {
+    if (!querySample.isEmpty()) {
+      emptyScanCount -= querySample.remove().isUseful() ? 0 : 1;
     }
   }
 
@@ -86,8 +112,13 @@ public final class CellLoad {
   }
 
   /** Fills the sample with the queries of another replica. */
-  public synchronized void completeSample(List<QueryBall> queries) {
-    queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).forEach(this::addToSample);
+  public void completeSample(List<QueryBall> queries) {
+    List<QueryBall> added;
+    synchronized (this) {
+      added = queries.stream().limit(SAMPLE_CAPACITY - querySample.size()).toList();
+      added.forEach(this::addToSample);
+    }
+    added.forEach(query -> chargeQuery(query.center()));
   }
 
   public synchronized double getMeanScanNanos() {

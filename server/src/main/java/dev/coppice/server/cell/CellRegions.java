@@ -71,6 +71,16 @@ public record CellRegions(
     return Optional.of(tree.getPathNodes(leafIds));
   }
 
+  /**
+   * Returns equal regions that use the centers of {@code tree}, so that a node has one copy of the
+   * ancestors of all its cells.
+   */
+  CellRegions shareCenters(RoutingTree tree) {
+    List<TreeNode> nodes =
+        pathNodes.stream().map(node -> node.shareDivision(tree.getNode(node.id()))).toList();
+    return new CellRegions(epoch, nodes, leafIds, nextNodeId, plannedGroups, partialNodes);
+  }
+
   /** Returns these regions without the surplus centers that version 0.3.0 stored. */
   CellRegions compactPaths() {
     LeafPaths paths = getPaths().select(_ -> true);

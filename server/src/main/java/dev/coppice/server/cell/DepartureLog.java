@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.raft.ClockDrift;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.DepartureHistory;
+import dev.coppice.server.runtime.CacheBudget;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A query can read the new leaf before the insertion and the old one after the removal. Only a
  * removal after the query's start can cause that, so the log is local and timed by the local clock.
- * It is complete since its <em>horizon</em>; a query that started earlier starts again. A restart
- * or a snapshot just moves the horizon. A handoff carries the records along, because a query over
- * many cells would otherwise never finish during a series of handoffs.
+ * It is complete since its <em>horizon</em>; a query that started earlier starts again. A restart,
+ * a snapshot or an eviction just moves the horizon. A handoff carries the records along, because a
+ * query over many cells would otherwise never finish during a series of handoffs.
  *
  * <p>The owner thread writes the log, and any thread may read it.
  */
@@ -33,24 +34,45 @@ public final class DepartureLog {
   /** Limits the vectors that a handoff carries to 256 KiB. */
   private static final int MAX_TRANSFERRED_COMPONENT_COUNT = 1 << 16;
 
-  private record TimedDeparture(long timeNanos, Departure departure) {}
+  public record TimedDeparture(long timeNanos, Departure departure) {}
 
+  private final CacheBudget budget;
   private final Deque<TimedDeparture> records = new ArrayDeque<>();
   private volatile long horizonNanos;
 
   /** Lets most reads skip the lock. */
   private volatile long lastRecordNanos = Long.MIN_VALUE;
 
-  DepartureLog(long nowNanos) {
+  public DepartureLog(long nowNanos, CacheBudget budget) {
     horizonNanos = nowNanos;
+    this.budget = budget;
   }
 
-  synchronized void add(Departure departure, long nowNanos) {
+  public void add(Departure departure, long nowNanos) {
+    appendRecord(departure, nowNanos);
+    chargeRecord(departure, nowNanos);
+  }
+
+  private void chargeRecord(Departure departure, long timeNanos) {
+    budget.chargeEntry(departure.getBytes(), () -> dropRecordsUntil(timeNanos));
+  }
+
+  private synchronized void dropRecordsUntil(long timeNanos) {
+    while (!records.isEmpty() && records.element().timeNanos() <= timeNanos) {
+      dropOldestRecord();
+    }
+  }
+
+  private void dropOldestRecord() {
+    horizonNanos = Math.max(horizonNanos, records.remove().timeNanos() + 1);
+  }
+
+  private synchronized void appendRecord(Departure departure, long nowNanos) {
     lastRecordNanos = Math.max(lastRecordNanos, nowNanos);
     records.add(new TimedDeparture(nowNanos, departure));
     while (records.size() > MAX_RECORD_COUNT
         || nowNanos - records.element().timeNanos() > RETENTION_NANOS) {
-      horizonNanos = Math.max(horizonNanos, records.remove().timeNanos() + 1);
+      dropOldestRecord();
     }
   }
 
@@ -79,23 +101,29 @@ public final class DepartureLog {
    * @param history null in a log entry of release 0.1.0
    * @param hadLeaves whether the cell's own horizon still applies
    */
-  synchronized void importHistory(
-      @Nullable DepartureHistory history, boolean hadLeaves, long nowNanos) {
+  void importHistory(@Nullable DepartureHistory history, boolean hadLeaves, long nowNanos) {
     if (history == null) {
       horizonNanos = nowNanos;
       return;
     }
-    long donorHorizonNanos = convertAge(history.coveredNanos(), nowNanos);
-    horizonNanos = hadLeaves ? Math.max(horizonNanos, donorHorizonNanos) : donorHorizonNanos;
-    var merged = new ArrayList<>(records);
+    var imported = new ArrayList<TimedDeparture>();
     for (int index = 0; index < history.ageNanos().length; index++) {
-      merged.add(
+      imported.add(
           new TimedDeparture(
               convertAge(history.ageNanos()[index], nowNanos), history.departures().get(index)));
     }
+    mergeRecords(imported, convertAge(history.coveredNanos(), nowNanos), hadLeaves);
+    imported.forEach(timed -> chargeRecord(timed.departure(), timed.timeNanos()));
+  }
+
+  private synchronized void mergeRecords(
+      List<TimedDeparture> imported, long donorHorizonNanos, boolean hadLeaves) {
+    horizonNanos = hadLeaves ? Math.max(horizonNanos, donorHorizonNanos) : donorHorizonNanos;
+    var merged = new ArrayList<>(records);
+    merged.addAll(imported);
     merged.sort(Comparator.comparingLong(TimedDeparture::timeNanos));
     records.clear();
-    merged.forEach(timed -> add(timed.departure(), timed.timeNanos()));
+    merged.forEach(timed -> appendRecord(timed.departure(), timed.timeNanos()));
   }
 
   private static long convertAge(long ageNanos, long nowNanos) {
@@ -107,21 +135,21 @@ public final class DepartureLog {
   }
 
   /** Returns the departures since {@code sinceNanos} whose two vectors lie in the closed ball. */
-  public List<Departure> findInBall(long sinceNanos, float[] center, double squaredRadius) {
+  public List<TimedDeparture> findInBall(long sinceNanos, float[] center, double squaredRadius) {
     return lastRecordNanos < sinceNanos
         ? List.of()
         : filterRecords(sinceNanos, center, squaredRadius);
   }
 
-  private synchronized List<Departure> filterRecords(
+  private synchronized List<TimedDeparture> filterRecords(
       long sinceNanos, float[] center, double squaredRadius) {
-    var departures = new ArrayList<Departure>();
+    var departures = new ArrayList<TimedDeparture>();
     for (TimedDeparture timed : records.reversed()) {
       if (timed.timeNanos() < sinceNanos) {
         break;
       }
       if (timed.departure().isInBall(center, squaredRadius)) {
-        departures.add(timed.departure());
+        departures.add(timed);
       }
     }
     return departures;

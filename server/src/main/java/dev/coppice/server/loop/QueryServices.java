@@ -67,7 +67,8 @@ final class QueryServices {
             new GroupCaller(rpc, map, synchronizer),
             ownerContext.catalog(),
             ownerContext.tuning(),
-            counters);
+            counters,
+            ownerContext.caches());
     var scheduler =
         new ScanScheduler(
             context, fileId -> queryLoop.submitToOwner(() -> owner.onCorruptFile().accept(fileId)));

@@ -10,6 +10,11 @@ import dev.coppice.geometry.Distance;
  */
 public record Departure(
     long id, long newVersion, float[] oldVector, float[] newVector, long newLeafId) {
+  /** Returns an upper bound on the encoded size. */
+  public int getBytes() {
+    return 4 * Long.BYTES + (oldVector.length + newVector.length) * Float.BYTES;
+  }
+
   /** Returns whether both vectors lie in the closed ball. */
   public boolean isInBall(float[] center, double squaredRadius) {
     return Distance.computeSquaredDistance(center, oldVector) <= squaredRadius

@@ -1,6 +1,5 @@
 package dev.coppice.server.query;
 
-import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -10,10 +9,13 @@ import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +40,12 @@ final class LeafCoverage {
   /** A departure, and the number of scans that had been sent when it became known. */
   private record SeenDeparture(Departure departure, int scanCount) {}
 
+  private record DepartureKey(long id, long newVersion) {}
+
   private final ClusterMap map;
   private final float[] query;
   private final Long2ObjectMap<CellRead> reads = new Long2ObjectLinkedOpenHashMap<>(4);
-  private final List<SeenDeparture> departures = new ArrayList<>(0);
+  private final Map<DepartureKey, SeenDeparture> departures = new LinkedHashMap<>();
 
   /** The nearest leaves that the ball met and that were not yet covered, by increasing bound. */
   private final List<Candidate> candidates = new ArrayList<>();
@@ -83,13 +87,9 @@ final class LeafCoverage {
   }
 
   void recordDeparture(Departure departure) {
-    if (departures.stream()
-        .noneMatch(
-            seen ->
-                seen.departure().id() == departure.id()
-                    && seen.departure().newVersion() == departure.newVersion())) {
-      departures.add(new SeenDeparture(departure, scanCount));
-    }
+    departures.putIfAbsent(
+        new DepartureKey(departure.id(), departure.newVersion()),
+        new SeenDeparture(departure, scanCount));
   }
 
   /** Returns whether a needed cell has answered, and owned all the leaves that it was asked for. */
@@ -108,7 +108,6 @@ final class LeafCoverage {
   Long2DoubleMap findNeededCells(NeighborMerger neighbors, int maxCount) {
     double squaredRadius = neighbors.getSquaredRadius();
     double radius = Math.nextUp(Math.sqrt(squaredRadius));
-    RoutingTree tree = map.getTree();
     // A stored bound is looser than the tree's own test, which must decide whether a query fails.
     if (candidatesTreeChangeCount != map.getTreeChangeCount()
         || (squaredRadius < candidatesSquaredRadius && hasFailedRead())) {
@@ -126,22 +125,31 @@ final class LeafCoverage {
         neededCells.size() < maxCount && (next = takeCandidate(radius)) != null; ) {
       neededCells.putIfAbsent(next.leaf().owner(), next.lowerBound());
     }
-    for (SeenDeparture seen : departures) {
+    if (!departures.isEmpty()) {
+      addDestinations(neighbors, neededCells);
+    }
+    return neededCells;
+  }
+
+  /** Adds the cells to which points have moved that the result lacks. */
+  private void addDestinations(NeighborMerger neighbors, Long2DoubleMap neededCells) {
+    double squaredRadius = neighbors.getSquaredRadius();
+    var candidateLeafIds = new LongOpenHashSet(candidates.size());
+    candidates.forEach(candidate -> candidateLeafIds.add(candidate.leaf().id()));
+    for (SeenDeparture seen : departures.values()) {
       Departure departure = seen.departure();
       if (!neighbors.contains(departure.id()) && departure.isInBall(query, squaredRadius)) {
         // The insertion preceded the departure, so any scan sent after this record was seen finds
         // it.
-        TreeNode leaf = tree.findLeaf(departure.newVector());
+        TreeNode leaf = map.getTree().findLeaf(departure.newVector());
         if (!isCovered(leaf, seen.scanCount())) {
           neededCells.put(leaf.owner(), 0);
         }
-        if (!isCovered(leaf, 0)
-            && candidates.stream().noneMatch(other -> other.leaf().id() == leaf.id())) {
+        if (!isCovered(leaf, 0) && candidateLeafIds.add(leaf.id())) {
           candidates.addFirst(new Candidate(leaf, 0, 0));
         }
       }
     }
-    return neededCells;
   }
 
   /**

@@ -2,8 +2,9 @@ package dev.coppice.server.query;
 
 import dev.coppice.index.NeighborCollector;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ final class NeighborMerger {
   private final double maxSquaredRadius;
   private long[] firstIds = LongArrays.EMPTY_ARRAY;
   private double[] firstSquaredDistances = DoubleArrays.EMPTY_ARRAY;
+  private LongSet firstIdSet = LongSet.of();
   private @Nullable NeighborCollector collector;
 
   NeighborMerger(int k, double maxSquaredRadius) {
@@ -56,7 +58,13 @@ final class NeighborMerger {
   }
 
   boolean contains(long id) {
-    return collector == null ? LongArrayList.wrap(firstIds).contains(id) : collector.contains(id);
+    if (collector != null) {
+      return collector.contains(id);
+    }
+    if (firstIdSet.size() < firstIds.length) {
+      firstIdSet = new LongOpenHashSet(firstIds);
+    }
+    return firstIdSet.contains(id);
   }
 
   long[] getIds() {

@@ -5,8 +5,6 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.server.cell.DepartureLog;
-import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.NodeMessage.CellOutcome;
 import dev.coppice.server.message.NodeMessage.ScanReply;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
@@ -31,13 +29,10 @@ final class NodeScan {
   private final Consumer<Message> onReply;
   private final NeighborMerger neighbors;
   private final List<CellOutcome> outcomes;
-  private final List<Departure> departures = new ArrayList<>(0);
+  private final ReplyDepartures departures;
   private int remainingCount;
   private long vectorsScanned;
   private long scanNanos;
-
-  /** {@link #departures} is complete from this time on. */
-  private long coveredSinceNanos;
 
   private boolean isCancelled;
 
@@ -50,7 +45,7 @@ final class NodeScan {
     neighbors = new NeighborMerger(request.k(), request.squaredRadius());
     remainingCount = request.labels().length;
     outcomes = new ArrayList<>(remainingCount);
-    coveredSinceNanos = arrivalNanos - request.lookbackNanos();
+    departures = new ReplyDepartures(arrivalNanos - request.lookbackNanos());
   }
 
   /** Drops the scans that have not started. There will be no reply. */
@@ -89,11 +84,7 @@ final class NodeScan {
   }
 
   void completeCell(CellView view, long vectorCount, long elapsedNanos) {
-    DepartureLog log = view.departures();
-    long sinceNanos = arrivalNanos - request.lookbackNanos();
-    departures.addAll(log.findInBall(sinceNanos, request.query(), getSquaredRadius()));
-    // The horizon is read last, because the owner thread may drop records at any time.
-    coveredSinceNanos = Math.max(coveredSinceNanos, log.getHorizonNanos());
+    departures.addFromLog(view.departures(), request.query(), getSquaredRadius());
     vectorsScanned += vectorCount;
     scanNanos += elapsedNanos;
     outcomes.add(new CellOutcome(view.label(), view.leafIds(), null));
@@ -114,8 +105,8 @@ final class NodeScan {
               outcomes,
               neighbors.getIds(),
               neighbors.getSquaredDistances(),
-              departures,
-              nowNanos - coveredSinceNanos,
+              departures.toList(),
+              nowNanos - departures.getCoveredSinceNanos(),
               vectorsScanned,
               scanNanos,
               scheduler.getDelayNanos(request.costClass(), nowNanos)));

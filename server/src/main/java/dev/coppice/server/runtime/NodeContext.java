@@ -21,7 +21,38 @@ public record NodeContext(
     GroupCaller caller,
     SegmentCatalog catalog,
     NodeTuning tuning,
-    Counters counters) {
+    Counters counters,
+    Caches caches) {
+  /** The budgets that all replicas of the node share. */
+  public record Caches(CacheBudget departures, CacheBudget querySamples) {}
+
+  /** Creates the context of the owner thread, with new caches. */
+  public NodeContext(
+      long nodeId,
+      Scheduler scheduler,
+      Workers workers,
+      Rpc rpc,
+      ClusterMap map,
+      MapSynchronizer synchronizer,
+      GroupCaller caller,
+      SegmentCatalog catalog,
+      NodeTuning tuning,
+      Counters counters) {
+    this(
+        nodeId,
+        scheduler,
+        workers,
+        rpc,
+        map,
+        synchronizer,
+        caller,
+        catalog,
+        tuning,
+        counters,
+        new Caches(
+            new CacheBudget(tuning.writeMemoryBytes() / 2),
+            new CacheBudget(tuning.writeMemoryBytes() / 2)));
+  }
 
   public ClusterSettings getSettings() {
     return map.getSettings();

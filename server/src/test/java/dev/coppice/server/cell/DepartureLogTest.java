@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.DepartureHistory;
+import dev.coppice.server.runtime.CacheBudget;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class DepartureLogTest {
   @Test
   void evictionMovesHorizonPastEvictedRecord() {
-    var log = new DepartureLog(0);
+    var log = createLog(0);
     log.add(createDeparture(1, 1), SECONDS.toNanos(1));
     log.add(createDeparture(2, 1), SECONDS.toNanos(7));
 
@@ -21,9 +22,9 @@ final class DepartureLogTest {
 
   @Test
   void recipientConvertsAgesToItsOwnClockAndErrsLate() {
-    var donor = new DepartureLog(1000);
+    var donor = createLog(1000);
     donor.add(createDeparture(1, 1), 2000);
-    var recipient = new DepartureLog(49_990);
+    var recipient = createLog(49_990);
 
     recipient.importHistory(donor.createHistory(3000), /* hadLeaves= */ false, 50_000);
 
@@ -34,9 +35,9 @@ final class DepartureLogTest {
 
   @Test
   void mergeKeepsBothLogsInOrderAndTheLaterHorizon() {
-    var donor = new DepartureLog(0);
+    var donor = createLog(0);
     donor.add(createDeparture(1, 1), 2000);
-    var recipient = new DepartureLog(1500);
+    var recipient = createLog(1500);
     recipient.add(createDeparture(2, 1), 2500);
 
     recipient.importHistory(donor.createHistory(3000), /* hadLeaves= */ true, 3000);
@@ -47,7 +48,7 @@ final class DepartureLogTest {
 
   @Test
   void historyBeyondSizeLimitCoversOnlyItsRecords() {
-    var donor = new DepartureLog(0);
+    var donor = createLog(0);
     for (int id = 1; id <= 20; id++) {
       donor.add(createDeparture(id, 4096), 100L * id);
     }
@@ -60,9 +61,13 @@ final class DepartureLogTest {
 
   @Test
   void activationWithoutHistoryCoversNothing() {
-    var recipient = new DepartureLog(0);
+    var recipient = createLog(0);
     recipient.importHistory(null, /* hadLeaves= */ false, 700);
     assertThat(recipient.getHorizonNanos()).isEqualTo(700);
+  }
+
+  private static DepartureLog createLog(long nowNanos) {
+    return new DepartureLog(nowNanos, new CacheBudget(Long.MAX_VALUE));
   }
 
   private static Departure createDeparture(long id, int dimension) {
@@ -70,6 +75,8 @@ final class DepartureLogTest {
   }
 
   private static List<Long> findIds(DepartureLog log, long sinceNanos) {
-    return log.findInBall(sinceNanos, new float[1], 1).stream().map(Departure::id).toList();
+    return log.findInBall(sinceNanos, new float[1], 1).stream()
+        .map(timed -> timed.departure().id())
+        .toList();
   }
 }

@@ -1,0 +1,35 @@
+package dev.coppice.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.server.message.Departure;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class LeafCoverageTest {
+  /** Comparing all pairs takes minutes, and a linear pass a fraction of a second. */
+  @Test
+  void manyDeparturesTakeLinearTime() {
+    int neighborCount = 10_000;
+    var coverage = new LeafCoverage(new ScriptedCluster(2).map, new float[1]);
+    var neighbors = new NeighborMerger(neighborCount + 1, Double.POSITIVE_INFINITY);
+    neighbors.addNeighbors(LongStream.range(0, neighborCount).toArray(), new double[neighborCount]);
+    for (long label = 1; label <= 2; label++) {
+      CellRead read = coverage.startRead(label, 0);
+      read.scanNumber = read.inFlightScanNumber;
+      read.leafIds = new long[] {label};
+    }
+    var threads = ManagementFactory.getThreadMXBean();
+    long startNanos = threads.getCurrentThreadCpuTime();
+
+    for (int id = 0; id < 100_000; id++) {
+      coverage.recordDeparture(new Departure(id, 1, new float[] {0}, new float[] {1}, 2));
+    }
+
+    assertThat(coverage.findNeededCells(neighbors, 10).keySet().toLongArray()).containsExactly(2);
+    assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(3));
+  }
+}
