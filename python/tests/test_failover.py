@@ -33,6 +33,7 @@ class FakeNode(ThreadingHTTPServer):
         self.read_delay_s = 0.0
         self.write_count = 0
         self.is_isolated = False
+        self.other_server_status: int | None = None
         self.is_running = threading.Event()
         self.is_running.set()
 
@@ -52,6 +53,7 @@ class FakeHandler(BaseHTTPRequestHandler):
             self.send_reply({"neighbors": [], **partial})
             return
         self.send_response(200)
+        self.send_header("Coppice-Cluster-Id", self.server.cluster_id)
         self.end_headers()
         self.wfile.write(struct.pack("<4s6I", b"CPRE", 1, 1, 0, 0, 1, 1))
         self.wfile.write(json.dumps([{"index": 0, **partial}] if partial else []).encode())
@@ -70,6 +72,10 @@ class FakeHandler(BaseHTTPRequestHandler):
         return self.headers.get("Coppice-Cluster-Id") in (None, self.server.cluster_id)
 
     def send_reply(self, body: object) -> None:
+        if self.server.other_server_status:
+            self.send_response(self.server.other_server_status)
+            self.end_headers()
+            return
         error = {"error": {"code": "WRONG_CLUSTER", "message": "another cluster"}}
         self.send_response(200 if self.is_own_cluster() else 421)
         self.send_header("Coppice-Cluster-Id", self.server.cluster_id)
@@ -101,6 +107,16 @@ def test_discovered_node_of_another_cluster_gets_no_write(start_node: NodeFactor
     for point_id in range(10):
         client.upsert(point_id, np.zeros(1024))
     assert (own.write_count, foreign.write_count) == (10, 0)
+
+
+@pytest.mark.parametrize("status", [200, 404])
+def test_other_server_at_the_address_of_a_node_acknowledges_nothing(start_node: NodeFactory, status: int) -> None:
+    own, replaced = start_node(OWN_ID), start_node(OWN_ID)
+    client = coppice.Client([own.url, replaced.url], cluster_id=OWN_ID)
+    replaced.other_server_status = status
+    for point_id in range(10):
+        client.upsert(point_id, np.zeros(1024))
+    assert own.write_count == 10
 
 
 def test_client_does_not_choose_among_clusters(start_node: NodeFactory) -> None:

@@ -29,6 +29,7 @@ _NODE_PENALTY_S = 30.0
 _FOREIGN_NODE_PENALTY_S = 600.0
 _MIN_LIVENESS_INTERVAL_S = 0.5
 _CLUSTER_ID_HEADER = "Coppice-Cluster-Id"
+_WRONG_CLUSTER_STATUS = 421
 _BINARY_PROTOCOL_MAGIC = "CPPC"
 
 
@@ -76,7 +77,7 @@ class Transport:
         concurrency: int,
         cluster_id: str | None,
     ) -> None:
-        self.cluster_id = cluster_id
+        self.cluster_id = cluster_id and cluster_id.lower()
         self.concurrency = concurrency
         self.timeout_s = timeout_s
         self._seed_urls = list(seed_urls)
@@ -152,7 +153,7 @@ class Transport:
             self.record_failure(url)
             return reply
         error = CoppiceError(f"{url} has not joined a cluster", "UNAVAILABLE")
-        return reply.headers.get(_CLUSTER_ID_HEADER) or Failure(error, True, is_unanswered=False, fields={})
+        return _get_cluster_id(reply) or Failure(error, True, is_unanswered=False, fields={})
 
     def find_other_url(self, url: str) -> str | None:
         """Returns a node other than `url` that has not failed recently."""
@@ -205,8 +206,14 @@ class Transport:
         except urllib3.exceptions.HTTPError as cause:
             self.record_failure(url)
             return _describe_exception(url, cause)
+        if response.status != _WRONG_CLUSTER_STATUS and self.cluster_id not in (None, _get_cluster_id(response)):
+            # Another server has taken the address, or a proxy has answered and may have forwarded the request.
+            self.record_failure(url)
+            message = f"{url} returned status={response.status} without {_CLUSTER_ID_HEADER}={self.cluster_id}"
+            is_transient = not 400 <= response.status < 500 or self.find_other_url(url) is not None
+            return Failure(CoppiceError(message, "UNAVAILABLE"), is_transient, is_unanswered=True, fields={})
         if response.status == 200:
-            self.cluster_id = self.cluster_id or response.headers.get(_CLUSTER_ID_HEADER)
+            self.cluster_id = self.cluster_id or _get_cluster_id(response)
             return Response(url, response.data)
         failure = _parse_failure(url, response)
         if failure.is_transient:
@@ -238,6 +245,10 @@ class Transport:
         """Avoids the node for a while."""
         with self._lock:
             self._failure_times[url] = time.monotonic()
+
+
+def _get_cluster_id(response: urllib3.BaseHTTPResponse) -> str | None:
+    return response.headers.get(_CLUSTER_ID_HEADER)
 
 
 def _describe_exception(url: str, cause: urllib3.exceptions.HTTPError) -> Failure:
