@@ -31,7 +31,7 @@ public final class NeighborCollector {
   }
 
   /** Returns whether an entry is within the radius and precedes the k-th one, if there is one. */
-  boolean isCandidate(long id, double squaredDistance) {
+  public boolean isCandidate(long id, double squaredDistance) {
     return squaredDistance <= squaredRadiusLimit
         && (size < ids.length || precedes(id, squaredDistance, getMaxIndex()));
   }

@@ -20,4 +20,11 @@ public record Departure(
     return Distance.computeSquaredDistance(center, oldVector) <= squaredRadius
         && Distance.computeSquaredDistance(center, newVector) <= squaredRadius;
   }
+
+  /** Returns the squared distance of the farther vector. */
+  public double computeMaxSquaredDistance(float[] center) {
+    return Math.max(
+        Distance.computeSquaredDistance(center, oldVector),
+        Distance.computeSquaredDistance(center, newVector));
+  }
 }

@@ -133,12 +133,12 @@ final class LeafCoverage {
 
   /** Adds the cells to which points have moved that the result lacks. */
   private void addDestinations(NeighborMerger neighbors, Long2DoubleMap neededCells) {
-    double squaredRadius = neighbors.getSquaredRadius();
     var candidateLeafIds = new LongOpenHashSet(candidates.size());
     candidates.forEach(candidate -> candidateLeafIds.add(candidate.leaf().id()));
     for (SeenDeparture seen : departures.values()) {
       Departure departure = seen.departure();
-      if (!neighbors.contains(departure.id()) && departure.isInBall(query, squaredRadius)) {
+      if (!neighbors.contains(departure.id())
+          && neighbors.isCandidate(departure.id(), departure.computeMaxSquaredDistance(query))) {
         // The insertion preceded the departure, so any scan sent after this record was seen finds
         // it.
         TreeNode leaf = map.getTree().findLeaf(departure.newVector());

@@ -57,6 +57,16 @@ final class NeighborMerger {
     return getSquaredRadius() == Double.POSITIVE_INFINITY;
   }
 
+  /** Returns whether a point that the result lacks would enter it. */
+  boolean isCandidate(long id, double squaredDistance) {
+    if (collector != null) {
+      return collector.isCandidate(id, squaredDistance);
+    }
+    return (firstIds.length == k && squaredDistance == getSquaredRadius())
+        ? Long.compareUnsigned(id, firstIds[k - 1]) < 0
+        : squaredDistance <= getSquaredRadius();
+  }
+
   boolean contains(long id) {
     if (collector != null) {
       return collector.contains(id);
