@@ -70,9 +70,9 @@ Cells go first, from the live shards and from the halted replicas of the lost on
 as usual. This order needs no second algorithm, and no halted replica is deleted before its rows are in a live group.
 
 The first version merged the survivors of the lost shards and cells, as far as each had applied its log. The simulator showed
-an undone write in an idle cluster: a restarted replica has forgotten its last commit, and a halted one applies nothing. A
-shard's survivor now applies its whole log, and a cell's is read only for shards without one, since a union undoes every
-delete that either lacks.
+an undone write in an idle cluster: a restarted replica has forgotten its last commit, and a halted one applies nothing. The second
+read a cell's survivor only for shards without one, and [lost writes](stale-shard-overrides-current-cell.md). Survivors are now merged
+per id, and their watermarks tell a delete from a row that has not arrived.
 
 ## Waiting groups
 

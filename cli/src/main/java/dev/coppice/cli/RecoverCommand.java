@@ -41,12 +41,13 @@ final class RecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--trust-disks",
-      description = "Release waiting groups. No present node's disk may be a restored copy.")
+      description =
+          "Release waiting groups that cannot be rebuilt. No present disk may be a restored copy.")
   private boolean trustsDisks;
 
   @Option(
       names = "--accept-data-loss",
-      description = "Go on although a cell and an ID shard are both lost.")
+      description = "Go on although the plan reports data at risk.")
   private boolean acceptsDataLoss;
 
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
@@ -118,13 +119,19 @@ final class RecoverCommand implements Callable<Integer> {
       out.println(
           "Releasing a group can lose writes if a present voter's disk was restored from a copy.");
     }
-    if (report.isDataAtRisk()) {
+    boolean isCellRebuilt =
+        report.groups().stream()
+            .anyMatch(group -> group.action() == Action.REBUILD && Ids.isCell(group.groupId()));
+    if (report.isDataAtRisk() && isCellRebuilt) {
       out.println(
           """
-          DATA AT RISK: the points that belong both to a lost cell and to a lost ID shard come from
-          the remaining replicas of these groups. Writes and deletes that those had not received are
-          undone; where neither group has a replica, the points are lost. No other point is at risk.\
+          DATA AT RISK: each point that belongs both to a lost cell and to a lost ID shard gets its
+          newest version in the remaining replicas of these groups. Writes and deletes that none had
+          received are undone; where neither group has a replica, the points are lost.\
           """);
+    } else if (report.isDataAtRisk()) {
+      out.println(
+          "DATA AT RISK: where a halted ID shard differs from the cells, the cells' points stay.");
     }
     out.flush();
   }

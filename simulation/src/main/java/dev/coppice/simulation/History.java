@@ -18,9 +18,20 @@ final class History {
     events.add(event);
   }
 
-  /** Forgets all requests. The next one must write every id. */
-  void clear() {
-    events.clear();
+  List<WriteRequest> getWrites() {
+    return events.stream()
+        .filter(WriteRequest.class::isInstance)
+        .map(WriteRequest.class::cast)
+        .toList();
+  }
+
+  /** Forgets the searches that overlap the interval. */
+  void removeSearches(long startNanos, long endNanos) {
+    events.removeIf(
+        event ->
+            event instanceof Search
+                && event.endNanos() >= startNanos
+                && event.startNanos() <= endNanos);
   }
 
   /** Requires that {@code write} never takes effect, whatever its client was told. */

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,8 @@ final class RecoveryScripts {
   private final Coverage coverage;
   private final Set<SimulatedMachine> victims = new LinkedHashSet<>();
   private final Map<SimulatedMachine, InMemoryDisk> erasedDisks = new LinkedHashMap<>();
+  private final List<Runnable> historyUpdates = new ArrayList<>();
+  private @Nullable PermittedLosses losses;
   private long returnNanos;
   private int remainingFaultCount;
   private boolean trustsDisks;
@@ -325,11 +328,11 @@ final class RecoveryScripts {
       workload.takeFailure();
     }
     simulation.faults.addRule((_, _, _) -> 0, 1);
-    if (isDataAtRisk && mayLoseWrites) {
-      workload.getHistory().clear();
-      workload.upsertAll();
-      workload.requireSuccess("after a recovery with data loss");
+    if (mayLoseWrites) {
+      historyUpdates.forEach(Runnable::run);
     }
+    workload.readAll();
+    workload.takeFailure();
     checkReportedHealth();
   }
 
@@ -368,12 +371,38 @@ final class RecoveryScripts {
       report = runRecovery();
       simulation.environment.writeTrace("report=" + report);
       if (report != null && report.state() == State.SUCCEEDED) {
+        endLosses();
         return;
       }
       coverage.increment("recovery_runs_repeated");
       events.runFor(SECONDS.toNanos(1));
     }
     throw new AssertionError("the recovery does not succeed: " + report);
+  }
+
+  private void endLosses() {
+    PermittedLosses ended = losses;
+    long endNanos = events.getNowNanos();
+    if (ended != null) {
+      historyUpdates.add(() -> ended.addWrites(endNanos));
+      losses = null;
+    }
+  }
+
+  /** Records what the nodes that are present in a run which may lose data have of its ID shards. */
+  private void recordLosses(RecoveryReport report, long startNanos) {
+    if (losses == null) {
+      losses = new PermittedLosses(workload.getHistory(), workload::getShardGroupId, startNanos);
+    }
+    losses.addRun(
+        report.groups().stream()
+            .filter(group -> group.action() == Action.REBUILD)
+            .map(UnavailableGroup::groupId)
+            .collect(Collectors.toSet()),
+        cluster.getReadyMachines().stream()
+            .filter(machine -> !report.absentNodes().contains(machine.getAddress()))
+            .flatMap(machine -> ReplicaRows.readAll(machine).stream())
+            .toList());
   }
 
   /** Returns the final report, or null if the coordinator was lost. */
@@ -389,6 +418,8 @@ final class RecoveryScripts {
     boolean acceptsDataLoss = isDataAtRisk;
     Message request = new RecoverRequest(runId, false, trustsDisks, acceptsDataLoss);
     long deadlineNanos = events.getNowNanos() + RUN_TIMEOUT_NANOS;
+    long startNanos = events.getNowNanos();
+    boolean areLossesRecorded = false;
     watchRecovery(coordinator);
     while (events.getNowNanos() < deadlineNanos) {
       if (!(call(coordinator, request) instanceof RecoverReply(RecoveryReport report))) {
@@ -396,6 +427,11 @@ final class RecoveryScripts {
       }
       if (report.isDataAtRisk() && !acceptsDataLoss && !report.steps().isEmpty()) {
         throw new AssertionError("a recovery risks data without consent: " + report);
+      }
+      // The refused run before the first such run has seen the disks before any change.
+      if (report.isDataAtRisk() && !areLossesRecorded) {
+        areLossesRecorded = true;
+        recordLosses(report, startNanos);
       }
       recordPlan(report);
       if (report.state() == State.SUCCEEDED || report.state() == State.FAILED) {

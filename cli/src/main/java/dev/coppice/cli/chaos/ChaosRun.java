@@ -13,7 +13,6 @@ import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.RecoveryOptions;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.ClusterStatus;
-import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -154,8 +153,7 @@ public final class ChaosRun {
       try (CoppiceClient client = CoppiceClient.connect(cluster.createClientOptions())) {
         List<UnavailableGroup> groups =
             client.recover(new RecoveryOptions(true, true, false), _ -> {}).groups();
-        if (!groups.isEmpty()
-            && groups.stream().allMatch(group -> group.action() == Action.TRUST_DISKS)) {
+        if (!groups.isEmpty() && groups.stream().allMatch(UnavailableGroup::isWaiting)) {
           printProgress("recover --trust-disks for %d groups".formatted(groups.size()));
           client.recover(new RecoveryOptions(false, true, false), _ -> {});
         }

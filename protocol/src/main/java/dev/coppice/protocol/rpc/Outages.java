@@ -20,8 +20,8 @@ public final class Outages {
     return new ErrorReply(
         ErrorCode.UNAVAILABLE,
         ("%s is unavailable: after a restart it waits for the replica on %s, which is absent or has"
-             + " lost its data. Start that node with its data directory, or, if no disk of the"
-             + " group was restored from a copy or a snapshot, run `coppice recover --trust-disks`")
+             + " lost its data. Start that node with its data directory, or run `coppice recover`,"
+             + " whose plan says whether it needs --trust-disks")
             .formatted(Ids.formatGroup(groupId), formatNodes(map, awaitedNodeIds)));
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.status;
 
+import dev.coppice.protocol.codec.Added;
 import java.util.List;
 
 /**
@@ -7,7 +8,8 @@ import java.util.List;
  *
  * @param absentNodes the addresses of the nodes that do not answer; a rebuild evicts them
  * @param groups the unavailable groups
- * @param isDataAtRisk a cell and an ID shard are both lost
+ * @param isDataAtRisk a cell and an ID shard are both lost, or a halted ID shard differs from the
+ *     cells
  * @param steps what the recovery has done so far
  * @param error why the state is {@code FAILED}; otherwise empty
  */
@@ -36,6 +38,15 @@ public record RecoveryReport(
     WAIT
   }
 
-  /** A group that cannot commit, and why. */
-  public record UnavailableGroup(long groupId, Action action, String reason) {}
+  /**
+   * A group that cannot commit, and why.
+   *
+   * @param isWaiting a majority of its voters is present, and waits for the others after a restart
+   */
+  public record UnavailableGroup(
+      long groupId, Action action, String reason, @Added boolean isWaiting) {
+    public UnavailableGroup(long groupId, Action action, String reason) {
+      this(groupId, action, reason, false);
+    }
+  }
 }

@@ -7,16 +7,72 @@ import dev.coppice.server.message.NodeMessage.RecoveryReply;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.RecoveryCall.Refill;
+import dev.coppice.server.message.RecoveryResult.OpenWrite;
 import dev.coppice.server.message.RecoveryResult.RefillConflicts;
 import dev.coppice.server.message.Watermark;
+import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** What a recovery reads from an ID shard, and writes to a new one. */
 public final class ShardRecovery {
+  /** A rebuilt shard's versions start at its placement version shifted by this. */
+  private static final int FIRST_VERSION_SHIFT = 40;
+
   private ShardRecovery() {}
+
+  /**
+   * Returns a version above all that the groups before {@code placementVersion} can have assigned,
+   * so that no replica of those takes a later write for one that it has seen.
+   */
+  public static long createFirstVersion(long placementVersion) {
+    return placementVersion << FIRST_VERSION_SHIFT;
+  }
+
+  /** Returns a counter of the writes that have changed a point. */
+  public static long getWriteCount(IdShard shard) {
+    return shard.getLastVersion() & ((1L << FIRST_VERSION_SHIFT) - 1);
+  }
+
+  public static boolean isRefill(byte[] command) {
+    return ShardBatch.CODEC.decode(command).refill() != null;
+  }
+
+  /**
+   * Returns the open intents, and then those of {@code commands}, which the shard does not apply.
+   */
+  public static List<OpenWrite> findOpenWrites(
+      NodeContext context, IdShard shard, List<byte[]> commands) {
+    var writes = new ArrayList<OpenWrite>();
+    shard.getOpenIntents().forEach(intent -> writes.add(createOpenWrite(intent, true)));
+    var copy = new IdShard(context, shard.getShardIndex(), shard.saveMetadata(), List.of());
+    try {
+      commands.stream()
+          .flatMapToLong(command -> Arrays.stream(shard.findLookupIds(command)))
+          .mapToObj(shard.getRows()::find)
+          .filter(Objects::nonNull)
+          .forEach(row -> copy.getRows().insert(row.id(), row.version(), row.vector(), 0));
+      copy.setIntentListener(intent -> writes.add(createOpenWrite(intent, false)));
+      commands.forEach(command -> copy.apply(0, command));
+    } finally {
+      copy.close();
+    }
+    return writes;
+  }
+
+  private static OpenWrite createOpenWrite(Intent intent, boolean isCommitted) {
+    float[] oldVector = intent.oldVector();
+    float[] newVector = intent.newVector();
+    return new OpenWrite(
+        intent.id(),
+        intent.version(),
+        oldVector == null ? null : new Row(intent.id(), intent.oldVersion(), oldVector),
+        newVector == null ? null : new Row(intent.id(), intent.version(), newVector),
+        isCommitted);
+  }
 
   /** Returns the watermark of all versions that the shard has assigned. */
   public static Watermark createWatermark(IdShard shard) {

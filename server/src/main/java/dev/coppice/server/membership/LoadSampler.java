@@ -9,6 +9,7 @@ import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.CellLeader;
 import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.idshard.ShardRecovery;
 import dev.coppice.server.message.NodeMessage.QuerySampleUpdate;
 import dev.coppice.server.message.ReplicaReport;
 import dev.coppice.server.message.ReplicaReport.LeaderReport;
@@ -215,7 +216,7 @@ final class LoadSampler {
         sendQuerySample(cell);
       }
     } else if (replica.getMachine() instanceof IdShard shard) {
-      writeRate = rates.update(shard, shard.getLastVersion());
+      writeRate = rates.update(shard, ShardRecovery.getWriteCount(shard));
     }
     Placement placement = context.map().getPlacement(replica.getGroupId());
     int recipientCount =

@@ -3,6 +3,7 @@ package dev.coppice.server.message;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.codec.Added;
 import java.util.List;
 
 /** A request of a recovery's coordinator. Each is safe to repeat, except {@link ReadRows}. */
@@ -36,18 +37,32 @@ public sealed interface RecoveryCall {
    * @param shardIndexes selects the rows of these ID shards; sorted
    * @param pathNodes selects the rows in these leaves; empty for all of space
    * @param isHalted reads a halted replica, which may be behind; otherwise the read is linearizable
+   * @param memberId selects the halted replica
    */
-  record OpenRows(int[] shardIndexes, List<TreeNode> pathNodes, boolean isHalted)
+  record OpenRows(
+      int[] shardIndexes, List<TreeNode> pathNodes, boolean isHalted, @Added long memberId)
       implements RecoveryCall {}
 
   /** Reads the next page from the node that sent the previous one. */
   record ReadRows(long cursorId) implements RecoveryCall {}
 
+  /** Asks a node for its halted replicas of cells and ID shards. */
+  @Added
+  record ListSurvivors() implements RecoveryCall {}
+
+  /** Asks for the state of the halted replica {@code memberId}, apart from its stored rows. */
+  @Added
+  record InspectSurvivor(long memberId) implements RecoveryCall {}
+
+  /** Looks {@code ids} up in the halted replica {@code memberId}, or linearizably if that is 0. */
+  @Added
+  record FindRows(long memberId, long[] ids) implements RecoveryCall {}
+
   /**
    * An entry for the log of an ID shard that is being rebuilt. The removals apply first; an
    * insertion applies only if its id is absent.
    *
-   * @param maxVersion the shard assigns only higher versions afterwards
+   * @param maxVersion the shard assigns only higher versions afterwards; 0 until it has all rows
    */
   record Refill(PointChanges changes, long maxVersion) implements RecoveryCall {}
 }

@@ -2,8 +2,11 @@ package dev.coppice.server.message;
 
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The reply to a {@link RecoveryCall}. */
 public sealed interface RecoveryResult {
@@ -19,8 +22,14 @@ public sealed interface RecoveryResult {
    *
    * @param appliedIndex 0 if it has not received its group's state
    * @param isWaiting a majority would elect it, but the restart rule needs more voters
+   * @param latestPlacement that of the last configuration in its log, which may be uncommitted
    */
-  record ReplicaState(long groupId, long appliedIndex, boolean isHalted, boolean isWaiting) {}
+  record ReplicaState(
+      long groupId,
+      long appliedIndex,
+      boolean isHalted,
+      boolean isWaiting,
+      @Added @Nullable Placement latestPlacement) {}
 
   /**
    * The reply to {@link RecoveryCall.InspectCell}.
@@ -40,6 +49,58 @@ public sealed interface RecoveryResult {
       List<PointChanges.Insertion> rows,
       List<Watermark> watermarks,
       List<Row> openMoves)
+      implements RecoveryResult {}
+
+  /** The reply to a read that has met a row which fails its checksum. */
+  @Added
+  record DamagedRow(String reason) implements RecoveryResult {}
+
+  /** The reply to {@link RecoveryCall.ListSurvivors}. */
+  @Added
+  record SurvivorList(List<Survivor> survivors) implements RecoveryResult {}
+
+  /**
+   * A halted replica, and the end of its log.
+   *
+   * @param hasAllRows it is of an ID shard, and not of one that a recovery has yet to fill
+   */
+  record Survivor(long groupId, long memberId, long lastTerm, long lastIndex, boolean hasAllRows) {}
+
+  /**
+   * The reply to {@link RecoveryCall.InspectSurvivor} for a cell.
+   *
+   * @param regions the leaves whose rows the replica has, and up to which watermarks
+   * @param unappliedChanges those of the entries whose commit the replica has not seen
+   */
+  @Added
+  record CellSurvivor(List<LeafTransfer> regions, PointChanges unappliedChanges, boolean hasHandoff)
+      implements RecoveryResult {}
+
+  /**
+   * The reply to {@link RecoveryCall.InspectSurvivor} for an ID shard.
+   *
+   * @param openWrites oldest first
+   */
+  @Added
+  record ShardSurvivor(Watermark watermark, List<OpenWrite> openWrites) implements RecoveryResult {}
+
+  /**
+   * A write whose completion a halted ID shard has not seen. A null row means that the id is
+   * absent.
+   *
+   * @param isCommitted the replica has seen the commit of the write's entry
+   */
+  record OpenWrite(
+      long id, long version, @Nullable Row oldRow, @Nullable Row newRow, boolean isCommitted) {}
+
+  /**
+   * The reply to {@link RecoveryCall.FindRows}. The other components are those of an available
+   * cell.
+   *
+   * @param rows the highest version of each id in each store
+   */
+  @Added
+  record FoundRows(List<Row> rows, List<Watermark> watermarks, long[] leafIds)
       implements RecoveryResult {}
 
   /** The stored rows that kept insertions of a {@link RecoveryCall.Refill} from applying. */

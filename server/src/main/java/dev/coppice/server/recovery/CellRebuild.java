@@ -6,6 +6,7 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.server.message.DepartureHistory;
 import dev.coppice.server.message.HandoffAttempt;
@@ -18,9 +19,8 @@ import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.NodeMessage.LeaderRequest;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
-import dev.coppice.server.message.RecoveryCall.OpenRows;
-import dev.coppice.server.message.RecoveryResult.RowPage;
 import dev.coppice.server.message.Watermark;
+import dev.coppice.server.recovery.RowReader.DamagedSourceException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fills new cells with the rows of the orphaned leaves, in an ordinary handoff whose donor is the
@@ -37,13 +36,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No write that touches an orphan can complete before the activation. A snapshot of an ID shard
  * therefore has every acknowledged row of those leaves, and each later change to them is an intent
- * that the shard applies after the activation.
+ * that the shard applies after the activation. The rows of a lost ID shard come from a {@link
+ * SurvivorMerge}.
  */
 final class CellRebuild {
   private static final int MAX_SOURCE_COUNT = 64;
-
-  /** A group to read: its leader, or the halted replica at {@code haltedAddress}. */
-  private record Source(long groupId, @Nullable String haltedAddress, int[] shardIndexes) {}
 
   /** A new cell. Its chunks are sent one at a time. */
   private static final class Recipient {
@@ -53,6 +50,7 @@ final class CellRebuild {
 
   private final RecoveryCaller caller;
   private final Survey survey;
+  private final Ownership ownership;
   private final OrphanAssignment assignment;
   private final RoutingTree tree;
   private final HandoffAttempt attempt;
@@ -61,7 +59,9 @@ final class CellRebuild {
   private final List<Row> openMoves = new ArrayList<>();
   private long rowCount;
 
-  CellRebuild(RecoveryCaller caller, Survey survey, OrphanAssignment assignment) {
+  CellRebuild(
+      RecoveryCaller caller, Survey survey, Ownership ownership, OrphanAssignment assignment) {
+    this.ownership = ownership;
     this.caller = caller;
     this.survey = survey;
     this.assignment = assignment;
@@ -86,46 +86,68 @@ final class CellRebuild {
         .thenApply(_ -> rowCount);
   }
 
-  /**
-   * The rows of a lost ID shard come from its survivor, or else from those of the lost cells. Using
-   * both would undo each delete that either one lacks.
-   */
   private CompletableFuture<Void> copyRows() {
     var lostIds = LongArrayList.wrap(survey.getGroupIds(Action.REBUILD));
-    var sources = new ArrayList<Source>();
-    var missingIndexes = new IntArrayList();
+    var availableIndexes = new IntArrayList();
+    var lostIndexes = new IntArrayList();
     for (int index = 0; index < caller.context.getSettings().shardCount(); index++) {
-      long groupId = Ids.getShardGroupId(index);
-      String address = lostIds.contains(groupId) ? survey.findSurvivor(groupId).orElse(null) : null;
-      if (address == null && lostIds.contains(groupId)) {
-        missingIndexes.add(index);
-      } else {
-        sources.add(new Source(groupId, address, new int[] {index}));
-      }
+      (lostIds.contains(Ids.getShardGroupId(index)) ? lostIndexes : availableIndexes).add(index);
     }
-    for (long groupId : lostIds) {
-      if (Ids.isCell(groupId) && !missingIndexes.isEmpty()) {
-        survey
-            .findSurvivor(groupId)
-            .ifPresent(
-                address -> sources.add(new Source(groupId, address, missingIndexes.toIntArray())));
-      }
-    }
-    return Futures.forEach(caller.scheduler, sources, MAX_SOURCE_COUNT, this::copySource);
+    return Futures.forEach(caller.scheduler, availableIndexes, MAX_SOURCE_COUNT, this::copyShard)
+        .thenCompose(
+            _ ->
+                lostIndexes.isEmpty()
+                    ? Futures.createCompleted()
+                    : RowReader.listSurvivors(caller, survey.getPresentNodes())
+                        .thenCompose(
+                            survivors -> mergeSurvivors(lostIndexes.toIntArray(), survivors)));
   }
 
-  private CompletableFuture<?> copySource(Source source) {
-    var open =
-        new OpenRows(source.shardIndexes(), assignment.pathNodes(), source.haltedAddress() != null);
-    return caller.readRows(source.groupId(), source.haltedAddress(), open, this::stagePage);
+  private CompletableFuture<?> copyShard(int shardIndex) {
+    return RowReader.readRows(
+        caller,
+        RowSource.createAvailable(Ids.getShardGroupId(shardIndex)),
+        new int[] {shardIndex},
+        assignment.pathNodes(),
+        page -> {
+          watermarks.addAll(page.watermarks());
+          openMoves.addAll(page.openMoves());
+          return stagePage(page.rows());
+        });
   }
 
-  private CompletableFuture<?> stagePage(RowPage page) {
-    watermarks.addAll(page.watermarks());
-    openMoves.addAll(page.openMoves());
-    rowCount += page.rows().size();
+  /** Starts again without a damaged survivor, if another of its group is at least as current. */
+  private CompletableFuture<Void> mergeSurvivors(
+      int[] shardIndexes, List<RowSource.Halted> survivors) {
+    long firstRowCount = rowCount;
+    return new SurvivorMerge(caller, ownership, assignment, shardIndexes, this::stageMergedRows)
+        .run(survivors)
+        .thenAccept(watermarks::addAll)
+        .exceptionallyCompose(
+            failure -> {
+              RowSource.Halted damaged =
+                  CoppiceException.unwrapFailure(failure) instanceof DamagedSourceException damage
+                      ? damage.source.halted()
+                      : null;
+              List<RowSource.Halted> others =
+                  survivors.stream().filter(each -> !each.equals(damaged)).toList();
+              if (damaged == null || others.stream().noneMatch(each -> each.includesLog(damaged))) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              rowCount = firstRowCount;
+              return mergeSurvivors(shardIndexes, others);
+            });
+  }
+
+  private CompletableFuture<?> stageMergedRows(List<Row> rows) {
+    return stagePage(
+        rows.stream().map(row -> new Insertion(row.id(), row.version(), 0, row.vector())).toList());
+  }
+
+  private CompletableFuture<?> stagePage(List<Insertion> rows) {
+    rowCount += rows.size();
     var rowsByLabel = new TreeMap<Long, List<Insertion>>();
-    for (Insertion row : page.rows()) {
+    for (Insertion row : rows) {
       rowsByLabel
           .computeIfAbsent(tree.findLeaf(row.vector()).owner(), _ -> new ArrayList<>())
           .add(row);

@@ -39,7 +39,8 @@ import java.util.stream.LongStream;
  *   <li>Every present node learns that the lost cells are retired. Handoffs to them end, handoffs
  *       from them are discarded, and cells refuse the writes that were sent before this step.
  *   <li>Once no handoff is open, new cells get the leaves without an owner, and their rows.
- *   <li>New Raft groups replace the lost ID shards, and get their rows from all cells.
+ *   <li>New Raft groups replace the lost ID shards, and get their rows from all cells. The nodes
+ *       retain their halted replicas of both kinds until the last step has ended.
  *   <li>A new Raft group replaces a lost directory, and gets the merged map of all nodes.
  * </ol>
  *
@@ -181,12 +182,14 @@ final class Rebuild {
     return caller
         .forEach(placements, this::prepareVoters)
         .thenCompose(_ -> updateNodes(new long[0], facts))
-        .thenCompose(_ -> newLabels.isEmpty() ? Futures.createCompleted() : fillCells(assignment));
+        .thenCompose(
+            _ ->
+                newLabels.isEmpty() ? Futures.createCompleted() : fillCells(ownership, assignment));
   }
 
-  private CompletableFuture<Void> fillCells(OrphanAssignment assignment) {
+  private CompletableFuture<Void> fillCells(Ownership ownership, OrphanAssignment assignment) {
     Set<Long> newLabels = assignment.leafIdsByLabel().keySet();
-    return new CellRebuild(caller, survey, assignment)
+    return new CellRebuild(caller, survey, ownership, assignment)
         .run()
         .thenCompose(
             rowCount -> {

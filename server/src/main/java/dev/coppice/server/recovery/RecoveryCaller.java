@@ -1,12 +1,10 @@
 package dev.coppice.server.recovery;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.CoppiceException;
@@ -20,20 +18,17 @@ import dev.coppice.server.message.NodeMessage.RecoveryReply;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.message.RecoveryCall;
 import dev.coppice.server.message.RecoveryCall.InspectNode;
-import dev.coppice.server.message.RecoveryCall.OpenRows;
 import dev.coppice.server.message.RecoveryCall.ReadRows;
 import dev.coppice.server.message.RecoveryResult;
 import dev.coppice.server.message.RecoveryResult.Applied;
 import dev.coppice.server.message.RecoveryResult.NodeInspection;
 import dev.coppice.server.message.RecoveryResult.ReplicaState;
-import dev.coppice.server.message.RecoveryResult.RowPage;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's calls to nodes and groups. One that fails throws a {@link CoppiceException}.
@@ -47,7 +42,6 @@ final class RecoveryCaller {
 
   static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(4);
-  private static final int MAX_READ_ATTEMPT_COUNT = 5;
 
   /** Lets a peer be unresponsive for 2 s before an attempt ends. */
   private static final int FAILURE_COUNT = 4;
@@ -152,59 +146,11 @@ final class RecoveryCaller {
         groupId, () -> new RecoveryRequest(groupId, recoveryVersion, call), createDeadline());
   }
 
-  /**
-   * Passes the pages of a snapshot to {@code onPage}, one at a time. After a lost page it starts
-   * again with a new snapshot, so {@code onPage} must accept a row twice.
-   *
-   * @param haltedAddress the node whose halted replica to read, or null for the group's leader
-   */
-  CompletableFuture<Void> readRows(
-      long groupId,
-      @Nullable String haltedAddress,
-      OpenRows open,
-      Function<RowPage, CompletableFuture<?>> onPage) {
-    var reader =
-        new Object() {
-          @Nullable String address = haltedAddress;
-          long cursorId;
-          int attemptCount = 1;
-        };
-    Supplier<CompletableFuture<Message>> fetchPage =
-        () -> {
-          if (reader.cursorId != 0) {
-            return callOnce(
-                requireNonNull(reader.address), 0, new ReadRows(reader.cursorId), TIMEOUT_NANOS);
-          }
-          if (haltedAddress != null) {
-            return callAddress(haltedAddress, groupId, open, createDeadline());
-          }
-          return callLeader(groupId, open)
-              .thenApply(
-                  outcome -> {
-                    reader.address = outcome.address();
-                    return outcome.reply();
-                  });
-        };
-    Function<Message, CompletableFuture<Boolean>> handleReply =
-        reply -> {
-          if (reply instanceof RecoveryReply(RowPage page)) {
-            reader.cursorId = page.cursorId();
-            return onPage.apply(page).thenApply(_ -> page.cursorId() != 0);
-          }
-          if (reader.cursorId == 0 || reader.attemptCount++ == MAX_READ_ATTEMPT_COUNT) {
-            throw createFailure(Ids.formatGroup(groupId), reply);
-          }
-          reader.cursorId = 0;
-          return completedFuture(true);
-        };
-    return Futures.repeat(scheduler, () -> fetchPage.get().thenCompose(handleReply));
-  }
-
   long createDeadline() {
     return context.nanoTime() + TIMEOUT_NANOS;
   }
 
-  private CompletableFuture<Message> callOnce(
+  CompletableFuture<Message> callOnce(
       String address, long groupId, RecoveryCall call, long timeoutNanos) {
     var future = new CompletableFuture<Message>();
     long maxTimeoutNanos = call instanceof ReadRows ? TIMEOUT_NANOS : ATTEMPT_TIMEOUT_NANOS;

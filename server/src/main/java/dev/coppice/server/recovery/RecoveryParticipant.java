@@ -15,8 +15,11 @@ import dev.coppice.server.idshard.ShardRecovery;
 import dev.coppice.server.message.NodeMessage.RecoveryReply;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.RecoveryCall.FindRows;
 import dev.coppice.server.message.RecoveryCall.InspectCell;
 import dev.coppice.server.message.RecoveryCall.InspectNode;
+import dev.coppice.server.message.RecoveryCall.InspectSurvivor;
+import dev.coppice.server.message.RecoveryCall.ListSurvivors;
 import dev.coppice.server.message.RecoveryCall.OpenRows;
 import dev.coppice.server.message.RecoveryCall.ReadRows;
 import dev.coppice.server.message.RecoveryCall.Refill;
@@ -27,10 +30,13 @@ import dev.coppice.server.message.RecoveryResult.Applied;
 import dev.coppice.server.message.RecoveryResult.CellInspection;
 import dev.coppice.server.message.RecoveryResult.NodeInspection;
 import dev.coppice.server.message.RecoveryResult.ReplicaState;
+import dev.coppice.server.message.RecoveryResult.SurvivorList;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.replica.GroupReplacer;
+import dev.coppice.server.replica.HaltedReplica;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +58,7 @@ final class RecoveryParticipant {
   private final ReplicaSet replicas;
   private final GroupReplacer replacer;
   private final RowServer rowServer;
+  private final SurvivorReader survivors;
 
   RecoveryParticipant(NodeContext context, NodeStore store, NodeRecord self, ReplicaSet replicas) {
     this.context = context;
@@ -60,6 +67,7 @@ final class RecoveryParticipant {
     this.replicas = replicas;
     replacer = new GroupReplacer(replicas);
     rowServer = new RowServer(context);
+    survivors = new SurvivorReader(context, replicas);
   }
 
   void handleRequest(RecoveryRequest message, Request request) {
@@ -75,18 +83,60 @@ final class RecoveryParticipant {
         replyWhenDurable(request);
       }
       case ReplaceGroup replace -> {
+        applyHaltedLogs(new long[] {replace.placement().groupId()});
         replacer.replaceReplica(replace.placement(), replace.firstCommand());
         replyWhenDurable(request);
       }
       case InspectCell inspect ->
           runAsLeader(groupId, request, replica -> inspectCell(replica, inspect, request));
-      case OpenRows open when open.isHalted() -> openHaltedRows(groupId, open, request);
+      case ListSurvivors _ ->
+          request.reply(new RecoveryReply(new SurvivorList(survivors.listSurvivors())));
+      case InspectSurvivor inspect ->
+          readSurvivor(
+              groupId,
+              inspect.memberId(),
+              request,
+              survivor ->
+                  request.reply(
+                      RowServer.createReply(
+                          () ->
+                              Ids.isCell(groupId)
+                                  ? survivors.inspectCell(survivor)
+                                  : survivors.inspectShard(survivor))));
+      case OpenRows open when open.isHalted() ->
+          readSurvivor(
+              groupId,
+              open.memberId(),
+              request,
+              survivor -> rowServer.open(survivor.machine(), open, request));
       case OpenRows open ->
-          runAsLeader(
+          readGroup(
+              groupId, request, replica -> rowServer.open(replica.getMachine(), open, request));
+      case FindRows find when find.memberId() != 0 ->
+          readSurvivor(
+              groupId,
+              find.memberId(),
+              request,
+              survivor ->
+                  rowServer.findRows(
+                      survivor.machine(),
+                      find.ids(),
+                      /* isHalted= */ true,
+                      () -> survivors.isOpen(survivor),
+                      request));
+      case FindRows find ->
+          readGroup(
               groupId,
               request,
-              replica ->
-                  replica.read(request, () -> rowServer.open(replica.getMachine(), open, request)));
+              replica -> {
+                StateMachine machine = replica.getMachine();
+                rowServer.findRows(
+                    machine,
+                    find.ids(),
+                    /* isHalted= */ false,
+                    () -> !replica.isClosed() && replica.getMachine().equals(machine),
+                    request);
+              });
       case ReadRows read -> rowServer.readPage(read.cursorId(), request);
       case Refill refill ->
           runAsLeader(groupId, request, replica -> proposeRefill(replica, refill, request));
@@ -94,7 +144,7 @@ final class RecoveryParticipant {
   }
 
   /**
-   * Removes the halted replicas of groups that have been replaced: those of lost cells, which were
+   * Removes the halted replicas of groups that have been replaced: those of lost groups, which were
    * kept for their rows, those of merged cells, and those that a node got while it was joining.
    */
   void tick() {
@@ -113,20 +163,32 @@ final class RecoveryParticipant {
     }
   }
 
-  /**
-   * An ID shard's last entries may be acknowledged although this replica has not seen their commit.
-   * Those of a cell are left out, because they may change the routing tree.
-   */
-  private void openHaltedRows(long groupId, OpenRows open, Request request) {
-    Replica replica = replicas.find(groupId);
-    if (replica != null && replica.isHalted()) {
-      GroupReplacer.applyLog(replica, Ids.isShard(groupId));
-      if (!replica.isClosed()) {
-        rowServer.open(replica.getMachine(), open, request);
-        return;
-      }
+  private void readSurvivor(
+      long groupId, long memberId, Request request, Consumer<HaltedReplica> action) {
+    HaltedReplica survivor = survivors.findSurvivor(groupId, memberId);
+    if (survivor != null) {
+      action.accept(survivor);
+    } else if (memberId == 0) {
+      request.replyError(
+          ErrorCode.INVALID_ARGUMENT,
+          "the coordinating node runs an earlier release; upgrade all present nodes");
+    } else {
+      request.replyError(ErrorCode.NOT_FOUND, "the halted replica is gone");
     }
-    request.replyError(ErrorCode.NOT_FOUND, "the halted replica is gone");
+  }
+
+  /** Any replica can serve the read, so that one with a damaged row does not stop the recovery. */
+  private void readGroup(long groupId, Request request, Consumer<Replica> action) {
+    Replica replica = replicas.getServing(groupId);
+    if (replica != null) {
+      replica.read(request, () -> action.accept(replica));
+    } else {
+      replicas.handleLeaderRequest(groupId, request);
+    }
+  }
+
+  private void applyHaltedLogs(long[] groupIds) {
+    streamReplicas(groupIds).filter(Replica::isHalted).forEach(SurvivorReader::applyCommittedLog);
   }
 
   private Stream<Replica> streamReplicas(long[] groupIds) {
@@ -134,9 +196,7 @@ final class RecoveryParticipant {
   }
 
   private NodeInspection inspectNode(InspectNode inspect) {
-    streamReplicas(inspect.groupIds())
-        .filter(Replica::isHalted)
-        .forEach(replica -> GroupReplacer.applyLog(replica, /* includesUncommitted= */ false));
+    applyHaltedLogs(inspect.groupIds());
     List<ReplicaState> states =
         streamReplicas(inspect.groupIds())
             .map(
@@ -145,7 +205,8 @@ final class RecoveryParticipant {
                         replica.getGroupId(),
                         GroupReplacer.getAppliedIndex(replica),
                         replica.isHalted(),
-                        replica.getAwaitedNodeIds().length > 0))
+                        replica.getAwaitedNodeIds().length > 0,
+                        GroupReplacer.getLatestPlacement(replica)))
             .toList();
     return new NodeInspection(self, context.map().createDelta(inspect.mapVersion()), states);
   }

@@ -35,7 +35,7 @@ final class RecoveryRun {
 
   void start() {
     var _ =
-        Survey.takeSurvey(caller, request.trustsDisks())
+        Survey.takeSurvey(caller)
             .thenCompose(this::executeSteps)
             .whenComplete((_, cause) -> endRun(cause));
   }
@@ -71,8 +71,16 @@ final class RecoveryRun {
     }
     if (survey.isDataAtRisk() && !request.acceptsDataLoss()) {
       throw RecoveryCaller.createFailure(
-          "a cell and an ID shard are both lost; start the absent nodes, or pass"
-              + " --accept-data-loss. Nothing was changed");
+          (survey.areBothKindsLost()
+                  ? "a cell and an ID shard are both lost; start the absent nodes, or"
+                  : "a halted ID shard may have writes that the cells lack; to discard them,")
+              + " pass --accept-data-loss. Nothing was changed");
+    }
+    if (survey.areBothKindsLost() && !survey.findOutdatedAddresses().isEmpty()) {
+      throw RecoveryCaller.createFailure(
+          ("a cell and an ID shard are both lost, and the release of %s cannot merge their"
+                  + " replicas; upgrade those nodes first. Nothing was changed")
+              .formatted(String.join(", ", survey.findOutdatedAddresses())));
     }
     return releaseGroups(survey, waitingIds)
         .thenCompose(

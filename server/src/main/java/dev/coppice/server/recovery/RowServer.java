@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
 import dev.coppice.index.RowCursor;
 import dev.coppice.index.Snapshot;
@@ -20,6 +21,9 @@ import dev.coppice.server.message.NodeMessage.RecoveryReply;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.RecoveryCall.OpenRows;
+import dev.coppice.server.message.RecoveryResult;
+import dev.coppice.server.message.RecoveryResult.DamagedRow;
+import dev.coppice.server.message.RecoveryResult.FoundRows;
 import dev.coppice.server.message.RecoveryResult.RowPage;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.StateMachine;
@@ -27,13 +31,21 @@ import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Serves the selected rows of a snapshot of a cell or an ID shard, in pages. */
+/** Serves the rows of a cell or an ID shard: a selection from a snapshot, in pages, or by id. */
 final class RowServer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RowServer.class);
   private static final long CURSOR_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   /** Bounds the time for which a page occupies a worker, in vector components. */
@@ -41,15 +53,15 @@ final class RowServer {
 
   /** Belongs to the worker while it reads a page, because a routing tree is not thread-safe. */
   private final class Cursor {
-    final Snapshot snapshot;
-    final RowCursor rows;
+    final List<Snapshot> snapshots;
+    final Deque<RowCursor> remainingCursors = new ArrayDeque<>();
     final int[] shardIndexes;
     final @Nullable RoutingTree tree;
     long lastUseNanos;
 
-    Cursor(Snapshot snapshot, OpenRows open) {
-      this.snapshot = snapshot;
-      rows = snapshot.openCursor();
+    Cursor(List<PointStore> stores, OpenRows open) {
+      snapshots = stores.stream().map(PointStore::acquireSnapshot).toList();
+      snapshots.forEach(snapshot -> remainingCursors.add(snapshot.openCursor()));
       shardIndexes = open.shardIndexes();
       tree = open.pathNodes().isEmpty() ? null : RoutingTree.create(dimension, open.pathNodes());
     }
@@ -64,17 +76,25 @@ final class RowServer {
       for (int count = 0;
           count < MAX_SCANNED_COMPONENT_COUNT / dimension && page.size() < maxRowCount;
           count++) {
-        if (!rows.next()) {
-          return false;
-        }
-        if (Arrays.binarySearch(shardIndexes, Ids.findShardIndex(rows.getId(), shardCount)) >= 0) {
-          rows.copyVector(vector, 0);
-          if (isInRegion(vector)) {
-            page.add(new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone()));
+        while (!remainingCursors.element().next()) {
+          remainingCursors.remove();
+          if (remainingCursors.isEmpty()) {
+            return false;
           }
+        }
+        RowCursor rows = remainingCursors.element();
+        // This verifies the row, whose id could otherwise be damaged and seem to be unselected.
+        rows.copyVector(vector, 0);
+        if (Arrays.binarySearch(shardIndexes, Ids.findShardIndex(rows.getId(), shardCount)) >= 0
+            && isInRegion(vector)) {
+          page.add(new Insertion(rows.getId(), rows.getVersion(), 0, vector.clone()));
         }
       }
       return true;
+    }
+
+    void release() {
+      snapshots.forEach(Snapshot::release);
     }
   }
 
@@ -93,9 +113,60 @@ final class RowServer {
     maxRowCount = PointChanges.getMaxCount(context.tuning().chunkBytes(), dimension);
   }
 
+  /** Returns the result of {@code read}, or a {@link DamagedRow}. */
+  static RecoveryReply createReply(Supplier<RecoveryResult> read) {
+    try {
+      return new RecoveryReply(read.get());
+    } catch (CorruptSegmentException e) {
+      // The replica stays, because its other rows may be the last copy.
+      LOGGER.error("A recovery has met a damaged row: {}", e.getMessage());
+      return new RecoveryReply(new DamagedRow(String.valueOf(e.getMessage())));
+    }
+  }
+
+  /** Looks {@code ids} up once that needs no disk read, if {@code isOpen} still holds. */
+  void findRows(
+      StateMachine machine, long[] ids, boolean isHalted, BooleanSupplier isOpen, Request request) {
+    List<Snapshot> snapshots =
+        getStores(machine, isHalted).stream().map(PointStore::acquireSnapshot).toList();
+    context
+        .workers()
+        .submit(
+            Workers.Lane.COPY,
+            () -> {
+              snapshots.forEach(snapshot -> snapshot.prefetchRows(ids));
+              return true;
+            },
+            _ -> {
+              snapshots.forEach(Snapshot::release);
+              request.reply(
+                  isOpen.getAsBoolean()
+                      ? createReply(() -> lookUpRows(machine, ids, isHalted))
+                      : new ErrorReply(ErrorCode.UNAVAILABLE, "the replica has been replaced"));
+            });
+  }
+
+  private static FoundRows lookUpRows(StateMachine machine, long[] ids, boolean isHalted) {
+    List<Row> rows =
+        getStores(machine, isHalted).stream()
+            .flatMap(store -> Arrays.stream(ids).mapToObj(store::find))
+            .filter(Objects::nonNull)
+            .toList();
+    return !isHalted && machine instanceof Cell cell
+        ? new FoundRows(rows, cell.getWatermarks(), cell.getRegions().leafIds())
+        : new FoundRows(rows, List.of(), new long[0]);
+  }
+
+  /** The points of a halted cell's open handoff may be their only copy. */
+  private static List<PointStore> getStores(StateMachine machine, boolean isHalted) {
+    return isHalted ? machine.getStores() : machine.getStores().subList(0, 1);
+  }
+
   void open(StateMachine machine, OpenRows open, Request request) {
-    var cursor = new Cursor(machine.getStores().getFirst().acquireSnapshot(), open);
-    if (machine instanceof IdShard shard) {
+    var cursor = new Cursor(getStores(machine, open.isHalted()), open);
+    if (open.isHalted()) {
+      sendPage(cursor, List.of(), List.of(), request);
+    } else if (machine instanceof IdShard shard) {
       sendPage(
           cursor,
           List.of(ShardRecovery.createWatermark(shard)),
@@ -118,7 +189,7 @@ final class RowServer {
   void expireCursors() {
     for (long cursorId : cursorsById.keySet().toLongArray()) {
       if (context.nanoTime() - cursorsById.get(cursorId).lastUseNanos > CURSOR_TIMEOUT_NANOS) {
-        cursorsById.remove(cursorId).snapshot.release();
+        cursorsById.remove(cursorId).release();
       }
     }
   }
@@ -130,21 +201,19 @@ final class RowServer {
         .workers()
         .<Message>submit(
             Workers.Lane.COPY,
-            () -> {
-              var rows = new ArrayList<Insertion>();
-              try {
-                long cursorId = cursor.readRows(rows) ? nextCursorId : 0;
-                return new RecoveryReply(new RowPage(cursorId, rows, watermarks, openMoves));
-              } catch (CorruptSegmentException e) {
-                return new ErrorReply(ErrorCode.NOT_FOUND, String.valueOf(e.getMessage()));
-              }
-            },
+            () ->
+                createReply(
+                    () -> {
+                      var rows = new ArrayList<Insertion>();
+                      long cursorId = cursor.readRows(rows) ? nextCursorId : 0;
+                      return new RowPage(cursorId, rows, watermarks, openMoves);
+                    }),
             reply -> {
               if (reply instanceof RecoveryReply(RowPage page) && page.cursorId() != 0) {
                 cursor.lastUseNanos = context.nanoTime();
                 cursorsById.put(page.cursorId(), cursor);
               } else {
-                cursor.snapshot.release();
+                cursor.release();
               }
               request.reply(reply);
             });

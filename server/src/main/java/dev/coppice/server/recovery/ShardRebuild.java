@@ -1,11 +1,14 @@
 package dev.coppice.server.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.idshard.ShardRecovery;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.PointChanges.Removal;
-import dev.coppice.server.message.RecoveryCall.OpenRows;
 import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.RecoveryResult.RefillConflicts;
 import dev.coppice.server.message.RecoveryResult.RowPage;
@@ -53,18 +56,19 @@ final class ShardRebuild {
 
   /** Yields the number of rows that were copied. The new shards must exist. */
   CompletableFuture<Long> run(Collection<Long> labels) {
-    var open = new OpenRows(shardIndexes, List.of(), false);
-    var noChanges = new PointChanges(List.of(), List.of());
     return Futures.forEach(
             caller.scheduler,
             labels,
             MAX_SOURCE_COUNT,
-            label -> caller.readRows(label, null, open, this::copyPage))
+            label ->
+                RowReader.readRows(
+                    caller,
+                    RowSource.createAvailable(label),
+                    shardIndexes,
+                    List.of(),
+                    this::copyPage))
         .thenCompose(_ -> caller.forEach(conflictsById.values(), this::resolveConflict))
-        .thenCompose(
-            _ ->
-                caller.forEach(
-                    IntArrayList.wrap(shardIndexes), index -> refillShard(index, noChanges)))
+        .thenCompose(_ -> caller.forEach(IntArrayList.wrap(shardIndexes), this::finishRefill))
         .thenApply(_ -> rowCount);
   }
 
@@ -80,7 +84,7 @@ final class ShardRebuild {
     return caller.forEach(
         rowsByShard.entrySet(),
         entry ->
-            refillShard(entry.getKey(), new PointChanges(entry.getValue(), List.of()))
+            refillShard(entry.getKey(), new PointChanges(entry.getValue(), List.of()), 0)
                 .thenAccept(storedRows -> recordConflicts(storedRows, entry.getValue())));
   }
 
@@ -107,15 +111,24 @@ final class ShardRebuild {
         new PointChanges(
             List.of(new Insertion(newest.id(), newest.version(), 0, newest.vector())),
             olderRows.stream().map(row -> new Removal(row.id(), row.version(), 0, null)).toList());
-    return refillShard(findShardIndex(newest.id()), changes)
+    return refillShard(findShardIndex(newest.id()), changes, 0)
         .thenCompose(
             _ -> caller.forEach(olderRows, row -> CellUpdater.removeRow(caller, row, newest)));
   }
 
-  private CompletableFuture<List<Row>> refillShard(int shardIndex, PointChanges changes) {
+  /** Until this entry a shard has no version, so no later recovery takes it for complete. */
+  private CompletableFuture<?> finishRefill(int shardIndex) {
+    Placement placement =
+        requireNonNull(caller.context.map().getPlacement(Ids.getShardGroupId(shardIndex)));
+    recordVersion(shardIndex, ShardRecovery.createFirstVersion(placement.version()));
+    return refillShard(shardIndex, new PointChanges(List.of(), List.of()), maxVersions[shardIndex]);
+  }
+
+  private CompletableFuture<List<Row>> refillShard(
+      int shardIndex, PointChanges changes, long maxVersion) {
     long groupId = Ids.getShardGroupId(shardIndex);
     return caller
-        .callLeader(groupId, new Refill(changes, maxVersions[shardIndex]))
+        .callLeader(groupId, new Refill(changes, maxVersion))
         .thenApply(
             outcome ->
                 RecoveryCaller.getResult(

@@ -10,13 +10,13 @@ import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.rpc.ClusterMap;
-import dev.coppice.protocol.rpc.NoReply;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
-import dev.coppice.server.message.RecoveryCall.InspectNode;
 import dev.coppice.server.message.RecoveryResult.ReplicaState;
+import dev.coppice.server.recovery.RowReader.DamagedSourceException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,11 +27,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the absent nodes and the unavailable groups. It changes nothing. */
 final class Survey {
@@ -40,7 +42,18 @@ final class Survey {
 
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
+  /** Earlier releases cannot describe their halted replicas. */
+  private static final int SURVIVOR_FEATURE_LEVEL = 3;
+
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private record Holder(NodeRecord node, ReplicaState replica) {}
+
+  private record VoterCount(long intactCount, int totalCount) {
+    boolean hasMajority() {
+      return 2 * intactCount > totalCount;
+    }
+  }
 
   private final RecoveryCaller caller;
   private final ClusterMap map;
@@ -48,22 +61,44 @@ final class Survey {
   private final Map<Long, NodeRecord> presentNodesById = new TreeMap<>();
   private final NavigableSet<Long> unavailableGroupIds =
       new TreeSet<>(Comparator.comparing(Ids::isCell).thenComparingLong(Math::abs));
+  private final Set<Long> answeredGroupIds = new HashSet<>();
   private final Map<Long, List<Holder>> holdersByGroupId = new HashMap<>();
   private Recovery recovery = Recovery.NONE;
   private List<NodeRecord> absentNodes = List.of();
   private List<UnavailableGroup> groups = List.of();
+  private boolean mayShardsDiffer;
 
   private Survey(RecoveryCaller caller) {
     this.caller = caller;
     map = caller.context.map();
   }
 
-  static CompletableFuture<Survey> takeSurvey(RecoveryCaller caller, boolean trustsDisks) {
+  static CompletableFuture<Survey> takeSurvey(RecoveryCaller caller) {
+    return takeSurvey(caller, MAX_ATTEMPT_COUNT);
+  }
+
+  /** Starts again if a node that the plan would evict turns out to be running. */
+  private static CompletableFuture<Survey> takeSurvey(RecoveryCaller caller, int attemptCount) {
     var survey = new Survey(caller);
     return Futures.repeat(caller.scheduler, survey::findNodes)
         .thenCompose(_ -> caller.forEach(survey.map.getActivePlacements(), survey::probeGroup))
         .thenCompose(_ -> survey.findReplicas())
-        .thenApply(_ -> survey.classifyGroups(trustsDisks));
+        .thenRun(survey::classifyGroups)
+        .thenCompose(_ -> survey.compareHaltedShards())
+        .thenCompose(_ -> survey.findRunningAddresses())
+        .thenCompose(
+            addresses -> {
+              if (addresses.isEmpty()) {
+                return completedFuture(survey);
+              }
+              if (attemptCount == 1) {
+                throw RecoveryCaller.createFailure(
+                    ("some of the nodes %s are running, but do not answer the coordinating node"
+                            + " reliably; stop them, or repair their links. Nothing was changed")
+                        .formatted(String.join(", ", addresses)));
+              }
+              return takeSurvey(caller, attemptCount - 1);
+            });
   }
 
   Collection<NodeRecord> getPresentNodes() {
@@ -92,17 +127,22 @@ final class Survey {
   }
 
   boolean isDataAtRisk() {
+    return mayShardsDiffer || areBothKindsLost();
+  }
+
+  /** Returns whether a cell and an ID shard are both lost. */
+  boolean areBothKindsLost() {
     long[] lostIds = getGroupIds(Action.REBUILD);
     return Arrays.stream(lostIds).anyMatch(Ids::isCell)
         && Arrays.stream(lostIds).anyMatch(Ids::isShard);
   }
 
-  /** Returns the address of the most current replica of an unavailable group, if it has one. */
-  Optional<String> findSurvivor(long groupId) {
-    return getHolders(groupId).stream()
-        .filter(holder -> holder.replica().appliedIndex() > 0)
-        .max(Comparator.comparingLong(holder -> holder.replica().appliedIndex()))
-        .map(holder -> holder.node().address());
+  /** Returns the addresses of the present nodes whose halted replicas cannot be merged. */
+  List<String> findOutdatedAddresses() {
+    return getPresentNodes().stream()
+        .filter(node -> node.featureLevel() < SURVIVOR_FEATURE_LEVEL)
+        .map(NodeRecord::address)
+        .toList();
   }
 
   /** Asks the nodes that have not been asked. Yields true if their maps may name others. */
@@ -126,19 +166,50 @@ final class Survey {
   }
 
   private CompletableFuture<?> findNode(String address) {
+    return NodeFinder.findNode(caller, address, caller.context.nanoTime() + ABSENCE_NANOS)
+        .thenAccept(found -> found.ifPresent(node -> presentNodesById.put(node.nodeId(), node)));
+  }
+
+  /**
+   * Yields the absent nodes that answer now, and those without which a group that has answered its
+   * probe has no majority. Their eviction could discard the only copy of that group.
+   */
+  private CompletableFuture<Set<String>> findRunningAddresses() {
+    if (getGroupIds(Action.REBUILD).length == 0) {
+      return completedFuture(Set.of());
+    }
+    Map<Long, NodeRecord> absentNodesById =
+        absentNodes.stream()
+            .filter(node -> node.state() != NodeState.REPLACED)
+            .collect(Collectors.toMap(NodeRecord::nodeId, node -> node));
+    var addresses = new TreeSet<String>();
+    for (Placement placement : map.getActivePlacements()) {
+      long[] voterIds = placement.getActiveVoterNodeIds();
+      List<NodeRecord> absentVoters =
+          Arrays.stream(voterIds).mapToObj(absentNodesById::get).filter(Objects::nonNull).toList();
+      if (answeredGroupIds.contains(placement.groupId())
+          && !unavailableGroupIds.contains(placement.groupId())
+          && 2 * absentVoters.size() >= voterIds.length) {
+        // A group of two voters goes on without one whose address a present node has.
+        absentVoters.stream()
+            .map(NodeRecord::address)
+            .filter(
+                address ->
+                    getPresentNodes().stream().noneMatch(node -> node.address().equals(address)))
+            .forEach(addresses::add);
+      }
+    }
     return caller
-        .callAddress(
-            address,
-            0,
-            new InspectNode(map.getVersion(), new long[0]),
-            caller.context.nanoTime() + ABSENCE_NANOS)
-        .thenAccept(
-            reply -> {
-              if (!(reply instanceof NoReply)) {
-                NodeRecord node = caller.mergeInspection(address, reply).node();
-                presentNodesById.put(node.nodeId(), node);
-              }
-            });
+        .forEach(
+            absentNodesById.values(),
+            absent ->
+                NodeFinder.findNode(caller, absent.address(), caller.context.nanoTime())
+                    .thenAccept(
+                        found ->
+                            found
+                                .filter(node -> node.nodeId() == absent.nodeId())
+                                .ifPresent(node -> addresses.add(node.address()))))
+        .thenApply(_ -> addresses);
   }
 
   private CompletableFuture<?> probeGroup(Placement placement) {
@@ -152,6 +223,8 @@ final class Survey {
             outcome -> {
               if (outcome.reply() instanceof ErrorReply) {
                 unavailableGroupIds.add(groupId);
+              } else {
+                answeredGroupIds.add(groupId);
               }
             });
   }
@@ -176,13 +249,69 @@ final class Survey {
   }
 
   /** A waiting group that can be rebuilt without loss needs no trust in its disks. */
-  private Survey classifyGroups(boolean trustsDisks) {
+  private void classifyGroups() {
     boolean isLossless =
         unavailableGroupIds.stream().noneMatch(Ids::isCell)
             || unavailableGroupIds.stream().noneMatch(Ids::isShard);
-    Action waitingAction = isLossless && !trustsDisks ? Action.REBUILD : Action.TRUST_DISKS;
+    Action waitingAction = isLossless ? Action.REBUILD : Action.TRUST_DISKS;
     groups = unavailableGroupIds.stream().map(id -> classifyGroup(id, waitingAction)).toList();
-    return this;
+  }
+
+  /** A shard that a recovery has halted was compared by that run, if it had to be. */
+  private CompletableFuture<Void> compareHaltedShards() {
+    List<Long> haltedIds =
+        unavailableGroupIds.stream()
+            .filter(id -> Ids.isShard(id) && !recovery.isRebuilding(id) && isHalted(id))
+            .toList();
+    if (haltedIds.isEmpty()) {
+      return Futures.createCompleted();
+    }
+    if (unavailableGroupIds.stream().anyMatch(Ids::isCell) || !findOutdatedAddresses().isEmpty()) {
+      haltedIds.forEach(id -> recordDifference(id, "cannot be compared with the cells"));
+      return Futures.createCompleted();
+    }
+    return RowReader.listSurvivors(caller, getPresentNodes())
+        .thenCompose(
+            survivors ->
+                ShardComparison.findDifferingIds(
+                    caller,
+                    survivors.stream()
+                        .filter(survivor -> haltedIds.contains(survivor.getGroupId()))
+                        .toList()))
+        .thenAccept(
+            idsByGroupId ->
+                idsByGroupId.forEach((id, ids) -> recordDifference(id, formatDifference(ids))))
+        .exceptionallyCompose(
+            failure -> {
+              if (!(CoppiceException.unwrapFailure(failure) instanceof DamagedSourceException)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              haltedIds.forEach(id -> recordDifference(id, "a damaged row prevents a comparison"));
+              return Futures.createCompleted();
+            });
+  }
+
+  private static String formatDifference(Set<Long> ids) {
+    return "differ from the cells in the ids "
+        + ids.stream().map(Long::toUnsignedString).collect(Collectors.joining(", "))
+        + (ids.size() == ShardComparison.MAX_ID_COUNT ? ", ..." : "");
+  }
+
+  private void recordDifference(long groupId, String difference) {
+    mayShardsDiffer = true;
+    groups =
+        groups.stream()
+            .map(
+                group ->
+                    group.groupId() == groupId
+                        ? new UnavailableGroup(
+                            groupId, group.action(), group.reason() + ", and " + difference)
+                        : group)
+            .toList();
+  }
+
+  private boolean isHalted(long groupId) {
+    return getHolders(groupId).stream().anyMatch(holder -> holder.replica().isHalted());
   }
 
   private UnavailableGroup classifyGroup(long groupId, Action waitingAction) {
@@ -190,22 +319,41 @@ final class Survey {
     if (recovery.isRebuilding(groupId)) {
       return new UnavailableGroup(groupId, Action.REBUILD, "an earlier recovery has not finished");
     }
-    if (holders.stream().anyMatch(holder -> holder.replica().isHalted())) {
+    if (isHalted(groupId)) {
       return new UnavailableGroup(groupId, Action.REBUILD, "its replicas are halted");
     }
-    var voterIds = LongArrayList.wrap(getPlacement(groupId).getActiveVoterNodeIds());
+    boolean isWaiting = holders.stream().anyMatch(holder -> holder.replica().isWaiting());
+    VoterCount voters = countVoters(getPlacement(groupId));
+    if (voters.hasMajority() && !isWaiting) {
+      // A configuration takes effect before its commit, and so before any map has it.
+      voters =
+          holders.stream()
+              .flatMap(holder -> Stream.ofNullable(holder.replica().latestPlacement()))
+              .filter(placement -> placement.version() > getPlacement(groupId).version())
+              .max(Comparator.comparingLong(Placement::version))
+              .map(this::countVoters)
+              .orElse(voters);
+    }
+    String reason =
+        "%d of %d voters are present with data"
+            .formatted(voters.intactCount(), voters.totalCount());
+    if (!voters.hasMajority()) {
+      return new UnavailableGroup(groupId, Action.REBUILD, reason);
+    }
+    return isWaiting
+        ? new UnavailableGroup(
+            groupId, waitingAction, reason + ", too few after a restart", isWaiting)
+        : new UnavailableGroup(groupId, Action.WAIT, reason + ", but do not commit");
+  }
+
+  private VoterCount countVoters(Placement placement) {
+    var voterIds = LongArrayList.wrap(placement.getActiveVoterNodeIds());
     long intactCount =
-        holders.stream()
+        getHolders(placement.groupId()).stream()
             .filter(holder -> holder.replica().appliedIndex() > 0)
             .filter(holder -> voterIds.contains(holder.node().nodeId()))
             .count();
-    String reason = "%d of %d voters are present with data".formatted(intactCount, voterIds.size());
-    if (2 * intactCount <= voterIds.size()) {
-      return new UnavailableGroup(groupId, Action.REBUILD, reason);
-    }
-    return holders.stream().anyMatch(holder -> holder.replica().isWaiting())
-        ? new UnavailableGroup(groupId, waitingAction, reason + ", too few after a restart")
-        : new UnavailableGroup(groupId, Action.WAIT, reason + ", but do not commit");
+    return new VoterCount(intactCount, voterIds.size());
   }
 
   private Placement getPlacement(long groupId) {

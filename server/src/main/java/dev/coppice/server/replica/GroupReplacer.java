@@ -2,6 +2,7 @@ package dev.coppice.server.replica;
 
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;
@@ -10,6 +11,7 @@ import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** What a recovery does to the local replicas of lost groups. */
 public final class GroupReplacer {
@@ -44,11 +46,40 @@ public final class GroupReplacer {
     return replica.getRaft().getConfiguration().version();
   }
 
-  /** Brings the state machine of a halted replica up to its log. The replica may close. */
-  public static void applyLog(Replica replica, boolean includesUncommitted) {
+  /** Returns the voters that count in quorums under the newest configuration in the log. */
+  public static Placement getLatestPlacement(Replica replica) {
+    Configuration configuration = replica.getRaft().getConfiguration();
+    return new Placement(
+        replica.getGroupId(),
+        configuration.version(),
+        Ids.getNodeIds(configuration.voters()),
+        new long[0]);
+  }
+
+  /** Returns whether {@code term} is of a group that has replaced another. */
+  public static boolean isReplacementTerm(long term) {
+    return term >>> FIRST_TERM_SHIFT > 0;
+  }
+
+  public static HaltedReplica getHaltedState(Replica replica) {
     RaftNode raft = replica.getRaft();
+    return new HaltedReplica(
+        replica.getGroupId(), raft.getMemberId(), raft.getPersistentState(), replica.getMachine());
+  }
+
+  /**
+   * Applies a halted replica's log up to its commit index, or to the last command that {@code
+   * isCommitted} accepts. The replica may close.
+   */
+  public static void applyLog(Replica replica, Predicate<byte[]> isCommitted) {
+    RaftNode raft = replica.getRaft();
+    long index =
+        raft.getPersistentState().entries().stream()
+            .filter(entry -> entry.command().length > 0 && isCommitted.test(entry.command()))
+            .mapToLong(Entry::index)
+            .reduce(raft.getCommitIndex(), Math::max);
     try {
-      raft.applyHaltedLog(includesUncommitted ? raft.getLastIndex() : raft.getCommitIndex());
+      raft.applyHaltedLog(index);
     } catch (CorruptSegmentException e) {
       replica.dropAsCorrupt(e);
     }

@@ -50,7 +50,9 @@ final class ReplicaRecovery {
     replicas
         .getScrubber()
         .reportCorruption(
-            checkpoint.groupId(), isSoleCopy(checkpoint), checkpoint.image().getFileIds());
+            checkpoint.groupId(),
+            isSoleCopy(checkpoint) || checkpoint.raft().hardState().isHalted(),
+            checkpoint.image().getFileIds());
     Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::releaseFile);
     if (isSoleCopy(checkpoint)) {
       replicas.store.removeReplica(checkpoint.groupId(), checkpoint.memberId());

@@ -68,11 +68,12 @@ public final class Scrubber {
   }
 
   /**
-   * Drops the replicas that use a file which is known to be corrupt, so that peers replace them.
+   * Drops the replicas that use a file which is known to be corrupt, so that peers replace them. No
+   * peer replaces a halted one, whose other rows a recovery may need.
    */
   public void removeUsers(long fileId) {
     for (Replica replica : replicas.getAll()) {
-      if (getFileIds(replica).anyMatch(id -> id == fileId)) {
+      if (!replica.isHalted() && getFileIds(replica).anyMatch(id -> id == fileId)) {
         removeCorruptReplica(replica);
       }
     }
@@ -82,7 +83,8 @@ public final class Scrubber {
     if (!replica.isClosed()) {
       boolean isSoleVoter =
           isSoleVoter(replica.getRaft().getConfiguration(), replica.getRaft().getMemberId());
-      reportCorruption(replica.getGroupId(), isSoleVoter, getFileIds(replica).toArray());
+      reportCorruption(
+          replica.getGroupId(), isSoleVoter || replica.isHalted(), getFileIds(replica).toArray());
       if (isSoleVoter) {
         replicas.remove(replica);
       } else {
@@ -98,12 +100,12 @@ public final class Scrubber {
   }
 
   /** Logs that a replica is about to be dropped, and preserves its files if no voter has a copy. */
-  void reportCorruption(long groupId, boolean isSoleVoter, long[] fileIds) {
+  void reportCorruption(long groupId, boolean mayBeLastCopy, long[] fileIds) {
     context.counters().increment(Counter.CORRUPT_SEGMENTS);
-    if (isSoleVoter) {
+    if (mayBeLastCopy) {
       replicas.store.getSegments().preserveFiles(fileIds);
       LOGGER.error(
-          "A segment file of {} is corrupt, and the group has no other voter. The replica is"
+          "A segment file of {} is corrupt, and no other voter can restore it. The replica is"
               + " dropped and its files are renamed to *.dropped. Run `coppice recover` to rebuild"
               + " it.",
           Ids.formatGroup(groupId));

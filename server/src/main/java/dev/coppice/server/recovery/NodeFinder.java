@@ -1,0 +1,69 @@
+package dev.coppice.server.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.message.ClientMessage.PingReply;
+import dev.coppice.protocol.message.ClientMessage.PingRequest;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.NoReply;
+import dev.coppice.server.message.NodeMessage.JoinReply;
+import dev.coppice.server.message.NodeMessage.JoinRequest;
+import dev.coppice.server.message.RecoveryCall.InspectNode;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds the member of this cluster that runs at an address. */
+final class NodeFinder {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private NodeFinder() {}
+
+  /**
+   * Merges the member's map, and yields its record. Fails if a member is still starting at {@code
+   * deadlineNanos}, because it must not be evicted.
+   */
+  static CompletableFuture<Optional<NodeRecord>> findNode(
+      RecoveryCaller caller, String address, long deadlineNanos) {
+    var inspect = new InspectNode(caller.context.map().getVersion(), new long[0]);
+    return caller
+        .callAddress(address, 0, inspect, deadlineNanos)
+        .thenCompose(
+            reply ->
+                (reply instanceof RedirectReply
+                        ? isNonMember(caller, address)
+                        : completedFuture(reply instanceof NoReply))
+                    .thenApply(
+                        isAbsent ->
+                            isAbsent
+                                ? Optional.empty()
+                                : Optional.of(caller.mergeInspection(address, reply).node())));
+  }
+
+  /** Yields whether the node belongs to another cluster, or has no data of any. */
+  private static CompletableFuture<Boolean> isNonMember(RecoveryCaller caller, String address) {
+    return sendRequest(caller, address, new PingRequest())
+        .thenCompose(
+            reply -> {
+              if (!reply.equals(new PingReply(0))) {
+                // Every node of this cluster answers a ping.
+                return completedFuture(reply instanceof RedirectReply);
+              }
+              return sendRequest(caller, address, new JoinRequest(/* isProbe= */ true))
+                  .thenApply(
+                      join ->
+                          join instanceof JoinReply(NodeRecord node, var map)
+                              && map == null
+                              && caller.context.map().getNode(node.nodeId()) == null);
+            });
+  }
+
+  private static CompletableFuture<Message> sendRequest(
+      RecoveryCaller caller, String address, Message request) {
+    var future = new CompletableFuture<Message>();
+    caller.context.rpc().call(address, request, TIMEOUT_NANOS, future::complete);
+    return future;
+  }
+}
