@@ -6,8 +6,8 @@ One bit of an id was flipped in one replica of an ID shard. `recover` exited wit
 **Cause.** Rows were selected by their id before their checksum was verified.
 
 **Fix.** Every row is verified first. After a damaged one, the coordinator reads another voter, or another survivor whose log is as
-long, and otherwise fails. The damaged replica stays: emptying it could cost its group the majority. The scrubber also spares halted
-replicas, which no peer restores; a restart drops a damaged one, and keeps its files as `*.dropped`.
+long, and otherwise fails. The damaged replica stays: emptying it could cost its group the majority. The scrubber also spares the
+replicas of halted or unreachable groups, which no peer restores; a restart drops a damaged one, and keeps its files as `*.dropped`.
 
 **Tests.** The five cases of `RecoverySourceTest` with damage.
 

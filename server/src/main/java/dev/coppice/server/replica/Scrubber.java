@@ -8,6 +8,8 @@ import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.Workers;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Scrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+  private static final long CONTACT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ReplicaSet replicas;
   private final NodeContext context;
@@ -40,7 +43,7 @@ public final class Scrubber {
               () -> isIntact(fileId),
               isIntact -> {
                 if (!isIntact) {
-                  removeUsers(fileId);
+                  removeUsers(fileId, replica -> !mayBeLastCopy(replica));
                 }
               });
     }
@@ -68,15 +71,24 @@ public final class Scrubber {
   }
 
   /**
-   * Drops the replicas that use a file which is known to be corrupt, so that peers replace them. No
-   * peer replaces a halted one, whose other rows a recovery may need.
+   * Drops the replicas that use a file which is known to be corrupt, so that peers replace them.
    */
   public void removeUsers(long fileId) {
+    removeUsers(fileId, _ -> true);
+  }
+
+  private void removeUsers(long fileId, Predicate<Replica> isRemovable) {
     for (Replica replica : replicas.getAll()) {
-      if (!replica.isHalted() && getFileIds(replica).anyMatch(id -> id == fileId)) {
+      if (isRemovable.test(replica) && getFileIds(replica).anyMatch(id -> id == fileId)) {
         removeCorruptReplica(replica);
       }
     }
+  }
+
+  /** No peer restores a replica of a lost group, and a recovery may need its other rows. */
+  private boolean mayBeLastCopy(Replica replica) {
+    return replica.isHalted()
+        || replicas.getContacts().lacksResponsiveMajority(replica.getGroupId(), CONTACT_NANOS);
   }
 
   void removeCorruptReplica(Replica replica) {
@@ -84,7 +96,9 @@ public final class Scrubber {
       boolean isSoleVoter =
           isSoleVoter(replica.getRaft().getConfiguration(), replica.getRaft().getMemberId());
       reportCorruption(
-          replica.getGroupId(), isSoleVoter || replica.isHalted(), getFileIds(replica).toArray());
+          replica.getGroupId(),
+          isSoleVoter || mayBeLastCopy(replica),
+          getFileIds(replica).toArray());
       if (isSoleVoter) {
         replicas.remove(replica);
       } else {
