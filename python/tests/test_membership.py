@@ -27,8 +27,8 @@ class Nodes:
         # Nothing listens on the first address of the name.
         (directory / "hosts").write_text("127.0.0.9 seed.test\n127.0.0.1 seed.test\n")
 
-    def start_node(self, name: str, port: int, *options: str) -> subprocess.Popen[bytes]:
-        command = [str(LAUNCHER), "node", f"--data-dir={self.directory}/{name}", f"--listen=127.0.0.1:{port}"]
+    def start_node(self, name: str, port: int, *options: str, host: str = "127.0.0.1") -> subprocess.Popen[bytes]:
+        command = [str(LAUNCHER), "node", f"--data-dir={self.directory}/{name}", f"--listen={host}:{port}"]
         environment = {**os.environ, "JDK_JAVA_OPTIONS": f"-Djdk.net.hosts.file={self.directory}/hosts"}
         with open(self.directory / f"{name}.log", "wb") as log:
             self.processes.append(subprocess.Popen([*command, *options], stderr=log, env=environment))
@@ -59,6 +59,21 @@ def test_only_seed_waits_for_init_and_others_reach_it_by_name(nodes: Nodes) -> N
     nodes.wait_for_log("conflict", f"already advertises 127.0.0.1:{port}")
     nodes.start_node("second", port + 2, f"--seeds=seed.test:{port}")
     nodes.wait_for_log("second", f"The cluster has id {cluster_id}")
+
+
+def test_connection_follows_a_name_that_led_to_another_node(nodes: Nodes) -> None:
+    port = find_base_port(4)
+    (nodes.directory / "hosts").write_text("127.0.0.9 seed.test\n")
+    run_command("init", "--data-dir", nodes.directory / "seed")
+    nodes.start_node("seed", port, f"--seeds=127.0.0.1:{port}", "--id-shards=1")
+    nodes.start_node("other", port, f"--seeds=127.0.0.9:{port}", host="127.0.0.9")
+    nodes.wait_for_log("other", "coppice init")
+    nodes.start_node("second", port + 2, f"--seeds=seed.test:{port}")
+    nodes.wait_for_log("second", "Waiting for")
+
+    (nodes.directory / "hosts").write_text("127.0.0.1 seed.test\n")
+
+    nodes.wait_for_log("second", "The cluster has id")
 
 
 def test_write_that_waited_on_a_paused_node_is_refused(cluster: LocalCluster) -> None:

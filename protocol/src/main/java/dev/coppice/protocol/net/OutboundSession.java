@@ -12,12 +12,16 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,9 +36,12 @@ final class OutboundSession extends Session {
   private static final Executor RESOLVER =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver-", 0).daemon().factory());
 
+  private static final long NAME_CHECK_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final OutboundConnection connection;
   private @Nullable ErrorReply rejection;
   private @Nullable Timer idleTimer;
+  private @Nullable Timer nameCheckTimer;
   private boolean wasUsed;
 
   OutboundSession(NettyTransport transport, OutboundConnection connection) {
@@ -55,10 +62,15 @@ final class OutboundSession extends Session {
       resolveEndpoint(endpoint, 0).run();
       return;
     }
+    runLookup(endpoint, () -> resolveEndpoint(endpoint, addressIndex));
+  }
+
+  /** Runs {@code lookup} on another thread, and its result on the owner thread. */
+  private void runLookup(HostAndPort endpoint, Supplier<Runnable> lookup) {
     RESOLVER.execute(
         () -> {
           try {
-            loop.execute(resolveEndpoint(endpoint, addressIndex));
+            loop.execute(lookup.get());
           } catch (RejectedExecutionException _) {
             LOGGER.debug("The event loop was closed while resolving {}", endpoint);
           }
@@ -69,10 +81,34 @@ final class OutboundSession extends Session {
   private Runnable resolveEndpoint(HostAndPort endpoint, int addressIndex) {
     try {
       InetSocketAddress address = endpoint.resolve(addressIndex);
-      return () -> connect(address);
+      return () -> {
+        connect(address);
+        scheduleNameCheck(endpoint, address.getAddress());
+      };
     } catch (UnknownHostException failure) {
       return () -> close(failure.toString());
     }
+  }
+
+  private void scheduleNameCheck(HostAndPort endpoint, InetAddress peer) {
+    if (!isEnded() && !NetUtil.isValidIpV4Address(endpoint.host())) {
+      nameCheckTimer =
+          loop.schedule(
+              NAME_CHECK_INTERVAL_NANOS,
+              () -> runLookup(endpoint, () -> checkName(endpoint, peer)));
+    }
+  }
+
+  /** A stale name can lead to another node, which would keep the session open indefinitely. */
+  private Runnable checkName(HostAndPort endpoint, InetAddress peer) {
+    try {
+      if (!List.of(InetAddress.getAllByName(endpoint.host())).contains(peer)) {
+        return () -> close("the name no longer resolves to " + peer.getHostAddress());
+      }
+    } catch (UnknownHostException failure) {
+      LOGGER.debug("Keeping the connection to {}, which does not resolve", endpoint, failure);
+    }
+    return () -> scheduleNameCheck(endpoint, peer);
   }
 
   private void connect(InetSocketAddress address) {
@@ -194,6 +230,9 @@ final class OutboundSession extends Session {
   void onEnd(boolean wasOpen) {
     if (idleTimer != null) {
       idleTimer.cancel();
+    }
+    if (nameCheckTimer != null) {
+      nameCheckTimer.cancel();
     }
     connection.onSessionEnd(wasOpen, rejection);
   }
