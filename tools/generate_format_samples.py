@@ -1,8 +1,10 @@
 """Writes cli/src/test/resources/format-samples.zip, the input of PythonFilesTest.
 
-Run it from the project's root. It needs NumPy, pandas, PyArrow, and h5py with HDF5 2.0 or later.
+Run it from the project's root. It needs NumPy, pandas, PyArrow, hdf5plugin, and h5py with HDF5 2.0
+or later.
 """
 
+import decimal
 import os
 import tempfile
 import zipfile
@@ -10,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import h5py
+import hdf5plugin
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -57,6 +60,40 @@ def write_hdf5_samples() -> None:
             file.create_dataset(name, data=IDS, chunks=(3,) if name == "ids" else None)
 
 
+def write_bitshuffle_samples() -> None:
+    """Each chunk has a shorter last block, and elements beyond a multiple of 8."""
+    for name, codec, block_size in (
+        ("bitshuffle-blocks.h5", "lz4", 16),
+        ("bitshuffle-short.h5", "lz4", 0),
+        ("bitshuffle-plain.h5", "none", 16),
+    ):
+        options = hdf5plugin.Bitshuffle(nelems=block_size, cname=codec)
+        with h5py.File(name, "w") as file:
+            file.create_dataset("train", data=VECTORS, chunks=(9, 3), **options)
+            file.create_dataset("ids", data=IDS, chunks=(7,), **options)
+
+
+def write_unusual_hdf5_samples() -> None:
+    with h5py.File("soft-link.h5", "w") as file:
+        file["model/vectors"] = VECTORS
+        file["model/ids"] = IDS + 100
+        file["other/vectors"] = VECTORS
+        file["train"] = h5py.SoftLink("/model/vectors")
+        file["ids"] = IDS
+    with h5py.File("linked-labels.h5", "w") as file:
+        file["train"] = VECTORS
+        file["model/labels"] = IDS
+        file["labels"] = h5py.SoftLink("/model/labels")
+    with h5py.File("long-double-distance.h5", "w") as file:
+        file["train"] = VECTORS
+        file.attrs["distance"] = np.longdouble(1)
+    for name, user_block_size in (("truncated.h5", 0), ("truncated-user-block.h5", 512)):
+        with h5py.File(name, "w", userblock_size=user_block_size) as file:
+            file["train"] = VECTORS
+            file["ids"] = IDS
+        os.truncate(name, os.path.getsize(name) - 8)
+
+
 def write_npz_samples() -> None:
     np.savez("single.npz", VECTORS)
     np.savez("corrupt.npz", VECTORS)
@@ -86,13 +123,37 @@ def write_parquet_samples() -> None:
         pq.write_table(pa.table(columns), f"{name}.parquet")
 
 
+def write_unusual_parquet_samples() -> None:
+    rows = VECTORS.tolist()
+    table = pa.table({"id": IDS, "vector": rows})
+    with pq.ParquetWriter("empty-batches.parquet", table.schema) as writer:
+        for start, end in ((0, 0), (0, 2), (2, 4), (4, 4), (4, 4), (4, 10), (10, 10)):
+            writer.write_table(table[start:end])
+    pq.write_table(table, "page-index.parquet", write_page_index=True)
+    nested = table.add_column(0, "camera", [[{"id": 5, "vector": 6}] * 10])
+    pq.write_table(nested, "nested-id.parquet")
+    components = pa.Table.from_arrays(list(VECTORS.T.copy()), ["a", "b", "a"])
+    pq.write_table(components, "repeated-name.parquet")
+    decimals = pa.array([decimal.Decimal(int(value)) for value in IDS], pa.decimal128(20, 0))
+    pq.write_table(pa.table({"tile": decimals, "vector": rows}), "decimal.parquet")
+    index = pd.Index(IDS.astype(float), name="tile")
+    pd.DataFrame({"vector": rows}, index=index).to_parquet("float-index.parquet")
+    Path("concatenated.parquet").write_bytes(2 * Path("snappy.parquet").read_bytes())
+    # Its last page starts less than 1,024 bytes before the end of the file.
+    vectors = np.random.default_rng(1).random((70, 3), np.float32)
+    pq.write_table(pa.table({"id": np.arange(70), "vector": list(vectors)}), "small.parquet")
+
+
 def main() -> None:
     archive_path = Path("cli/src/test/resources/format-samples.zip").resolve()
     with tempfile.TemporaryDirectory() as directory:
         os.chdir(directory)
         write_hdf5_samples()
+        write_bitshuffle_samples()
+        write_unusual_hdf5_samples()
         write_npz_samples()
         write_parquet_samples()
+        write_unusual_parquet_samples()
         with zipfile.ZipFile(archive_path, "w", zipfile.ZIP_DEFLATED) as archive:
             for name in sorted(os.listdir()):
                 archive.write(name)

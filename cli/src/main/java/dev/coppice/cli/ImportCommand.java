@@ -24,7 +24,8 @@ import picocli.CommandLine.Spec;
       "Load an export, or vectors from .npy, .npz, .fvecs, .bvecs, .fbin, HDF5, Parquet, CSV or"
           + " JSON Lines. Files that end in .gz are decompressed.",
       "The whole file is validated before the first write. Rows are upserts, so an interrupted"
-          + " import is safe to run again. Without ids, the id is the row index."
+          + " import is safe to run again. Without ids, the id is the row index, unless that would"
+          + " overwrite other points."
     },
     footer = {
       "  coppice import vectors.npy",
@@ -50,7 +51,8 @@ final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--row-ids",
-      description = "Use the row index as the id, and ignore ids in the file.")
+      description =
+          "Use the row index as the id: ignore ids in the file, and overwrite existing points.")
   private boolean ignoresIds;
 
   @Option(

@@ -52,6 +52,11 @@ final class ImportRun {
     long rowCount = source.getRowCount();
     progress.setExtraMessage("validating");
     float[] sample = validateAndSample();
+    // A checkpoint is created only after this check.
+    if (source.hasImplicitIds() && (checkpointFile == null || !Files.exists(checkpointFile))) {
+      progress.setExtraMessage("checking ids");
+      new RowIdChecker(client).checkNoOverwrite(source);
+    }
     if (checkpointFile != null) {
       checkpoint =
           ImportCheckpoint.open(
@@ -71,6 +76,11 @@ final class ImportRun {
           e.getCode(),
           "%s; at least %d of %d rows are stored, and the import is safe to run again"
               .formatted(e.getMessage(), progress.getCurrent(), rowCount));
+    } catch (IllegalArgumentException e) {
+      // The input has changed since its validation. Exit code 2 would mean that nothing is stored.
+      throw new IOException(
+          "%s; up to %d of its earlier rows are stored".formatted(e.getMessage(), addedRowCount),
+          e);
     }
     if (checkpointFile != null) {
       Files.deleteIfExists(checkpointFile);

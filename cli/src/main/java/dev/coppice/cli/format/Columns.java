@@ -1,8 +1,10 @@
 package dev.coppice.cli.format;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -13,6 +15,8 @@ final class Columns {
   static final Predicate<String> IS_ID_NAME =
       Pattern.compile("(?i:|index|__index_level_0__|uu?id|(.*[_ -])?ids?)|.*[a-z]I[dD]s?")
           .asMatchPredicate();
+
+  private static final Pattern NUMBERED_NAME = Pattern.compile("(\\D*)(\\d{1,9})");
 
   private Columns() {}
 
@@ -68,7 +72,29 @@ final class Columns {
                   + " --vector-column")
               .formatted(quoteNames(names), names.size(), idColumns.length, options.dimension()));
     }
+    checkComponentOrder(
+        names.stream()
+            .filter(name -> idColumns.length == 0 || !name.equals(names.get(idColumns[0])))
+            .toList());
     return idColumns.length == 0 ? NONE : idColumns[0];
+  }
+
+  /** With names such as x1,x10,x2, either the position or the number could be the component. */
+  private static void checkComponentOrder(List<String> names) {
+    List<Matcher> matches = names.stream().map(NUMBERED_NAME::matcher).toList();
+    if (!matches.stream().allMatch(Matcher::matches)
+        || matches.stream().map(match -> match.group(1)).distinct().count() != 1) {
+      return;
+    }
+    int[] numbers = matches.stream().mapToInt(match -> Integer.parseInt(match.group(2))).toArray();
+    int[] sorted = IntStream.of(numbers).sorted().toArray();
+    boolean isConsecutive =
+        IntStream.range(0, sorted.length).allMatch(index -> sorted[index] == sorted[0] + index);
+    if (isConsecutive && !Arrays.equals(numbers, sorted)) {
+      throw new IllegalArgumentException(
+          "the columns %s are not in the order of their numbers; reorder or rename them"
+              .formatted(quoteNames(names)));
+    }
   }
 
   /** Returns the array with the vectors: the named one, or else the only one that is not ids. */

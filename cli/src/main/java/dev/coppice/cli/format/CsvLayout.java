@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.math.NumberUtils;
 
 /**
  * The meaning of the columns of a CSV file.
@@ -20,6 +21,9 @@ record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean is
   private static final Predicate<String> IS_COLUMN_NUMBER =
       Pattern.compile("\\d{1,9}").asMatchPredicate();
 
+  /** One in 20,160 random rows of this length is monotonic. */
+  private static final int MIN_AXIS_VALUE_COUNT = 8;
+
   /**
    * Returns whether {@code firstRow} has names. If that is ambiguous, the error names an option.
    */
@@ -35,7 +39,7 @@ record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean is
     if (options.hasColumnNames() && !firstRow.stream().allMatch(IS_NUMERIC)) {
       return true;
     }
-    if (!couldBeColumnNumbers(numbers, secondRow)) {
+    if (!couldBeColumnNumbers(numbers, secondRow) && !couldBeAxisValues(numbers, secondRow)) {
       return false;
     }
     if (numbers.size() == firstRow.size()) {
@@ -127,6 +131,23 @@ record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean is
 
   private static String[] splitField(String field) {
     return field.startsWith("[") ? TextValues.splitList(field) : new String[] {field};
+  }
+
+  /** Names such as wavelengths are monotonic. So are the rows of some data sets, but then all. */
+  private static boolean couldBeAxisValues(List<String> fields, List<String> nextRow) {
+    return fields.size() >= MIN_AXIS_VALUE_COUNT
+        && nextRow.size() >= fields.size()
+        && isStrictlyMonotonic(fields)
+        && !isStrictlyMonotonic(nextRow.subList(nextRow.size() - fields.size(), nextRow.size()));
+  }
+
+  private static boolean isStrictlyMonotonic(List<String> fields) {
+    double[] values =
+        fields.stream()
+            .mapToDouble(field -> NumberUtils.toDouble(field.replace(',', '.'), Double.NaN))
+            .toArray();
+    return IntStream.range(1, values.length).allMatch(index -> values[index] > values[index - 1])
+        || IntStream.range(1, values.length).allMatch(index -> values[index] < values[index - 1]);
   }
 
   /** Numeric names are increasing integers: evenly spaced, or above a row with other numbers. */

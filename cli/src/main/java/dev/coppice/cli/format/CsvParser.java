@@ -50,6 +50,7 @@ final class CsvParser {
     }
     long firstLineNumber = rows.getLineNumber();
     lineNumber = firstLineNumber;
+    boolean followsEmptyRecord = rows.pollSkippedRecord();
     List<String> row = rows.readRow();
     List<String> commentedHeader =
         CsvLayout.findCommentedHeader(rows.getLeadingComment(), firstRow, options);
@@ -61,11 +62,15 @@ final class CsvParser {
           commentedHeader.isEmpty()
               ? CsvLayout.inferFromRow(firstRow, options)
               : CsvLayout.parseHeader(commentedHeader, firstRow, options);
+      checkRowIndex(layout, followsEmptyRecord);
+      checkFieldCount(layout, firstRow);
       parseDataRow(layout, firstRow);
     }
     for (; !row.isEmpty(); row = rows.readRow()) {
       lineNumber = rows.getLineNumber();
+      checkRowIndex(layout, rows.pollSkippedRecord());
       checkShape(layout, row);
+      checkFieldCount(layout, row);
       parseDataRow(layout, row);
     }
     if (layout.isIdColumnInferred() && couldLastColumnBeIds) {
@@ -76,11 +81,28 @@ final class CsvParser {
     }
   }
 
+  private void checkRowIndex(CsvLayout layout, boolean followsEmptyRecord) {
+    if (followsEmptyRecord && (layout.idColumn() == Columns.NONE || options.ignoresIds())) {
+      throw new IllegalArgumentException(
+          "an earlier row has only empty fields, so the row index is ambiguous; remove or fill that"
+              + " row");
+    }
+  }
+
   private static void checkShape(CsvLayout layout, List<String> fields) {
     if (fields.equals(layout.header()) || (fields.size() > 1 && !CsvLayout.hasNumber(fields))) {
       throw new IllegalArgumentException(
           "the row %s looks like a header; remove any title, and keep at most one header row"
               .formatted(Columns.quoteNames(fields)));
+    }
+  }
+
+  private void checkFieldCount(CsvLayout layout, List<String> fields) {
+    // Spaces may be repeated, so an empty field disappears and the later ones shift.
+    if (rows.getDelimiter() == ' ' && fields.size() < layout.header().size()) {
+      throw new IllegalArgumentException(
+          "the row has %d fields, but the header has %d; with empty fields, use another delimiter than space"
+              .formatted(fields.size(), layout.header().size()));
     }
     // An unquoted delimiter shifts the later columns, the id among them.
     if (!layout.header().isEmpty()

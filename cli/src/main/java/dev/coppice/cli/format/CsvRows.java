@@ -9,6 +9,7 @@ import java.util.List;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * Splits delimited text into rows of fields. Comments are removed before the CSV parser sees them,
@@ -25,15 +26,20 @@ final class CsvRows {
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private String leadingComment = "";
+  private boolean hasSkippedRecord;
+  private int lastFieldCount;
 
   /** Reads up to the first row, which determines the delimiter. */
   CsvRows(BufferedReader input, boolean hasCommentsBetweenRows) throws IOException {
     int leadingLineCount = 0;
+    var blankLines = new ArrayList<String>();
     String line = input.readLine();
     // Spreadsheets write "sep=;" above the first row.
     while (line != null && (line.isBlank() || isComment(line) || line.startsWith("sep="))) {
       if (isComment(line)) {
         leadingComment = line.strip().substring(1).strip();
+      } else if (line.isBlank()) {
+        blankLines.add(line);
       }
       leadingLineCount++;
       line = input.readLine();
@@ -47,6 +53,7 @@ final class CsvRows {
                 .filter(value -> unquoted.indexOf(value) >= 0)
                 .findFirst()
                 .orElse(',');
+    hasSkippedRecord = blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
     parser =
         CSVFormat.DEFAULT
             .builder()
@@ -75,11 +82,23 @@ final class CsvRows {
     return leadingComment;
   }
 
+  /**
+   * Returns whether a record of only empty fields, such as {@code ,,}, has been skipped since the
+   * last call. Data frames write a missing vector that way.
+   */
+  boolean pollSkippedRecord() {
+    boolean result = hasSkippedRecord;
+    hasSkippedRecord = false;
+    return result;
+  }
+
   /** Returns the next row without its trailing empty fields, or an empty list at the end. */
   List<String> readRow() {
     var fields = new ArrayList<String>();
     while (fields.isEmpty() && records.hasNext()) {
-      for (String field : records.next()) {
+      CSVRecord record = records.next();
+      checkQuotes(record);
+      for (String field : record) {
         if (delimiter != ' ' || !field.isEmpty()) {
           fields.add(field.strip());
         }
@@ -87,8 +106,33 @@ final class CsvRows {
       while (!fields.isEmpty() && fields.getLast().isEmpty()) {
         fields.removeLast();
       }
+      // In a file with several columns, one empty field is a line of spaces.
+      hasSkippedRecord |= fields.isEmpty() && (record.size() > 1 || lastFieldCount == 1);
     }
+    lastFieldCount = fields.size();
     return fields;
+  }
+
+  /**
+   * Many programs write tab-separated text without quoting. A field that starts with a quote then
+   * includes all rows up to the next quote. Commas and spaces are too common in text for this test.
+   */
+  private void checkQuotes(CSVRecord record) {
+    if (delimiter == ','
+        || delimiter == ' '
+        || record.stream().noneMatch(field -> field.contains("\n"))) {
+      return;
+    }
+    if (String.join(String.valueOf(delimiter), record)
+        .lines()
+        .allMatch(
+            line ->
+                line.isBlank() || StringUtils.countMatches(line, delimiter) == record.size() - 1)) {
+      throw new IllegalArgumentException(
+          ("the quoted field that ends on line %d spans lines that each look like a row; quote the"
+                  + " fields that start with a quotation mark, and double the marks inside them")
+              .formatted(getLineNumber()));
+    }
   }
 
   private static boolean isComment(String line) {

@@ -28,6 +28,11 @@ public enum FileFormat {
     return isText() || this == PARQUET;
   }
 
+  /** Returns whether rows are read from the file on demand, instead of from a temporary copy. */
+  boolean isReadInPlace() {
+    return !hasColumns() && this != NPZ;
+  }
+
   boolean hasNamedArrays() {
     return this == NPZ || this == HDF5;
   }

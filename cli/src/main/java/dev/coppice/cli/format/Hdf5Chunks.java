@@ -187,6 +187,8 @@ final class Hdf5Chunks {
         bytes = Arrays.copyOf(bytes, bytes.length - Integer.BYTES);
       } else if (filter.getId() == LZF_FILTER) {
         bytes = decodeLzf(bytes, position);
+      } else if (filter.getId() == BitshuffleDecoder.FILTER_ID) {
+        bytes = BitshuffleDecoder.decodeChunk(bytes, filter.getData());
       } else {
         bytes = FilterManager.getPipeline(List.of(filter)).decode(bytes);
       }

@@ -3,6 +3,8 @@ package dev.coppice.cli.format;
 import io.jhdf.HdfFile;
 import io.jhdf.api.Attribute;
 import io.jhdf.api.Dataset;
+import io.jhdf.api.Group;
+import io.jhdf.api.Link;
 import io.jhdf.api.Node;
 import io.jhdf.dataset.DatasetBase;
 import io.jhdf.dataset.DatasetReader;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,15 +37,11 @@ final class Hdf5Files {
   }
 
   static FileContent openContent(HdfFile file, ReadOptions options) throws IOException {
-    Dataset vectors = callLibrary(() -> findVectors(file, options));
-    Dataset ids = callLibrary(() -> findIds(vectors, options));
-    Attribute distance = callLibrary(() -> file.getAttribute("distance"));
-    if (distance != null && !"euclidean".equals(distance.getData())) {
-      LOGGER.warn(
-          "{} is meant for distance={}, but Coppice uses Euclidean distance",
-          file.getName(),
-          distance.getData());
-    }
+    checkComplete(file);
+    String name = callLibrary(() -> findVectorName(file, options));
+    Dataset vectors = callLibrary(() -> openVectors(file, name, options));
+    Dataset ids = callLibrary(() -> findIds(file, name, vectors, options));
+    warnAboutDistance(file);
     long[] shape = vectors.getDimensionsAsLong();
     BiFunction<Long, Integer, Object> reader = createReader(vectors);
     return new FileContent(
@@ -53,11 +52,41 @@ final class Hdf5Files {
         ids == null ? null : readIds(ids, shape[0]));
   }
 
-  private static Dataset findVectors(HdfFile file, ReadOptions options) {
-    String name = options.dataset();
-    if (name == null || !name.contains("/")) {
-      name = Columns.findDataset(List.copyOf(file.getChildren().keySet()), options);
+  /** jhdf fills a read past the end of a file with copies of its last bytes. */
+  private static void checkComplete(HdfFile file) {
+    long expectedBytes = file.getHdfBackingStorage().getSuperblock().getEndOfFileAddress();
+    if (file.size() < expectedBytes) {
+      throw new IllegalArgumentException(
+          "%s is truncated: it has %d of %d bytes"
+              .formatted(file.getName(), file.size(), expectedBytes));
     }
+  }
+
+  private static void warnAboutDistance(HdfFile file) {
+    try {
+      Attribute distance = file.getAttribute("distance");
+      if (distance != null && !"euclidean".equals(distance.getData())) {
+        LOGGER.warn(
+            "{} is meant for distance={}, but Coppice uses Euclidean distance",
+            file.getName(),
+            distance.getData());
+      }
+    } catch (RuntimeException e) {
+      LOGGER.warn(
+          "Cannot read the attributes of {}; Coppice uses Euclidean distance: {}",
+          file.getName(),
+          TextValues.describeRootCause(e));
+    }
+  }
+
+  private static String findVectorName(HdfFile file, ReadOptions options) {
+    String name = options.dataset();
+    return name != null && name.contains("/")
+        ? name
+        : Columns.findDataset(List.copyOf(file.getChildren().keySet()), options);
+  }
+
+  private static Dataset openVectors(HdfFile file, String name, ReadOptions options) {
     Dataset dataset = file.getDatasetByPath(name);
     long[] shape = dataset.getDimensionsAsLong();
     if (shape.length != 2 || !(isInteger(dataset) || isIeeeFloat(dataset))) {
@@ -69,28 +98,60 @@ final class Hdf5Files {
     return dataset;
   }
 
-  /** Looks for the ids among the datasets of the same group. */
-  private static @Nullable Dataset findIds(Dataset vectors, ReadOptions options) {
+  /** Looks for the ids in the group of {@code vectorName}, which may be a link. */
+  private static @Nullable Dataset findIds(
+      HdfFile file, String vectorName, Dataset vectors, ReadOptions options) {
     if (options.ignoresIds()) {
       return null;
     }
-    List<Node> others =
-        vectors.getParent().getChildren().values().stream()
-            .filter(node -> !node.getName().equals(vectors.getName()))
-            .toList();
     long rowCount = vectors.getDimensionsAsLong()[0];
+    String idName = options.idColumn();
+    if (idName != null && idName.contains("/")) {
+      return checkIds(file.getDatasetByPath(idName), rowCount);
+    }
+    String groupPath = FilenameUtils.getPathNoEndSeparator(vectorName);
+    Group group = groupPath.isEmpty() ? file : (Group) file.getByPath(groupPath);
+    List<Node> others =
+        group.getChildren().values().stream()
+            .filter(node -> !node.getName().equals(FilenameUtils.getName(vectorName)))
+            .toList();
     int index =
         Columns.findIdAmongFields(
             others.stream().map(Node::getName).toList(),
             "ids",
-            other ->
-                others.get(other) instanceof Dataset dataset
-                    && hasOneIntegerPerRow(dataset, rowCount),
+            other -> couldHoldIds(others.get(other), rowCount),
             options);
-    if (index == Columns.NONE) {
-      return null;
+    if (index != Columns.NONE) {
+      return checkIds(group.getDatasetByPath(others.get(index).getName()), rowCount);
     }
-    Dataset ids = vectors.getParent().getDatasetByPath(others.get(index).getName());
+    if (options.idsFile() == null) {
+      checkNoIds(vectors.getParent(), rowCount);
+      checkNoIds(file, rowCount);
+      for (Group ancestor = group; ancestor != null; ancestor = ancestor.getParent()) {
+        checkNoIds(ancestor, rowCount);
+      }
+    }
+    return null;
+  }
+
+  /** Ids in another group may or may not belong to the vectors. */
+  private static void checkNoIds(Group group, long rowCount) {
+    for (Node node : group.getChildren().values()) {
+      if (node.getName().equalsIgnoreCase("ids") || couldHoldIds(node, rowCount)) {
+        throw new IllegalArgumentException(
+            ("%s in %s could hold the ids; pass --id-column PATH or --ids, or --row-ids to use the"
+                    + " row index")
+                .formatted(node.getPath(), node.getHdfFile().getName()));
+      }
+    }
+  }
+
+  private static boolean couldHoldIds(Node node, long rowCount) {
+    Node target = node instanceof Link link && !link.isBrokenLink() ? link.getTarget() : node;
+    return target instanceof Dataset dataset && hasOneIntegerPerRow(dataset, rowCount);
+  }
+
+  private static Dataset checkIds(Dataset ids, long rowCount) {
     if (!hasOneIntegerPerRow(ids, rowCount)) {
       throw new IllegalArgumentException(
           "%s does not hold one integer for each of the %d vectors; pass --row-ids to ignore it"
@@ -139,6 +200,8 @@ final class Hdf5Files {
   /** Returns the function from a first row and a row count to a flat array of their elements. */
   private static BiFunction<Long, Integer, Object> createReader(Dataset dataset) {
     long[] shape = dataset.getDimensionsAsLong();
+    // A link may lead to another file.
+    checkComplete(dataset.getHdfFile());
     int columnCount = shape.length == 2 ? (int) shape[1] : 1;
     BiFunction<Long, Integer, ByteBuffer> readBytes;
     if (dataset instanceof ChunkedDatasetBase chunked) {

@@ -1,6 +1,7 @@
 package dev.coppice.cli.format;
 
 import dev.coppice.bench.npy.NpyArray;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
@@ -9,12 +10,26 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.FilenameUtils;
+import org.apache.commons.io.input.ProxyInputStream;
 
 /** Opens input files, and decompresses those whose name ends in ".gz". */
 final class InputFiles {
   private static final int GZIP_BUFFER_BYTES = 1 << 16;
+
+  /** Reports each failure of the decoder as invalid input. */
+  private static final class GzipStream extends ProxyInputStream {
+    GzipStream(InputStream decoder) {
+      super(decoder);
+    }
+
+    @Override
+    protected void handleIOException(IOException cause) throws IOException {
+      throw createGzipError(cause);
+    }
+  }
 
   private InputFiles() {}
 
@@ -28,12 +43,24 @@ final class InputFiles {
 
   static InputStream openStream(Path path) throws IOException {
     InputStream input = Files.newInputStream(path);
+    if (!isGzip(path)) {
+      return input;
+    }
     try {
-      return isGzip(path) ? new GZIPInputStream(input, GZIP_BUFFER_BYTES) : input;
+      // The JDK's decoder takes a damaged header of a later member for the end of the file.
+      return new GzipStream(
+          GzipCompressorInputStream.builder()
+              .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))
+              .setDecompressConcatenated(true)
+              .get());
     } catch (IOException e) {
       input.close();
-      throw e;
+      throw createGzipError(e);
     }
+  }
+
+  private static ZipException createGzipError(IOException cause) {
+    return new ZipException(TextValues.describeRootCause(cause));
   }
 
   /** Parses the content of a .npy file, which must end with its last element. */
@@ -55,6 +82,11 @@ final class InputFiles {
         return SpoolFile.copyAndMap(input);
       }
     }
+    return mapFile(path);
+  }
+
+  /** Like {@link #mapContent}, without decompression. */
+  static MemorySegment mapFile(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
     }

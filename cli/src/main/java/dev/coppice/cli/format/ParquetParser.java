@@ -7,6 +7,7 @@ import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
 import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -38,19 +39,12 @@ final class ParquetParser {
 
   static void parseRows(Path path, ReadOptions options, RowSpool spool) throws IOException {
     try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path))) {
+      ParquetConcatenation.checkSingleFile(InputFiles.mapFile(path), file.getFileMetaData());
       Layout layout = findLayout(file.getFileSchema().getRootNode().children(), options);
       if (layout.idField() == null && !options.ignoresIds() && options.idsFile() == null) {
         checkPandasIndex(file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"));
       }
-      String[] names =
-          Stream.concat(Stream.ofNullable(layout.idField()), layout.vectorFields().stream())
-              .map(SchemaNode::name)
-              .toArray(String[]::new);
-      // A projection would take a dot in a name for nesting.
-      ColumnProjection projection =
-          Stream.of(names).anyMatch(name -> name.contains("."))
-              ? ColumnProjection.all()
-              : ColumnProjection.columns(names);
+      ColumnProjection projection = createProjection(file.getFileSchema(), layout);
       try (RowReader rows = file.buildRowReader().projection(projection).build()) {
         for (long rowIndex = 0; rows.hasNext(); rowIndex++) {
           rows.next();
@@ -67,6 +61,24 @@ final class ParquetParser {
       throw new IllegalArgumentException(
           "cannot read Parquet: " + TextValues.describeRootCause(e), e);
     }
+  }
+
+  private static ColumnProjection createProjection(FileSchema schema, Layout layout) {
+    List<String> names =
+        Stream.concat(Stream.ofNullable(layout.idField()), layout.vectorFields().stream())
+            .map(SchemaNode::name)
+            .toList();
+    List<String> allNames = schema.getRootNode().children().stream().map(SchemaNode::name).toList();
+    for (String name : names) {
+      if (allNames.indexOf(name) != allNames.lastIndexOf(name)) {
+        throw new IllegalArgumentException(
+            "the column name %s is repeated".formatted(TextValues.quote(name)));
+      }
+    }
+    // A projection would take a dot in a name for nesting.
+    return names.stream().anyMatch(name -> name.contains("."))
+        ? ColumnProjection.all()
+        : ColumnProjection.columns(names.toArray(String[]::new));
   }
 
   private static Layout findLayout(List<SchemaNode> fields, ReadOptions options) {
@@ -92,16 +104,25 @@ final class ParquetParser {
     return new Layout(idColumn == Columns.NONE ? null : fields.get(idColumn), List.of(vectorField));
   }
 
-  /** Strings count, since they may be decimal. */
+  /** Byte arrays count, since they may be decimal strings or numbers. */
   private static boolean couldHoldIds(SchemaNode field) {
     return field instanceof PrimitiveNode node
-        && List.of(PhysicalType.INT32, PhysicalType.INT64, PhysicalType.BYTE_ARRAY)
+        && List.of(
+                PhysicalType.INT32,
+                PhysicalType.INT64,
+                PhysicalType.BYTE_ARRAY,
+                PhysicalType.FIXED_LEN_BYTE_ARRAY)
             .contains(node.type());
   }
 
-  /** pandas stores an evenly spaced index in the metadata only. */
+  /** pandas stores an evenly spaced index in the metadata only, and any other as a column. */
   private static void checkPandasIndex(String metadata) {
     for (JsonNode index : Json.MAPPER.readTree(metadata).path("index_columns")) {
+      if (index.isString()) {
+        throw new IllegalArgumentException(
+            "the pandas index %s could hold the ids; pass --id-column NAME, or --row-ids to use the row index"
+                .formatted(index));
+      }
       if (index.path("start").asLong(0) != 0 || index.path("step").asLong(1) != 1) {
         throw new IllegalArgumentException(
             ("the pandas index %s could hold the ids, but is not a column; save the file with"

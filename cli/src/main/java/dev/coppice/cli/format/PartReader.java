@@ -44,6 +44,11 @@ final class PartReader implements PointSource {
   }
 
   @Override
+  public boolean hasImplicitIds() {
+    return false;
+  }
+
+  @Override
   public void forEachBatch(long firstRow, Consumer<PointBatch> consumer) {
     long rowCount = getRowCount();
     long position = 0;

@@ -1,5 +1,7 @@
 package dev.coppice.cli.format;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.coppice.bench.npy.NpyArray;
 import dev.coppice.bench.npy.NpyFileException;
 import dev.coppice.client.PointBatch;
@@ -29,8 +31,9 @@ public final class PointReader implements PointSource {
   private final Path path;
   private final ReadOptions options;
   private final Matrix matrix;
+  private final ChangeDetector changeDetector = new ChangeDetector();
   private LongUnaryOperator ids = LongUnaryOperator.identity();
-  private String idSource = "the row index";
+  private @Nullable String idSource;
   private @Nullable HdfFile hdfFile;
   private @Nullable ExportTrailer trailer;
 
@@ -42,10 +45,16 @@ public final class PointReader implements PointSource {
       throw new NoSuchFileException(path.toString());
     }
     try {
-      FileContent content = openContent(findFormat());
+      changeDetector.addFile(path);
+      FileFormat format = findFormat();
+      FileContent content = openContent(format);
       matrix = content.vectors();
       options.checkDimension(matrix.columnCount());
-      selectIds(content.ids());
+      selectIds(content.ids(), format);
+      changeDetector.checkUnchanged();
+      if (!format.isReadInPlace() || InputFiles.isGzip(path)) {
+        changeDetector.removeFile(path);
+      }
     } catch (IllegalArgumentException | NpyFileException e) {
       close();
       throw addPath(String.valueOf(e.getMessage()), e);
@@ -62,7 +71,12 @@ public final class PointReader implements PointSource {
 
   @Override
   public String getIdSource() {
-    return idSource;
+    return requireNonNullElse(idSource, "the row index");
+  }
+
+  @Override
+  public boolean hasImplicitIds() {
+    return idSource == null && !options.ignoresIds();
   }
 
   @Override
@@ -88,12 +102,19 @@ public final class PointReader implements PointSource {
   PointBatch readBatch(long firstRow, int count) {
     var vectors = new float[count * matrix.columnCount()];
     try {
-      matrix.reader().readRows(firstRow, count, vectors);
+      long[] batchIds;
+      try {
+        matrix.reader().readRows(firstRow, count, vectors);
+        batchIds = LongStream.range(firstRow, firstRow + count).map(ids).toArray();
+      } finally {
+        // This also explains the InternalError from a mapped file that has been truncated.
+        changeDetector.checkUnchanged();
+      }
       checkFinite(firstRow, vectors);
+      return new PointBatch(batchIds, vectors);
     } catch (IllegalArgumentException e) {
       throw addPath(String.valueOf(e.getMessage()), e);
     }
-    return new PointBatch(LongStream.range(firstRow, firstRow + count).map(ids).toArray(), vectors);
   }
 
   private FileFormat findFormat() {
@@ -163,7 +184,7 @@ public final class PointReader implements PointSource {
     }
   }
 
-  private void selectIds(@Nullable LongUnaryOperator ownIds) throws IOException {
+  private void selectIds(@Nullable LongUnaryOperator ownIds, FileFormat format) throws IOException {
     Path idPath = options.idsFile();
     if (ownIds != null) {
       if (idPath != null) {
@@ -181,9 +202,10 @@ public final class PointReader implements PointSource {
       }
     }
     if (idPath != null) {
+      changeDetector.addFile(idPath);
       ids = IdFiles.openIds(idPath, matrix.rowCount());
       idSource = idPath.toString();
-    } else if (!options.ignoresIds() && findFormat() == FileFormat.NPY) {
+    } else if (!options.ignoresIds() && format == FileFormat.NPY) {
       List<Path> idPaths = ExportIdFiles.findExistingPaths(path);
       if (!idPaths.isEmpty()) {
         throw new IllegalArgumentException(
@@ -197,6 +219,7 @@ public final class PointReader implements PointSource {
   private void selectExportedIds(ExportTrailer exportTrailer, List<Path> candidates)
       throws IOException {
     for (Path candidate : candidates) {
+      changeDetector.addFile(candidate);
       MemorySegment file = InputFiles.mapContent(candidate);
       if (exportTrailer.matchesIds(file)) {
         ids = IdFiles.openArray(NpyArray.parse(file), matrix.rowCount());

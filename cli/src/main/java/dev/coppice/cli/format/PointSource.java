@@ -19,6 +19,9 @@ public interface PointSource extends Closeable {
   /** Describes where the ids come from. */
   String getIdSource();
 
+  /** Returns whether the ids are row indexes although no option asked for that. */
+  boolean hasImplicitIds();
+
   /** Passes the rows from {@code firstRow} on, and throws at a component that is not finite. */
   void forEachBatch(long firstRow, Consumer<PointBatch> consumer);
 }

@@ -8,6 +8,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.coppice.bench.npy.NpyType;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -46,7 +48,7 @@ class PointReaderTest {
         "# a,\"b\n1.5,-2,0.25\n# c\",d\n4,5e-3,6",
         "1.5,-2,0.25\n# a,\"b\n4,5e-3,6\n# c\"",
         "x,y,z\r1.5,-2,0.25\r4,0.005,6\r",
-        "\n# comment\n1.5, -2 ,.25,\n\n,,,\n\"4\",\"0.005\",\"+6.\",\n  \n",
+        "\n# comment\n1.5, -2 ,.25,\n\n \n\"4\",\"0.005\",\"+6.\",\n,,,\n  \n",
         "sep=;\nx;y;z\n1,5;-2;0,25\n4;0,005;6\n",
         "1.5;-2;0.25\n4;0.005;6\n",
         "1.5\t-2\t0.25\n4\t0.005\t6\n",
@@ -64,6 +66,7 @@ class PointReaderTest {
         "# x,y,z,id\n1.5,-2,0.25,7\n4,0.005,6,18446744073709551615\n",
         "# Title\n# x, id, y, z\n1.5 7 -2 0.25\n4 18446744073709551615 0.005 6\n",
         "# id x y z\n7 1.5 -2 0.25\n18446744073709551615 4 0.005 6\n",
+        ",,,\nx,y,z,id\n1.5,-2,0.25,7\n,,,\n4,0.005,6,18446744073709551615\n",
         "1,2,3,id\n1.5,-2,0.25,7\n4,0.005,6,18446744073709551615\n",
         "\uFEFFID,x,y,z\n7,1.5,-2,0.25\n18446744073709551615,4,0.005,6\n",
         "x,y,z,item_id\n1.5,-2,0.25,7.0\n4,0.005,6,18446744073709551615\n",
@@ -116,6 +119,21 @@ class PointReaderTest {
   }
 
   @Test
+  void rejectsEmptyFieldsAndQuotesThatShiftValues() throws IOException {
+    var options = parseOptions("--vector-column v");
+    assertRejected(
+        writeText("a.txt", "v camera id zoom\n\"1,2,3\" north 7 17\n\"4,5,6\"  8 17\n"),
+        options,
+        "line 3: the row has 3 fields");
+    assertRejected(
+        writeText("a.tsv", "id\ttitle\tv\n7\t\"Main St\t[1,2,3]\n8\tsign 12\"\t[4,5,6]\n"),
+        options,
+        "each look like a row");
+    Path quoted = writeText("b.tsv", "id\ttitle\tv\n7\t\"a\n\tb\tc\nd\"\t[1,2,3]\n");
+    assertThat(read(quoted, options).ids()).containsExactly(7);
+  }
+
+  @Test
   void namedIdColumnIsNeverReplacedByTheRowIndex() throws IOException {
     var options = parseOptions("--id-column sku");
     assertRejected(writeText("a.csv", "x,y,z\n1,2,3"), options, "--id-column=sku matches 0");
@@ -162,6 +180,49 @@ class PointReaderTest {
     byte[] bytes = Files.readAllBytes(path);
     assertRejected(
         Files.write(path, Arrays.copyOf(bytes, bytes.length - 5)), DEFAULTS, "truncated");
+  }
+
+  @Test
+  void readsGzipMembersAndRejectsADamagedLaterHeader() throws IOException {
+    byte[] first = Files.readAllBytes(compress(writeText("a.jsonl", "[1.5, -2, 0.25]\n")));
+    byte[] second = Files.readAllBytes(compress(writeText("b.jsonl", "[4, 5e-3, 6]\n")));
+    byte[] bytes = ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+    Path path = Files.write(directory.resolve("points.jsonl.gz"), bytes);
+    assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
+    for (int length = first.length + 1; length < bytes.length; length++) {
+      assertRejected(Files.write(path, Arrays.copyOf(bytes, length)), DEFAULTS, "truncated");
+    }
+    bytes[first.length] ^= 1;
+    assertRejected(Files.write(path, bytes), DEFAULTS, "corrupt");
+  }
+
+  @Test
+  void monotonicFirstRowAboveOtherRowsCouldBeAHeader() throws IOException {
+    String axis = "0.5,1.5,2.5,3.5,4.5,5.5,6.5,8.25\n";
+    var options = ReadOptions.createDefault(8);
+    assertRejected(writeText("a.csv", axis + "3,1,4,1,5,9,2,6\n"), options, "could be a header");
+    assertThat(read(writeText("b.csv", axis + axis), options).ids()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup.npy", "backup.ids.npy"})
+  void rejectsAFileThatIsRewrittenWhileItIsRead(String name) throws IOException {
+    Path path = export("backup.npy", IDS, VECTORS);
+    Path changedPath = Files.setLastModifiedTime(directory.resolve(name), FileTime.fromMillis(0));
+    try (PointSource source = PointSource.open(path, DEFAULTS)) {
+      Files.write(changedPath, new byte[(int) Files.size(changedPath)]);
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> source.forEachBatch(0, _ -> {}))
+          .withMessageContaining(name + " was modified");
+    }
+  }
+
+  @Test
+  void readerKeepsItsExportWhenANewOneReplacesIt() throws IOException {
+    try (var reader = new PointReader(export("backup.npy", IDS, VECTORS), DEFAULTS)) {
+      export("backup.npy", ROW_INDEXES, new float[6]);
+      assertPoints(reader.readBatch(0, 2), IDS, VECTORS);
+    }
   }
 
   @Test
@@ -215,6 +276,11 @@ class PointReaderTest {
         arguments("jsonl", "{\"id\":1,\"vector\":[1,2,3]}\n[1,2,3]", "line 2: the id is missing"),
         arguments("csv", "3,2,1\n#N/A,5,6\n", "line 2: column 1: '#N/A' is not a number"),
         arguments("csv", "Report,,\nx,y,z\n1,2,3\n", "line 2: the row 'x,y,z' looks like a header"),
+        arguments("csv", "x,y,z\n3,2,1\n,,\n4,5,6\n", "line 4: an earlier row has only empty"),
+        arguments("csv", "x,y,z\n,,\n4,5,6\n", "an earlier row has only empty"),
+        arguments("csv", "\t\t\n4.5\t5\t6\n", "an earlier row has only empty"),
+        arguments("csv", "v\n\"[3,2,1]\"\n\"\"\n\"[4,5,6]\"\n", "an earlier row has only empty"),
+        arguments("csv", "id,x0,x2,x1\n7,4,5,6\n", "not in the order of their numbers"),
         arguments("csv", "x,y,z\n", "no data rows"),
         arguments("csv", "id,x,y,z\n9007199254740992.0,2,3,4\n", "line 2: column 1: id="),
         arguments("jsonl", "[1,2,NaN]\n", "line 1: 'NaN' is not a finite"),
@@ -235,7 +301,7 @@ class PointReaderTest {
         arguments("jsonl", "{\"sku\":7,\"vector\":[1,2,3]}", "'sku' could hold the ids"),
         arguments("jsonl", "{\"id\":7,\"ID\":8,\"vector\":[1,2,3]}", "matches 2"),
         arguments("jsonl", "{\"vector\":[1,2,3],\"vector\":[1,2,4]}", "is repeated"),
-        arguments("csv.gz", "1,2,3\n", "Not in GZIP format"),
+        arguments("csv.gz", "1,2,3\n", "not in the .gz format"),
         arguments("npz", "1,2,3\n", "corrupt or truncated"),
         arguments("parquet", "1,2,3\n", "cannot read Parquet"),
         arguments("csv", "5;1;4\n1.200;2;3\n", "'1.200' could be a fraction or an integer"),

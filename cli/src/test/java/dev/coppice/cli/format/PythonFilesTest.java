@@ -4,6 +4,7 @@ import static dev.coppice.cli.format.PointAssertions.assertPoints;
 import static dev.coppice.cli.format.PointAssertions.assertRejected;
 import static dev.coppice.cli.format.PointAssertions.parseOptions;
 import static dev.coppice.cli.format.PointAssertions.read;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -11,6 +12,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +36,18 @@ class PythonFilesTest {
     "ids.h5, '', 100",
     "labels.h5, --id-column labels, 100",
     "labels.h5, --row-ids, 0",
+    "bitshuffle-blocks.h5, '', 100",
+    "bitshuffle-short.h5, '', 100",
+    "bitshuffle-plain.h5, '', 100",
+    "soft-link.h5, '', 100",
+    "soft-link.h5, --dataset model/vectors, 200",
+    "soft-link.h5, --dataset other/vectors --id-column /ids, 100",
+    "linked-labels.h5, --id-column labels, 100",
+    "long-double-distance.h5, '', 0",
+    "empty-batches.parquet, '', 100",
+    "page-index.parquet, '', 100",
+    "nested-id.parquet, '', 100",
+    "decimal.parquet, --id-column tile, 100",
     "single.npz, '', 0",
     "ids.npz, '', 100",
     "labels.npz, --dataset x --id-column labels, 100",
@@ -65,10 +79,25 @@ class PythonFilesTest {
     "layout-5.h5, layout message version", "labels.h5, could hold the ids",
     "labels.npz, --dataset=train does not exist", "corrupt.npz, checksum of arr_0.npy",
     "labels.parquet, could hold the ids", "range-index.parquet, the pandas index",
-    "null.parquet, row 1: column vector", "negative-id.parquet, row 0: id="
+    "null.parquet, row 1: column vector", "negative-id.parquet, row 0: id=",
+    "truncated.h5, is truncated", "truncated-user-block.h5, is truncated",
+    "linked-labels.h5, could hold the ids", "repeated-name.parquet, is repeated",
+    "decimal.parquet, could hold the ids", "float-index.parquet, could hold the ids",
+    "concatenated.parquet, concatenation"
   })
   void namesTheCause(String name, String expectedMessage) throws IOException {
     assertRejected(extractFile(name), parseOptions(""), expectedMessage);
+  }
+
+  @Test
+  void idsInAnEnclosingGroupNeedAnOption() throws IOException {
+    assertRejected(
+        extractFile("soft-link.h5"), parseOptions("--dataset other/vectors"), "could hold the ids");
+  }
+
+  @Test
+  void readsParquetWhoseLastPageIsNearItsEnd() throws IOException {
+    assertThat(read(extractFile("small.parquet"), parseOptions("")).ids()).hasSize(70);
   }
 
   private Path extractFile(String name) throws IOException {

@@ -1,0 +1,73 @@
+package dev.coppice.cli;
+
+import dev.coppice.cli.format.PointSource;
+import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.PointBatch;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps an import whose ids default to row indexes from overwriting other points. An id that
+ * already has its row's vector is no conflict, so an interrupted import can run again.
+ */
+final class RowIdChecker {
+  private static final int MAX_GETS_IN_FLIGHT = 256;
+
+  private record Lookup(long id, float[] vector, CompletableFuture<Optional<float[]>> stored) {}
+
+  private final CoppiceClient client;
+  private final Deque<Lookup> lookups = new ArrayDeque<>();
+
+  RowIdChecker(CoppiceClient client) {
+    this.client = client;
+  }
+
+  /** Throws if the cluster has another vector under any id of {@code source}. */
+  void checkNoOverwrite(PointSource source) {
+    if (!isClusterEmpty()) {
+      source.forEachBatch(0, this::startLookups);
+      lookups.forEach(RowIdChecker::checkLookup);
+    }
+  }
+
+  /** Reads the ID shards, because the point counts of the status lag behind writes. */
+  private boolean isClusterEmpty() {
+    try {
+      client.export(
+          _ -> {
+            throw new CancellationException();
+          });
+      return true;
+    } catch (CancellationException _) {
+      return false;
+    }
+  }
+
+  private void startLookups(PointBatch batch) {
+    int dimension = client.getSettings().dimension();
+    for (int row = 0; row < batch.ids().length; row++) {
+      if (lookups.size() == MAX_GETS_IN_FLIGHT) {
+        checkLookup(lookups.remove());
+      }
+      long id = batch.ids()[row];
+      float[] vector = Arrays.copyOfRange(batch.vectors(), row * dimension, (row + 1) * dimension);
+      lookups.add(new Lookup(id, vector, client.getAsync(id)));
+    }
+  }
+
+  private static void checkLookup(Lookup lookup) {
+    float[] stored = lookup.stored().join().orElse(lookup.vector());
+    if (IntStream.range(0, stored.length)
+        .anyMatch(index -> stored[index] != lookup.vector()[index])) {
+      throw new IllegalArgumentException(
+          ("the file has no ids, and its row index would overwrite the point with id=%d; pass"
+                  + " --ids, or --row-ids to overwrite")
+              .formatted(lookup.id()));
+    }
+  }
+}
