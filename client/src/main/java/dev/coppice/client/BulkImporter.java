@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
+import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -20,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Loads many points from one thread: {@link #partition} once, then {@link #add} for each batch,
@@ -41,6 +44,8 @@ public final class BulkImporter {
   private interface Step {
     void run() throws IOException;
   }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BulkImporter.class);
 
   /** Planning needs up to about 14 bytes of heap for each sampled component. */
   private static final int MAX_SAMPLE_COMPONENT_COUNT =
@@ -125,7 +130,15 @@ public final class BulkImporter {
             getTargetCellSize(),
             client.getSettings().maxCellSize(),
             new SplittableRandom(totalCount));
-    CoppiceClient.await(client.<@Nullable Void>submitAdmin(admin -> admin.partition(plan)));
+    try {
+      CoppiceClient.await(client.<@Nullable Void>submitAdmin(admin -> admin.partition(plan)));
+    } catch (CoppiceException e) {
+      if (e.getCode() != ErrorCode.TOO_LARGE) {
+        throw e;
+      }
+      LOGGER.warn("Importing without planned cells, which is slower: {}", e.getMessage());
+      return;
+    }
     int maxCellCount = 0;
     int unchangedPollCount = 0;
     while (unchangedPollCount < MAX_UNCHANGED_POLL_COUNT) {

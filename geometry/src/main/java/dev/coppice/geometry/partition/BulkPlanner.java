@@ -37,6 +37,9 @@ public final class BulkPlanner {
   /** A cluster stays this many standard deviations of its sampled size under the maximum size. */
   private static final double SIZE_MARGIN_DEVIATIONS = 2.5;
 
+  /** A plan travels in one frame of 64 MiB, with the centers of parents and cuts. */
+  private static final int MAX_CLUSTER_CENTER_BYTES = 32 << 20;
+
   private BulkPlanner() {}
 
   /** Returns the number of rows to sample, which is at most {@code totalCount}. */
@@ -62,6 +65,27 @@ public final class BulkPlanner {
       int targetCellSize,
       int maxCellSize,
       RandomGenerator random) {
+    return createPlan(
+        dimension,
+        sample,
+        totalCount,
+        targetCellSize,
+        maxCellSize,
+        MAX_CLUSTER_CENTER_BYTES,
+        random);
+  }
+
+  /**
+   * Gives regions of their own to the largest clusters whose centers fit {@code maxCenterBytes}.
+   */
+  static BulkPlan createPlan(
+      int dimension,
+      float[] sample,
+      long totalCount,
+      int targetCellSize,
+      int maxCellSize,
+      int maxCenterBytes,
+      RandomGenerator random) {
     checkTargetCellSize(targetCellSize);
     if (dimension < 1 || sample.length % dimension != 0) {
       throw new IllegalArgumentException(
@@ -78,7 +102,9 @@ public final class BulkPlanner {
     double queryShare =
         Math.min(1, (double) SubtreeSampler.NEIGHBOR_COUNT * points.size() / totalCount);
     List<Probe> probes =
-        ClusterFinder.createProbes(points, new NeighborGraph(points, true), true, queryShare);
+        Clusters.keepLargest(
+            ClusterFinder.createProbes(points, new NeighborGraph(points, true), true, queryShare),
+            maxCenterBytes / Float.BYTES / dimension);
     DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
     List<List<Region>> groups =
         divideIntoCells(draft, probes, 1, totalCount, targetCellSize, maxCellSize, random);

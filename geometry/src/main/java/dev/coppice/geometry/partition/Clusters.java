@@ -1,6 +1,9 @@
 package dev.coppice.geometry.partition;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -29,6 +32,24 @@ record Clusters(List<List<Probe>> members, List<Enclosure> balls, double minNest
     }
     return new Clusters(
         members, members.stream().map(Enclosure::fit).toList(), MIN_NESTED_SHARE * capacity);
+  }
+
+  /** Returns {@code probes} with only the {@code maxCount} largest clusters, numbered from 0. */
+  static List<Probe> keepLargest(List<Probe> probes, int maxCount) {
+    Int2IntSortedMap sizes = Probe.countByCluster(probes);
+    sizes.remove(Probe.NO_CLUSTER);
+    if (sizes.size() <= maxCount) {
+      return probes;
+    }
+    var newIndexes = new Int2IntOpenHashMap();
+    newIndexes.defaultReturnValue(Probe.NO_CLUSTER);
+    sizes.int2IntEntrySet().stream()
+        .sorted(Comparator.comparingInt(entry -> -entry.getIntValue()))
+        .limit(maxCount)
+        .forEachOrdered(entry -> newIndexes.put(entry.getIntKey(), newIndexes.size()));
+    return probes.stream()
+        .map(probe -> probe.withCluster(newIndexes.get(probe.cluster())))
+        .toList();
   }
 
   int getSize(int cluster) {
