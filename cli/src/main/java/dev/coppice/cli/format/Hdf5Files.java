@@ -246,7 +246,7 @@ final class Hdf5Files {
       }
       throw new IllegalArgumentException(
           ("cannot read HDF5: %s. If h5py reads the file, copy the data to a file with its default"
-                  + " libver and no filter but gzip or lzf, or to .npy")
+                  + " libver, no attributes and no filter but gzip or lzf, or to .npy")
               .formatted(TextValues.describeRootCause(e)),
           e);
     }
