@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
+import dev.coppice.protocol.message.ClientMessage.ClockRequest;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.ExportReply;
@@ -19,6 +21,7 @@ import dev.coppice.protocol.message.ClientMessage.StatsReply;
 import dev.coppice.protocol.message.ClientMessage.StatsRequest;
 import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
+import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -44,6 +47,9 @@ final class AdminSender {
 
   /** Far less than the restart of a node takes. */
   private static final long REFRESH_INTERVAL_PER_NODE_NANOS = MILLISECONDS.toNanos(300);
+
+  /** A write waits for the clock, and can be repeated with another node's token. */
+  private static final long CLOCK_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -84,6 +90,22 @@ final class AdminSender {
         timeoutNanos,
         2,
         reply -> Replies.complete(future, reply, StatsReply.class, StatsReply::stats));
+    return future;
+  }
+
+  CompletableFuture<ClockReply> readClock(long nodeId) {
+    String address = map.getAddress(nodeId);
+    if (address == null) {
+      synchronizer.refresh(null);
+      return CompletableFuture.failedFuture(
+          new CoppiceException(ErrorCode.NOT_FOUND, "the map has no nodeId=" + nodeId));
+    }
+    var future = new CompletableFuture<ClockReply>();
+    rpc.call(
+        address,
+        new ClockRequest(),
+        CLOCK_TIMEOUT_NANOS,
+        reply -> Replies.complete(future, reply, ClockReply.class, reading -> reading));
     return future;
   }
 

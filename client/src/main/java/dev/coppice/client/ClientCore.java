@@ -93,13 +93,23 @@ public final class ClientCore {
 
   public CompletableFuture<@Nullable Void> upsert(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
+    return upsert(ids, vectors, identity, WriteCaller.WAITING);
+  }
+
+  public CompletableFuture<@Nullable Void> upsert(
+      long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPoints(ids, vectors, getSettings().dimension());
-    return writeSender.write(ids, vectors, identity, createDeadline());
+    return writeSender.write(ids, vectors, identity, writeCaller, createDeadline());
   }
 
   public CompletableFuture<@Nullable Void> delete(long[] ids, @Nullable WriteIdentity identity) {
+    return delete(ids, identity, WriteCaller.WAITING);
+  }
+
+  public CompletableFuture<@Nullable Void> delete(
+      long[] ids, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPointCount(ids.length);
-    return writeSender.write(ids, new float[0], identity, createDeadline());
+    return writeSender.write(ids, new float[0], identity, writeCaller, createDeadline());
   }
 
   public CompletableFuture<Optional<float[]>> get(long id) {

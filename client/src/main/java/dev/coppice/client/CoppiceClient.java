@@ -3,6 +3,7 @@ package dev.coppice.client;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.ClientMessage.PurgeReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -35,7 +36,9 @@ import org.slf4j.LoggerFactory;
  * write uses the subclass {@link WriteException}. Ids are unsigned. Arrays are not copied: leave
  * them unchanged until the request completes. Futures complete on the client's I/O thread, so their
  * callbacks must not block; a blocking method of the client throws an {@link IllegalStateException}
- * there. Writes that are in flight together are applied in any order.
+ * there. Writes that are in flight together are applied in any order. A write never replaces one
+ * that starts after its future has completed or been cancelled, or a {@code get} on it has timed
+ * out.
  */
 public final class CoppiceClient implements AutoCloseable {
   private static final MessageCodec CODEC = MessageCodec.of(List.of(ClientMessage.class));
@@ -166,17 +169,29 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> upsertAsync(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
+    var result = new WriteFuture();
+    return submit(result, prepareUpsert(ids, vectors, identity, result));
+  }
+
+  /** Upserts on behalf of another program, whose waiting {@code caller} describes. */
+  public CompletableFuture<@Nullable Void> upsertAsync(
+      long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller caller) {
+    return submit(prepareUpsert(ids, vectors, identity, caller));
+  }
+
+  private Supplier<CompletableFuture<@Nullable Void>> prepareUpsert(
+      long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller caller) {
     if (identity != null || !DividedWrite.exceedsRequestLimits(ids.length, vectors.length)) {
-      return submit(() -> core.upsert(ids, vectors, identity));
+      return () -> core.upsert(ids, vectors, identity, caller);
     }
     try {
       Limits.checkVectors(ids, vectors, getSettings().dimension());
     } catch (CoppiceException e) {
-      return CompletableFuture.failedFuture(e);
+      return () -> CompletableFuture.failedFuture(e);
     }
-    return submit(
-        new DividedWrite(ids, vectors, batch -> core.upsert(batch.ids(), batch.vectors(), null))
-            ::start);
+    return new DividedWrite(
+            ids, vectors, batch -> core.upsert(batch.ids(), batch.vectors(), null, caller))
+        ::start;
   }
 
   /** Deletes points. Deleting an absent id succeeds. Many ids are divided as in an upsert. */
@@ -190,11 +205,23 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> deleteAsync(
       long[] ids, @Nullable WriteIdentity identity) {
+    var result = new WriteFuture();
+    return submit(result, prepareDelete(ids, identity, result));
+  }
+
+  /** Deletes on behalf of another program, whose waiting {@code caller} describes. */
+  public CompletableFuture<@Nullable Void> deleteAsync(
+      long[] ids, @Nullable WriteIdentity identity, WriteCaller caller) {
+    return submit(prepareDelete(ids, identity, caller));
+  }
+
+  private Supplier<CompletableFuture<@Nullable Void>> prepareDelete(
+      long[] ids, @Nullable WriteIdentity identity, WriteCaller caller) {
     if (identity != null || !DividedWrite.exceedsRequestLimits(ids.length, 0)) {
-      return submit(() -> core.delete(ids, identity));
+      return () -> core.delete(ids, identity, caller);
     }
-    return submit(
-        new DividedWrite(ids, new float[0], batch -> core.delete(batch.ids(), null))::start);
+    return new DividedWrite(ids, new float[0], batch -> core.delete(batch.ids(), null, caller))
+        ::start;
   }
 
   public Optional<float[]> get(long id) {
@@ -245,6 +272,11 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<NodeStats> getNodeStatsAsync(String address) {
     return submitAdmin(admin -> admin.getNodeStats(address));
+  }
+
+  /** Reads the monotonic clock of a node, with which an HTTP gateway dates a write token. */
+  public CompletableFuture<ClockReply> readClockAsync(long nodeId) {
+    return submitAdmin(admin -> admin.readClock(nodeId));
   }
 
   /**
@@ -317,10 +349,14 @@ public final class CoppiceClient implements AutoCloseable {
     }
   }
 
-  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity, as intended.
   private <T extends @Nullable Object> CompletableFuture<T> submit(
       Supplier<CompletableFuture<T>> start) {
-    var result = new CompletableFuture<T>();
+    return submit(new CompletableFuture<T>(), start);
+  }
+
+  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity, as intended.
+  private <T extends @Nullable Object> CompletableFuture<T> submit(
+      CompletableFuture<T> result, Supplier<CompletableFuture<T>> start) {
     pendingResults.add(result);
     if (isClosed) {
       pendingResults.remove(result);

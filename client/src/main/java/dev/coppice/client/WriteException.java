@@ -9,9 +9,16 @@ public final class WriteException extends CoppiceException {
 
   private final long[] refusedIds;
   private final long[] unknownIds;
+  private final boolean isStale;
 
   public WriteException(ErrorCode code, String message, long[] refusedIds, long[] unknownIds) {
+    this(code, message, refusedIds, unknownIds, false);
+  }
+
+  public WriteException(
+      ErrorCode code, String message, long[] refusedIds, long[] unknownIds, boolean isStale) {
     super(code, message);
+    this.isStale = isStale;
     this.refusedIds = refusedIds;
     this.unknownIds = unknownIds;
   }
@@ -24,5 +31,13 @@ public final class WriteException extends CoppiceException {
   /** Returns the ids whose write may have been applied, or may still be. */
   public long[] getUnknownIds() {
     return unknownIds.clone();
+  }
+
+  /**
+   * Returns whether the only cause is that ids may have been written again since the caller was
+   * last known to wait.
+   */
+  public boolean isStale() {
+    return isStale;
   }
 }

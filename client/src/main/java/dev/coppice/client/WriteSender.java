@@ -1,10 +1,10 @@
 package dev.coppice.client;
 
+import dev.coppice.client.ShardWrite.ReceivedToken;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
-import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -27,6 +28,9 @@ final class WriteSender {
   private final GroupCaller caller;
   private final String clientId;
 
+  /** The last token of each ID shard. */
+  private final ReceivedToken[] tokens;
+
   /** The sequences of this client's unfinished writes, in increasing order. */
   private final LongLinkedOpenHashSet openSequences = new LongLinkedOpenHashSet();
 
@@ -36,6 +40,8 @@ final class WriteSender {
     this.scheduler = scheduler;
     this.settings = settings;
     this.caller = caller;
+    tokens = new ReceivedToken[settings.shardCount()];
+    Arrays.fill(tokens, ReceivedToken.NONE);
     caller.setRelayWrapper(WriteRequest.class, RelayedWrite::new);
     clientId =
         new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong()).toString();
@@ -43,11 +49,15 @@ final class WriteSender {
 
   /** Upserts the points, or deletes the ids if {@code vectors} is empty. */
   CompletableFuture<@Nullable Void> write(
-      long[] ids, float[] vectors, @Nullable WriteIdentity identity, long deadlineNanos) {
+      long[] ids,
+      float[] vectors,
+      @Nullable WriteIdentity identity,
+      WriteCaller writeCaller,
+      long deadlineNanos) {
     if (ids.length == 0) {
       return CompletableFuture.completedFuture(null);
     }
-    var write = new Write(identity, deadlineNanos);
+    var write = new Write(identity, writeCaller, deadlineNanos);
     int rowLength = vectors.length / ids.length;
     groupRowsByShard(ids)
         .forEach(
@@ -84,14 +94,23 @@ final class WriteSender {
     final CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
     private final boolean isOwnIdentity;
     private final WriteIdentity identity;
-    private final long deadlineNanos;
+    private final ShardWrite.Context context;
     private final LongArrayList refusedIds = new LongArrayList();
     private final LongArrayList unknownIds = new LongArrayList();
     private @Nullable ErrorReply error;
+    private boolean isStale;
     private int pendingShardCount;
 
-    Write(@Nullable WriteIdentity callerIdentity, long deadlineNanos) {
-      this.deadlineNanos = deadlineNanos;
+    Write(@Nullable WriteIdentity callerIdentity, WriteCaller writeCaller, long deadlineNanos) {
+      context =
+          new ShardWrite.Context(
+              scheduler,
+              caller,
+              tokens,
+              writeCaller,
+              callerIdentity != null,
+              deadlineNanos,
+              this::recordResult);
       isOwnIdentity = callerIdentity == null;
       identity =
           callerIdentity == null ? new WriteIdentity(clientId, nextSequence++) : callerIdentity;
@@ -102,33 +121,30 @@ final class WriteSender {
 
     void sendShardWrite(int shardIndex, long[] ids, float[] vectors) {
       pendingShardCount++;
-      caller.callLeader(
-          Ids.getShardGroupId(shardIndex),
-          () ->
-              new WriteRequest(
-                  shardIndex,
-                  identity.clientId(),
-                  identity.sequence(),
-                  isOwnIdentity ? openSequences.firstLong() : identity.sequence(),
-                  ids,
-                  vectors,
-                  Replies.getRemainingMillis(scheduler, deadlineNanos)),
-          deadlineNanos,
-          outcome -> recordOutcome(ids, outcome));
+      new ShardWrite(
+              context,
+              shardIndex,
+              ids,
+              fence ->
+                  new WriteRequest(
+                      shardIndex,
+                      identity.clientId(),
+                      identity.sequence(),
+                      isOwnIdentity ? openSequences.firstLong() : identity.sequence(),
+                      ids,
+                      vectors,
+                      Replies.getRemainingMillis(scheduler, context.deadlineNanos()),
+                      fence))
+          .start();
     }
 
-    private void recordOutcome(long[] ids, GroupCaller.Outcome outcome) {
-      // A delayed earlier attempt may still apply what this one refused.
-      LongArrayList deniedIds = outcome.hasUnansweredAttempt() ? unknownIds : refusedIds;
-      if (outcome.reply() instanceof WriteReply reply) {
-        deniedIds.addAll(LongArrayList.wrap(reply.refusedIds()));
-        unknownIds.addAll(LongArrayList.wrap(reply.unknownIds()));
-        if (reply.refusedIds().length + reply.unknownIds().length > 0) {
-          error = new ErrorReply(ErrorCode.UNAVAILABLE, reply.reason());
-        }
-      } else {
-        deniedIds.addAll(LongArrayList.wrap(ids));
-        error = Replies.toError(outcome.reply());
+    private void recordResult(ShardWrite.Result result) {
+      refusedIds.addAll(LongArrayList.wrap(result.refusedIds()));
+      unknownIds.addAll(LongArrayList.wrap(result.unknownIds()));
+      // Any other error outranks a stale fence, for which a retry needs no backoff.
+      if (result.error() != null && (error == null || !result.isStale())) {
+        error = result.error();
+        isStale = result.isStale();
       }
       if (--pendingShardCount == 0) {
         finishWrite();
@@ -148,7 +164,8 @@ final class WriteSender {
               .formatted(refusedIds.size(), unknownIds.size(), error.message());
       ErrorCode code = unknownIds.isEmpty() ? error.code() : ErrorCode.OUTCOME_UNKNOWN;
       future.completeExceptionally(
-          new WriteException(code, message, refusedIds.toLongArray(), unknownIds.toLongArray()));
+          new WriteException(
+              code, message, refusedIds.toLongArray(), unknownIds.toLongArray(), isStale));
     }
   }
 }

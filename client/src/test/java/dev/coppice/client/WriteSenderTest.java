@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -15,6 +16,8 @@ import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.WriteFence;
+import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -29,6 +32,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +53,7 @@ final class WriteSenderTest implements Transport, Connection {
   private final EventLoop loop = new EventLoop("client", Throwable::printStackTrace);
   private final BlockingQueue<Envelope> requests = new LinkedBlockingQueue<>();
   private @Nullable Listener listener;
+  private final WriteFuture caller = new WriteFuture();
   private final WriteSender sender = loop.call(this::createSender);
 
   @AfterEach
@@ -121,6 +127,46 @@ final class WriteSenderTest implements Transport, Connection {
     assertThat(request.minOpenSequence()).isEqualTo(7);
   }
 
+  @Test
+  void renewsAStaleFenceWhileTheCallerWaits() throws InterruptedException {
+    var result = upsert(null, FIRST_ID);
+    WriteRequest first = answerRequest(requests.take(), createStaleReply(1));
+    answerRequest(requests.take(), createStaleReply(2));
+    WriteRequest third = answerRequest(requests.take(), ACKNOWLEDGED);
+
+    assertThat(result.join()).isNull();
+    assertThat(third.sequence()).isEqualTo(first.sequence());
+    assertThat(third.fence())
+        .isEqualTo(new WriteFence(createToken(2), createToken(2), 0, true, false, false));
+  }
+
+  @Test
+  void tokenThatArrivesAfterATimedOutGetProvesNoLaterWait() throws InterruptedException {
+    var result = upsert(null, FIRST_ID);
+    Envelope first = requests.take();
+    assertThatThrownBy(() -> caller.get(1, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    Thread.sleep(100);
+    answerRequest(first, createStaleReply(1));
+    WriteFence fence = requireNonNull(answerRequest(requests.take(), createStaleReply(2)).fence());
+
+    assertThat(fence.timelyToken()).isEqualTo(WriteToken.NONE);
+    assertThat(fence.lateNanos()).isGreaterThan(TimeUnit.MILLISECONDS.toNanos(99));
+    assertThat(getFailure(result).isStale()).isTrue();
+    assertThat(getFailure(result).getRefusedIds()).containsExactly(FIRST_ID);
+  }
+
+  @Test
+  void cancelledWriteIsNotRepeated() throws InterruptedException {
+    var result = upsert(null, FIRST_ID);
+    Envelope first = requests.take();
+    caller.cancel(false);
+    answerRequest(first, new ErrorReply(ErrorCode.UNAVAILABLE, ""));
+
+    assertThat(getFailure(result)).hasMessageContaining("the caller has stopped waiting");
+    assertThat(requests).isEmpty();
+  }
+
   @Override
   public void setListener(Listener listener) {
     this.listener = listener;
@@ -164,7 +210,7 @@ final class WriteSenderTest implements Transport, Connection {
       vectors[row] = row;
     }
     long deadlineNanos = loop.nanoTime() + Duration.ofMinutes(1).toNanos();
-    return loop.call(() -> sender.write(ids, vectors, identity, deadlineNanos));
+    return loop.call(() -> sender.write(ids, vectors, identity, caller, deadlineNanos));
   }
 
   private WriteRequest answerRequest(Envelope request, Message reply) {
@@ -183,6 +229,14 @@ final class WriteSenderTest implements Transport, Connection {
 
   private static WriteReply createRefusal(long id) {
     return new WriteReply(new long[] {id}, NO_IDS, "a cell is unavailable");
+  }
+
+  private static WriteReply createStaleReply(long nanos) {
+    return new WriteReply(new long[] {FIRST_ID}, NO_IDS, "stale", createToken(nanos), true, false);
+  }
+
+  private static WriteToken createToken(long nanos) {
+    return new WriteToken(1, nanos, 0, 0, 0);
   }
 
   private static long findIdOfShard(int shardIndex) {

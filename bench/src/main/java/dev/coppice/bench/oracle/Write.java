@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param vector null for a delete
  * @param startNanos a time at or before the write was sent
  * @param endNanos an acknowledged write that starts after this time supersedes this write. It is
- *     the time of the reply, or {@link Long#MAX_VALUE} for an unknown outcome that may take effect
- *     later.
+ *     the end of the call. A write with an unknown outcome may become visible later.
  */
 public record Write(
     long id, float @Nullable [] vector, long startNanos, long endNanos, Outcome outcome) {

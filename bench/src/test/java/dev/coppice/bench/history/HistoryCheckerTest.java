@@ -96,23 +96,29 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void laterWriteOfTheSameClientFencesAnUnknownWrite() {
+  void unknownWritePrecedesWritesThatStartAfterItsCall() {
     HistoryEvent unknown = createWrite(2, 3, 0, 1, Outcome.UNKNOWN, 8);
     HistoryEvent revived = createGet(20, 1, 8);
     assertViolated(unknown, revived, createGet(10, 1, 1)).isEmpty();
     assertViolated(unknown, createUpsert(4, 9, 1, 9), revived).containsExactly(LAST_WRITE_WINS);
     assertViolated(unknown, createWrite(4, 9, 1, 1, Outcome.ACKNOWLEDGED, 9), revived)
         .as("a write of another client")
-        .isEmpty();
+        .containsExactly(LAST_WRITE_WINS);
     assertViolated(unknown, createUpsert(2, 6, 2, 2), createUpsert(4, 9, 1, 9), revived)
         .as("an earlier write of the client was still open")
+        .containsExactly(LAST_WRITE_WINS);
+    assertViolated(unknown, createUpsert(2, 9, 1, 9), revived)
+        .as("the other write started during the call")
         .isEmpty();
     assertViolated(
             unknown,
             createUpsert(4, 15, 1, 9),
             createWrite(5, 6, 1, 1, Outcome.ACKNOWLEDGED, 7),
             createGet(10, 1, 8))
-        .as("the fence is not acknowledged yet")
+        .as("one of two later writes is acknowledged")
+        .containsExactly(LAST_WRITE_WINS);
+    assertViolated(unknown, createUpsert(4, 15, 1, 9), createGet(10, 1, 8))
+        .as("the later write is not acknowledged yet")
         .isEmpty();
   }
 

@@ -150,6 +150,7 @@ public sealed interface ClientMessage extends Message {
    * Upserts distinct ids of one ID shard, or deletes them if {@code vectors} is empty.
    *
    * @param minOpenSequence the client will never again wait for a lower sequence
+   * @param fence null from release 0.5.0, whose writes are ordered only within their client
    */
   record WriteRequest(
       int shardIndex,
@@ -158,14 +159,50 @@ public sealed interface ClientMessage extends Message {
       long minOpenSequence,
       long[] ids,
       float[] vectors,
-      int timeoutMillis)
-      implements ClientMessage {}
+      int timeoutMillis,
+      @Added @Nullable WriteFence fence)
+      implements ClientMessage {
+    public WriteRequest(
+        int shardIndex,
+        String clientId,
+        long sequence,
+        long minOpenSequence,
+        long[] ids,
+        float[] vectors,
+        int timeoutMillis) {
+      this(shardIndex, clientId, sequence, minOpenSequence, ids, vectors, timeoutMillis, null);
+    }
+  }
 
   /** Asks the receiver to pass {@code write} to a node that the client cannot reach. */
   record RelayedWrite(long nodeId, WriteRequest write) implements ClientMessage {}
 
-  /** The outcome of a write. Ids in neither array are acknowledged. */
-  record WriteReply(long[] refusedIds, long[] unknownIds, String reason) implements ClientMessage {}
+  /**
+   * The outcome of a write. Ids in neither array are acknowledged.
+   *
+   * @param isStale some ids are refused because of the request's fence; one with {@code token} may
+   *     admit them
+   * @param isDeferred the refused ids still wait for a cell, and the client should ask again
+   */
+  record WriteReply(
+      long[] refusedIds,
+      long[] unknownIds,
+      String reason,
+      @Added @Nullable WriteToken token,
+      @Added boolean isStale,
+      @Added boolean isDeferred)
+      implements ClientMessage {
+    public WriteReply(long[] refusedIds, long[] unknownIds, String reason) {
+      this(refusedIds, unknownIds, reason, null, false, false);
+    }
+  }
+
+  /** Asks for a {@link ClockReply}, which gives the age of an earlier one. */
+  record ClockRequest() implements ClientMessage {}
+
+  /** A reading of a node's monotonic clock. {@code clockId} changes when the node restarts. */
+  record ClockReply(@Added long nodeId, @Added long clockId, @Added long nanos)
+      implements ClientMessage {}
 
   /** Reads one point from its ID shard. */
   record GetRequest(long id) implements ClientMessage {}

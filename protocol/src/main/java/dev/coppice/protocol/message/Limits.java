@@ -1,5 +1,7 @@
 package dev.coppice.protocol.message;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** The limits on requests, and the checks that clients and nodes both apply. */
 public final class Limits {
   public static final int MAX_DIMENSION = 4096;
@@ -101,6 +103,9 @@ public final class Limits {
       throw createInvalidArgument(
           "client_id has %d characters; it must have 1 to %d"
               .formatted(clientId.length(), MAX_CLIENT_ID_LENGTH));
+    }
+    if (!UTF_8.newEncoder().canEncode(clientId)) {
+      throw createInvalidArgument("client_id has an unpaired surrogate; it must be valid Unicode");
     }
     if (sequence < 0) {
       throw createInvalidArgument("sequence=%d is negative".formatted(sequence));

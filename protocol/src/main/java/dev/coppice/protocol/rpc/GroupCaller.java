@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,17 @@ public final class GroupCaller {
    */
   public void callLeader(
       long groupId, Supplier<Message> createRequest, long deadlineNanos, Consumer<Outcome> onDone) {
-    var call = new LeaderCall(this, groupId, createRequest, deadlineNanos, onDone);
+    callLeader(groupId, createRequest, deadlineNanos, () -> false, onDone);
+  }
+
+  /** Like the other form, but starts no attempt once {@code isAbandoned} is true. */
+  public void callLeader(
+      long groupId,
+      Supplier<Message> createRequest,
+      long deadlineNanos,
+      BooleanSupplier isAbandoned,
+      Consumer<Outcome> onDone) {
+    var call = new LeaderCall(this, groupId, createRequest, deadlineNanos, isAbandoned, onDone);
     scheduler.defer(call::startAttempt);
   }
 

@@ -10,6 +10,7 @@ import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Backoff;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class LeaderCall {
   private final long groupId;
   private final Supplier<Message> createRequest;
   private final long deadlineNanos;
+  private final BooleanSupplier isAbandoned;
 
   /**
    * The least remaining time with which a refused request is sent again. An attempt that the
@@ -62,11 +64,13 @@ final class LeaderCall {
       long groupId,
       Supplier<Message> createRequest,
       long deadlineNanos,
+      BooleanSupplier isAbandoned,
       Consumer<GroupCaller.Outcome> onDone) {
     this.caller = caller;
     this.groupId = groupId;
     this.createRequest = createRequest;
     this.deadlineNanos = deadlineNanos;
+    this.isAbandoned = isAbandoned;
     minOverloadRetryNanos =
         Math.min(MAX_ATTEMPT_NANOS, (deadlineNanos - caller.scheduler.nanoTime()) / 4);
     this.onDone = onDone;
@@ -76,6 +80,10 @@ final class LeaderCall {
     long remainingNanos = deadlineNanos - caller.scheduler.nanoTime();
     if (caller.isRetired(groupId)) {
       finishCall(new RedirectReply(0, caller.map.getPlacement(groupId)), null);
+      return;
+    }
+    if (isAbandoned.getAsBoolean()) {
+      finishCall(new ErrorReply(ErrorCode.UNAVAILABLE, "the caller has stopped waiting"), null);
       return;
     }
     boolean isRefused = lastOverload != null && !hasUnansweredAttempt;

@@ -10,7 +10,10 @@ import dev.coppice.server.runtime.Counters;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 
-/** A write request whose outcome and latency are counted. A redirect is not an outcome. */
+/**
+ * A write request whose outcome and latency are counted. A redirect, a stale fence or a deferral is
+ * not an outcome.
+ */
 public record MeasuredWrite(NodeContext context, Request request, long startNanos)
     implements Request {
   @Override
@@ -31,7 +34,9 @@ public record MeasuredWrite(NodeContext context, Request request, long startNano
   @Override
   public void reply(Message reply) {
     Counters counters = context.counters();
-    if (reply instanceof WriteReply outcome) {
+    if (reply instanceof WriteReply outcome && outcome.isStale()) {
+      counters.increment(Counter.WRITES_STALE);
+    } else if (reply instanceof WriteReply outcome && !outcome.isDeferred()) {
       counters.getWriteLatency().recordDuration(context.nanoTime() - startNanos);
       if (outcome.refusedIds().length + outcome.unknownIds().length > 0) {
         counters.increment(Counter.WRITES_FAILED);

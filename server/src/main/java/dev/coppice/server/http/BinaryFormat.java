@@ -11,6 +11,7 @@ import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +56,9 @@ final class BinaryFormat {
     int clientIdBytes = readInteger(body, "client_id_bytes", 0, 4 * Limits.MAX_CLIENT_ID_LENGTH);
     checkRemainingBytes(
         body, clientIdBytes + (long) shape.rowCount() * Long.BYTES + shape.getVectorBytes());
+    if (!ByteBufUtil.isText(body, body.readerIndex(), clientIdBytes, UTF_8)) {
+      throw Limits.createInvalidArgument("client_id is not valid UTF-8");
+    }
     String clientId = body.readCharSequence(clientIdBytes, UTF_8).toString();
     long[] ids = new long[shape.rowCount()];
     Arrays.setAll(ids, _ -> body.readLongLE());

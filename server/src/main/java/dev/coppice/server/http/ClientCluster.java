@@ -2,6 +2,8 @@ package dev.coppice.server.http;
 
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.WriteCaller;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,12 +25,17 @@ record ClientCluster(CoppiceClient client) implements Cluster {
   }
 
   @Override
-  public CompletableFuture<@Nullable Void> write(Write write) {
+  public CompletableFuture<@Nullable Void> write(Write write, WriteCaller caller) {
     return switch (write) {
       case Write.Upsert upsert ->
-          client.upsertAsync(upsert.ids(), upsert.vectors(), upsert.identity());
-      case Write.Delete delete -> client.deleteAsync(delete.ids(), delete.identity());
+          client.upsertAsync(upsert.ids(), upsert.vectors(), upsert.identity(), caller);
+      case Write.Delete delete -> client.deleteAsync(delete.ids(), delete.identity(), caller);
     };
+  }
+
+  @Override
+  public CompletableFuture<ClockReply> readClock(long nodeId) {
+    return client.readClockAsync(nodeId);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.coppice.server.http;
 
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.WriteCaller;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +14,9 @@ interface Cluster extends AutoCloseable {
 
   CompletableFuture<SearchResult> search(Search search);
 
-  CompletableFuture<@Nullable Void> write(Write write);
+  CompletableFuture<@Nullable Void> write(Write write, WriteCaller caller);
+
+  CompletableFuture<ClockReply> readClock(long nodeId);
 
   CompletableFuture<Optional<float[]>> getVector(long id);
 

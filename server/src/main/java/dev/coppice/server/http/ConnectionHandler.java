@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.MemoryBudget;
@@ -67,18 +68,22 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     CLOSED
   }
 
+  /** A decoded message, with the {@link System#nanoTime} at which its last bytes were read. */
+  private record QueuedMessage(HttpObject message, long readNanos) {}
+
   private final NodeAccess node;
   private final RequestFilter filter;
   private final Endpoints endpoints;
   private final MemoryBudget budget;
   private final Metrics metrics;
   private final HttpLimits limits;
-  private final ArrayDeque<HttpObject> queuedMessages = new ArrayDeque<>();
+  private final ArrayDeque<QueuedMessage> queuedMessages = new ArrayDeque<>();
 
   private volatile State state = State.IDLE;
   private volatile long stateStartNanos = System.nanoTime();
   private long deadlineNanos;
   private long bodyDeadlineNanos;
+  private long lastReadNanos;
   private @Nullable Future<?> deadlineTimer;
   private @Nullable HttpRequest head;
   private @Nullable Route route;
@@ -111,6 +116,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
+        lastReadNanos = System.nanoTime();
         if (state == State.IDLE) {
           setState(State.READING_HEADERS, limits.progressTimeout());
         }
@@ -133,7 +139,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    queuedMessages.add((HttpObject) message);
+    queuedMessages.add(new QueuedMessage((HttpObject) message, lastReadNanos));
     handleQueuedMessages(context);
   }
 
@@ -176,12 +182,18 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private void handleQueuedMessages(ChannelHandlerContext context) {
     while (state != State.PROCESSING && state != State.WRITING && !queuedMessages.isEmpty()) {
-      HttpObject message = queuedMessages.remove();
-      try {
-        handleMessage(context, message);
-      } finally {
-        ReferenceCountUtil.release(message);
+      QueuedMessage queued = queuedMessages.remove();
+      if (request != null) {
+        request.setReadNanos(queued.readNanos());
       }
+      try {
+        handleMessage(context, queued.message());
+      } finally {
+        ReferenceCountUtil.release(queued.message());
+      }
+    }
+    if (isInputClosed && request != null) {
+      request.markInputClosed();
     }
     context.channel().config().setAutoRead(queuedMessages.isEmpty());
     // After a half-close, the requests that arrived completely are still answered.
@@ -325,6 +337,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       message
           .headers()
           .set(RequestFilter.CLUSTER_ID_HEADER, Ids.formatClusterId(node.getClusterId()));
+    }
+    ClockReply reading = node.readClock();
+    if (reading != null) {
+      message.headers().set(WriteTokens.HEADER, WriteTokens.formatToken(reading));
     }
     return message;
   }

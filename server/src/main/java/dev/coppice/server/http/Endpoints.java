@@ -3,6 +3,7 @@ package dev.coppice.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.WriteException;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterHealth;
@@ -10,11 +11,13 @@ import dev.coppice.protocol.status.ClusterHealth.Kind;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What each route does. Nothing here blocks, and nothing heavy runs on the I/O thread. */
 final class Endpoints {
@@ -202,27 +205,56 @@ final class Endpoints {
               if (write instanceof Write.Upsert upsert) {
                 upsert.checkPoints(cluster.getDimension());
               }
-              // Its sender may have timed out, and had a later write of these ids acknowledged.
-              if (write.identity() == null && (request.isDelayed() || node.mayHaveDelayedInput())) {
-                throw new CoppiceException(
-                    ErrorCode.UNAVAILABLE,
-                    "the node was paused, and the write has no client_id; send it again");
-              }
-              return cluster.write(write);
+              String token = request.getWriteToken();
+              return token == null
+                  ? writeWithoutToken(request, write, cluster)
+                  : writeWithToken(request, write, cluster, WriteTokens.parseToken(token));
             })
         .handleAsync(
-            (_, failure) -> failure == null ? createOkResponse() : createWriteError(write, failure),
+            (_, failure) ->
+                failure == null ? createOkResponse() : createWriteError(request, write, failure),
             executor);
   }
 
+  private CompletableFuture<@Nullable Void> writeWithoutToken(
+      Request request, Write write, Cluster cluster) {
+    // Its sender may have timed out, and had a later write of these ids acknowledged.
+    if (write.identity() == null && (request.isDelayed() || node.mayHaveDelayedInput())) {
+      throw new CoppiceException(
+          ErrorCode.UNAVAILABLE,
+          "the node was paused, and the write has no client_id; send it again");
+    }
+    return cluster.write(write, new HttpWriteCaller(request, OptionalLong.empty()));
+  }
+
+  private CompletableFuture<@Nullable Void> writeWithToken(
+      Request request, Write write, Cluster cluster, ClockReply token) {
+    return WriteTokens.findIssueNanos(token, node, cluster)
+        .<@Nullable Void>thenCompose(
+            issueNanos -> {
+              if (issueNanos.isEmpty()) {
+                throw new WriteException(
+                    ErrorCode.UNAVAILABLE,
+                    "the node that issued the write token has restarted or does not answer",
+                    Arrays.stream(write.ids()).distinct().toArray(),
+                    new long[0],
+                    /* isStale= */ true);
+              }
+              return cluster.write(write, new HttpWriteCaller(request, issueNanos));
+            });
+  }
+
   /** Lists every id that is not acknowledged, because a caller takes all others as acknowledged. */
-  private static Response createWriteError(Write write, Throwable failure) {
+  private static Response createWriteError(Request request, Write write, Throwable failure) {
     ApiError error = ApiError.fromFailure(failure);
     long[] refusedIds = {};
     long[] unknownIds = {};
     if (CoppiceException.unwrapFailure(failure) instanceof WriteException exception) {
       refusedIds = exception.getRefusedIds();
       unknownIds = exception.getUnknownIds();
+      if (exception.isStale() && request.getWriteToken() != null && unknownIds.length == 0) {
+        error = new ApiError(409, "STALE_WRITE_TOKEN", error.message());
+      }
     } else if (error.status() == 429 || error.status() == 503) {
       refusedIds = Arrays.stream(write.ids()).distinct().toArray();
     } else if (error.status() >= 500) {

@@ -1,6 +1,7 @@
 package dev.coppice.server.http;
 
 import dev.coppice.client.ClientOptions;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.rpc.PauseDetector;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
@@ -32,6 +33,11 @@ public interface NodeAccess {
 
   /** See {@link PauseDetector#recordSendTime}. */
   void recordSendTime(Object origin, long sendMillis);
+
+  /** Returns the time on the node's monotonic clock, or null if the node is not ready. */
+  default @Nullable ClockReply readClock() {
+    return null;
+  }
 
   CompletableFuture<NodeStats> getStats();
 

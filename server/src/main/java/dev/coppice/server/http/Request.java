@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An admitted request and its body, which is buffered off-heap. The body is charged to the memory
@@ -23,11 +24,14 @@ final class Request {
   private final String parameter;
   private final boolean isBinary;
   private final long maxBodyBytes;
+  private final @Nullable String writeToken;
   private final MemoryReservation reservation;
   private final CompositeByteBuf body;
   private final AtomicBoolean isBodyReleased = new AtomicBoolean();
   private volatile boolean isCancelled;
   private volatile boolean isDelayed;
+  private volatile boolean isInputClosed;
+  private volatile long readNanos;
 
   Request(
       Route route,
@@ -41,6 +45,7 @@ final class Request {
     isBinary =
         AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(head), BinaryFormat.MEDIA_TYPE);
     maxBodyBytes = HttpUtil.getContentLength(head, Long.MAX_VALUE);
+    writeToken = head.headers().get(WriteTokens.HEADER);
     body = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
   }
 
@@ -87,6 +92,28 @@ final class Request {
 
   void cancel() {
     isCancelled = true;
+  }
+
+  /** Returns whether the client has closed its side of the connection, or the whole of it. */
+  boolean isInputClosed() {
+    return isInputClosed;
+  }
+
+  void markInputClosed() {
+    isInputClosed = true;
+  }
+
+  @Nullable String getWriteToken() {
+    return writeToken;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the end of the request left the socket. */
+  long getReadNanos() {
+    return readNanos;
+  }
+
+  void setReadNanos(long readNanos) {
+    this.readNanos = readNanos;
   }
 
   /** Returns whether the request may have waited in a socket while the node was paused. */

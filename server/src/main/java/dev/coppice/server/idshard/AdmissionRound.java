@@ -28,8 +28,9 @@ final class AdmissionRound {
    * The rows of one request in the batch.
    *
    * @param isLast no other row of the request waits for admission
+   * @param startNanos the request, and each earlier write of these rows' ids, had started by then
    */
-  record AdmittedRows(PendingWrite write, IntList rows, boolean isLast) {}
+  record AdmittedRows(PendingWrite write, IntList rows, boolean isLast, long startNanos) {}
 
   private record RequestKey(String clientId, long sequence) {}
 
@@ -97,7 +98,9 @@ final class AdmissionRound {
         || !requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
     }
-    return write.resolveEarlierAttempts() || admitRows(write, isPartialAdmissionDue);
+    return write.resolveEarlierAttempts()
+        || write.refuseUnknownClient()
+        || admitRows(write, isPartialAdmissionDue);
   }
 
   private boolean admitRows(PendingWrite write, boolean isPartialAdmissionDue) {
@@ -107,10 +110,17 @@ final class AdmissionRound {
     boolean mustWait = false;
     for (int row = 0; row < ids.length; row++) {
       if (!write.isAdmitted(row)) {
-        Health health =
-            reservedIds.add(ids[row]) && rows.size() < maxRowCount
-                ? checkRow(write, row)
-                : Health.UNDECIDED;
+        Health health;
+        if (write.checkStale(row)) {
+          health = Health.UNAVAILABLE;
+        } else if (!view.getReservations().claimTurn(ids[row], write)) {
+          health = Health.UNDECIDED;
+        } else {
+          health =
+              reservedIds.add(ids[row]) && rows.size() < maxRowCount
+                  ? checkRow(write, row)
+                  : Health.UNDECIDED;
+        }
         if (health == Health.AVAILABLE) {
           rows.add(row);
         } else {
@@ -122,22 +132,31 @@ final class AdmissionRound {
         }
       }
     }
+    // The rows that would wait come again with the stale ones.
+    mustWait &= !write.needsNewToken();
     if (mustWait) {
       if (rows.isEmpty() || (!isPartialAdmissionDue && rows.size() < maxRowCount)) {
         return false;
       }
       write.startPartialAdmission();
-    } else {
+    } else if (!write.needsNewToken()) {
       context.counters().add(Counter.POINTS_REFUSED, remainingIds.size());
     }
     if (rows.isEmpty()) {
       write.finishAdmission();
     } else {
-      admissions.add(createAdmission(write.message, rows, remainingIds.toLongArray()));
-      admittedRows.add(new AdmittedRows(write, rows, !mustWait));
+      admissions.add(createAdmission(write, rows, remainingIds.toLongArray()));
+      admittedRows.add(new AdmittedRows(write, rows, !mustWait, findLatestStartNanos(write, rows)));
       rowCount += rows.size();
     }
     return !mustWait;
+  }
+
+  private long findLatestStartNanos(PendingWrite write, IntList rows) {
+    WriteOrder order = view.getShard().getOrder();
+    return rows.intStream()
+        .mapToLong(row -> order.getLastStartNanos(write.message.ids()[row]))
+        .reduce(write.startNanos, Math::max);
   }
 
   /**
@@ -172,8 +191,9 @@ final class AdmissionRound {
         : Health.UNDECIDED;
   }
 
-  private static ShardBatch.Admission createAdmission(
-      WriteRequest message, IntList rows, long[] remainingIds) {
+  private ShardBatch.Admission createAdmission(
+      PendingWrite write, IntList rows, long[] remainingIds) {
+    WriteRequest message = write.message;
     long[] ids = message.ids();
     float[] vectors = message.vectors();
     if (rows.size() < ids.length) {
@@ -196,6 +216,8 @@ final class AdmissionRound {
         message.minOpenSequence(),
         ids,
         vectors,
-        remainingIds);
+        remainingIds,
+        view.canExtendAdmissions() ? write.contentHash : 0,
+        view.canExtendAdmissions() && write.reliesOnSequence());
   }
 }

@@ -37,6 +37,7 @@ public final class IdShard implements StateMachine {
   private final int dimension;
   private final PointStore rows;
   private final SessionTable sessions = new SessionTable();
+  private final WriteOrder order;
 
   /** In increasing order of version. */
   private final Long2ObjectLinkedOpenHashMap<Intent> openByVersion =
@@ -52,6 +53,9 @@ public final class IdShard implements StateMachine {
     this.shardIndex = shardIndex;
     dimension = context.getSettings().dimension();
     rows = stores.isEmpty() ? context.createStore(false) : stores.getFirst();
+    order =
+        new WriteOrder(
+            context, context.caches().recentWrites(), /* isRestored= */ encodedMetadata.length > 0);
     if (encodedMetadata.length > 0) {
       Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
       lastVersion = metadata.lastVersion();
@@ -78,6 +82,10 @@ public final class IdShard implements StateMachine {
     return sessions;
   }
 
+  WriteOrder getOrder() {
+    return order;
+  }
+
   Collection<Intent> getOpenIntents() {
     return openByVersion.values();
   }
@@ -100,8 +108,10 @@ public final class IdShard implements StateMachine {
     Refill refill = batch.refill();
     if (refill != null) {
       lastVersion = Math.max(lastVersion, refill.maxVersion());
+      sessions.recordRebuild();
       return ShardRecovery.applyRefill(refill.changes(), rows);
     }
+    order.recordBatch(index, batch.admissions());
     sessions.advanceClock(batch.elapsedMillis());
     for (long version : batch.completedVersions()) {
       Intent intent = requireNonNull(openByVersion.remove(version));

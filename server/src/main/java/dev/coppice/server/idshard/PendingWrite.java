@@ -3,13 +3,17 @@ package dev.coppice.server.idshard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.CellMonitor.Health;
+import dev.coppice.server.replica.QueuedRequest;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -31,7 +35,27 @@ final class PendingWrite {
   /** Rows that could be admitted wait this long for the rest, which saves log entries. */
   private static final long PARTIAL_ADMISSION_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
+  /**
+   * A write that waits for a cell for this long is handed back to its client, which would otherwise
+   * time out the attempt after 4 s and have to report a later refusal as an unknown outcome.
+   */
+  private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(3300);
+
+  /** The least time that a deferral leaves for the next attempt. */
+  private static final long MIN_ATTEMPT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The sessions that only their sequences keep may take this fraction of the write memory. */
+  private static final int SESSION_MEMORY_DIVISOR = 4;
+
+  private static final String STALE_REASON =
+      "the ids may have been written again since the caller was last known to wait";
+
   final WriteRequest message;
+
+  /** The write had started by this time. */
+  final long startNanos;
+
+  final long contentHash;
 
   /**
    * The cells whose probes the request waits for. Its rows are not examined again until they end,
@@ -64,11 +88,17 @@ final class PendingWrite {
   private final NodeContext context;
   private final ShardView view;
   private final Request request;
-  private final Scheduler.Timer timer;
+  private final long arrivalNanos;
+  private Scheduler.Timer timer;
   private long treeChangeCount;
   private long partialAdmissionNanos;
   private boolean isAdmissionFinished;
   private boolean isAnswered;
+  private boolean hasStaleRow;
+  private boolean isDeferred;
+
+  /** A cell that a row needs has not answered since the rows were last examined. */
+  private boolean isWaitingForCell;
 
   /**
    * Creates a write, which replies shortly before its deadline at the latest.
@@ -85,18 +115,37 @@ final class PendingWrite {
     this.view = view;
     this.message = message;
     this.request = request;
+    arrivalNanos =
+        request instanceof QueuedRequest queued ? queued.getArrivalNanos() : context.nanoTime();
+    WriteFence fence = message.fence();
+    startNanos =
+        fence == null
+            ? arrivalNanos
+            : view.getShard().getOrder().getRequestStartNanos(fence, arrivalNanos);
+    contentHash = WriteContent.computeHash(message);
     newLeaves = new @Nullable TreeNode[message.ids().length];
     partialAdmissionNanos = context.nanoTime() + PARTIAL_ADMISSION_DELAY_NANOS;
+    long expiryNanos =
+        context.nanoTime()
+            + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
+    boolean mayDefer =
+        fence != null && arrivalNanos + DEFERRAL_NANOS + MIN_ATTEMPT_NANOS < expiryNanos;
+    long firstCheckNanos = mayDefer ? arrivalNanos + DEFERRAL_NANOS : expiryNanos;
     timer =
         context
             .scheduler()
             .schedule(
-                (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis())),
-                () -> expire(getProposedIds.apply(message)));
+                firstCheckNanos - context.nanoTime(),
+                () -> handleTimer(mayDefer, expiryNanos, getProposedIds));
   }
 
   boolean isAnswered() {
     return isAnswered;
+  }
+
+  /** Returns whether the write is queued, and needs no cell that has failed to answer. */
+  boolean isWaitingForWrites() {
+    return !isAnswered && !isAdmissionFinished && !isWaitingForCell;
   }
 
   boolean isAdmitted(int row) {
@@ -105,6 +154,29 @@ final class PendingWrite {
 
   boolean hasAdmittedRows() {
     return !admittedRows.isEmpty();
+  }
+
+  /** Returns whether the row must be refused, because it could replace a later write. */
+  boolean checkStale(int row) {
+    WriteFence fence = message.fence();
+    long id = message.ids()[row];
+    WriteOrder order = view.getShard().getOrder();
+    if (fence == null || !order.isStale(fence, id)) {
+      return false;
+    }
+    hasStaleRow = true;
+    if ((!fence.isFinal() || fence.hasCallerIdentity()) && order.hasLaterEntry(fence, id)) {
+      view.getReservations().reserveId(id, this);
+    } else {
+      view.getReservations().releaseId(id, this);
+    }
+    return true;
+  }
+
+  /** Returns whether the client will repeat the request with the token of the reply. */
+  boolean needsNewToken() {
+    WriteFence fence = message.fence();
+    return hasStaleRow && fence != null && !fence.isFinal();
   }
 
   /** Returns whether the rows that are ready should now go ahead alone, and restarts the delay. */
@@ -124,6 +196,7 @@ final class PendingWrite {
       Arrays.fill(newLeaves, null);
       probedLabels.clear();
     }
+    isWaitingForCell = false;
     probedLabels.removeIf((long label) -> checkCellOnce(label) != Health.UNDECIDED);
     return !probedLabels.isEmpty();
   }
@@ -156,6 +229,7 @@ final class PendingWrite {
    */
   Health checkCell(long label) {
     Health health = view.checkCellHealth(label);
+    isWaitingForCell |= health != Health.AVAILABLE;
     if (health != Health.UNAVAILABLE) {
       return health;
     }
@@ -191,6 +265,14 @@ final class PendingWrite {
       }
       return isAbandoned;
     }
+    if (!shard.getSessions().hasContent(message.clientId(), message.sequence(), contentHash)) {
+      sendReply(
+          new ErrorReply(
+              ErrorCode.INVALID_ARGUMENT,
+              "client_id=%s has used sequence=%d for a different write; use a higher sequence or a new client_id"
+                  .formatted(message.clientId(), message.sequence())));
+      return true;
+    }
     var remaining = new LongOpenHashSet(remainingIds);
     for (int row = 0; row < message.ids().length; row++) {
       if (!isAdmitted(row) && !remaining.contains(message.ids()[row])) {
@@ -208,10 +290,35 @@ final class PendingWrite {
     return true;
   }
 
+  boolean reliesOnSequence() {
+    WriteFence fence = message.fence();
+    return fence != null && fence.reliesOnSequence();
+  }
+
+  /** Refuses a write that only a session could order, if the shard can have none for its client. */
+  boolean refuseUnknownClient() {
+    long maxSurplusBytes =
+        context.tuning().writeMemoryBytes()
+            / SESSION_MEMORY_DIVISOR
+            / context.getSettings().shardCount();
+    String reason =
+        reliesOnSequence()
+            ? view.getShard().getSessions().findRefusalReason(message.clientId(), maxSurplusBytes)
+            : null;
+    if (reason != null) {
+      refusalReason =
+          "ID shard %d %s, so a new client_id needs the header Coppice-Write-Token"
+              .formatted(message.shardIndex(), reason);
+      finishAdmission();
+    }
+    return reason != null;
+  }
+
   /** Records that the row is committed. The reply waits for the id's open task, if any. */
   void markAdmitted(int row) {
     admittedRows.set(row);
     long id = message.ids()[row];
+    view.getReservations().releaseId(id, this);
     IntentTask openTask = view.getOpenTask(id);
     if (openTask != null) {
       openIds.add(id);
@@ -259,6 +366,25 @@ final class PendingWrite {
     }
   }
 
+  private void handleTimer(
+      boolean mayDefer, long expiryNanos, Function<WriteRequest, long[]> getProposedIds) {
+    long[] proposedIds = getProposedIds.apply(message);
+    // Rows that another attempt has admitted may be open, which rules out a deferral.
+    boolean isWaiting =
+        mayDefer && isWaitingForCell && !isAdmissionFinished && !resolveEarlierAttempts();
+    isDeferred = isWaiting && openIds.isEmpty() && proposedIds.length == 0;
+    if (isDeferred || !mayDefer) {
+      expire(proposedIds);
+    } else if (!isAnswered) {
+      timer =
+          context
+              .scheduler()
+              .schedule(
+                  expiryNanos - context.nanoTime(),
+                  () -> handleTimer(/* mayDefer= */ false, expiryNanos, getProposedIds));
+    }
+  }
+
   /** Replies at the deadline. The rows in {@code proposedIds} are in an uncommitted entry. */
   private void expire(long[] proposedIds) {
     if (admittedRows.cardinality() < message.ids().length) {
@@ -267,7 +393,7 @@ final class PendingWrite {
     var unknownIds = new LongOpenHashSet(proposedIds);
     unknownIds.addAll(openIds);
     sendReply(
-        new WriteReply(
+        createReply(
             Arrays.stream(getUnadmittedIds()).filter(id -> !unknownIds.contains(id)).toArray(),
             unknownIds.toLongArray(),
             refusalReason.isEmpty()
@@ -277,8 +403,19 @@ final class PendingWrite {
 
   private void replyIfDone() {
     if (isAdmissionFinished && openIds.isEmpty()) {
-      sendReply(new WriteReply(getUnadmittedIds(), new long[0], refusalReason));
+      sendReply(createReply(getUnadmittedIds(), new long[0], refusalReason));
     }
+  }
+
+  private WriteReply createReply(long[] refusedIds, long[] unknownIds, String reason) {
+    boolean isStale = hasStaleRow && refusedIds.length > 0;
+    return new WriteReply(
+        refusedIds,
+        unknownIds,
+        isStale && refusalReason.isEmpty() ? STALE_REASON : reason,
+        view.getShard().getOrder().createToken(startNanos),
+        isStale,
+        isDeferred && refusedIds.length > 0);
   }
 
   private long[] getUnadmittedIds() {

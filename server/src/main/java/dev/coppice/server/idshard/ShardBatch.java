@@ -1,5 +1,6 @@
 package dev.coppice.server.idshard;
 
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.server.message.RecoveryCall.Refill;
 import java.util.List;
@@ -28,6 +29,9 @@ record ShardBatch(
    * The part of a request that is admitted. {@code vectors} is empty for a delete.
    *
    * @param refusedIds the rest, which a later batch or a retry of the request may still admit
+   * @param contentHash see {@link WriteContent}; 0 below feature level 3
+   * @param reliesOnSequence see {@link dev.coppice.protocol.message.WriteFence}; false below that
+   *     level
    */
   record Admission(
       String clientId,
@@ -35,5 +39,7 @@ record ShardBatch(
       long minOpenSequence,
       long[] ids,
       float[] vectors,
-      long[] refusedIds) {}
+      long[] refusedIds,
+      @Added long contentHash,
+      @Added boolean reliesOnSequence) {}
 }

@@ -1,9 +1,11 @@
 package dev.coppice.server.idshard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
@@ -37,10 +39,16 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   /** After its own outage, a node needs this long to reach the cells that were up all along. */
   private static final long RECONNECT_NANOS = MILLISECONDS.toNanos(300);
 
+  /** The period of empty batches while the age of the sessions decides on refusals. */
+  private static final long SESSION_CLOCK_PERIOD_NANOS = MINUTES.toNanos(1);
+
+  private static final int EXTENDED_ADMISSION_LEVEL = 3;
+
   private final NodeContext context;
   private final Replica replica;
   private final IdShard shard;
   private final CellWriter cellWriter;
+  private final IdReservations reservations;
   private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>();
 
   /** The requests that left the queue and may not have been answered. */
@@ -57,6 +65,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private long lastBatchNanos;
   private boolean isAdmissionScheduled;
   private boolean isCompletionDue;
+  private boolean canExtendAdmissions;
   private boolean isClosed;
 
   public ShardLeader(NodeContext context, Replica replica, CellWriter cellWriter) {
@@ -64,6 +73,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     this.replica = replica;
     this.shard = (IdShard) replica.getMachine();
     this.cellWriter = cellWriter;
+    reservations = new IdReservations(context.scheduler(), admissionTrigger);
     lastBatchNanos = context.nanoTime();
     context.counters().add(Counter.INTENTS_RESUMED, shard.getOpenIntents().size());
     shard.getOpenIntents().forEach(this::startTask);
@@ -85,6 +95,14 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public void tick() {
     admittedWrites.removeIf(PendingWrite::isAnswered);
+    canExtendAdmissions =
+        canExtendAdmissions
+            || FeatureLevel.getClusterLevel(context.map().getNodes()) >= EXTENDED_ADMISSION_LEVEL;
+    if (shard.getSessions().mayRefuseClients()
+        && context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS) {
+      isCompletionDue = true;
+      scheduleAdmission();
+    }
     if (!waitingWrites.isEmpty()) {
       // A leader that is cut off steps down only if it has something to confirm.
       replica.read(_ -> {});
@@ -117,6 +135,16 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public IdShard getShard() {
     return shard;
+  }
+
+  @Override
+  public IdReservations getReservations() {
+    return reservations;
+  }
+
+  @Override
+  public boolean canExtendAdmissions() {
+    return canExtendAdmissions;
   }
 
   @Override
@@ -234,7 +262,11 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
         _ -> {
           roundInFlight = null;
           if (!isClosed) {
-            round.admittedRows.forEach(this::onCommitted);
+            for (int index = 0; index < round.admittedRows.size(); index++) {
+              AdmissionRound.AdmittedRows admitted = round.admittedRows.get(index);
+              shard.getOrder().setStartNanos(index, admitted.startNanos());
+              onCommitted(admitted);
+            }
             admittedWrites.removeIf(PendingWrite::isAnswered);
             scheduleAdmission();
           }

@@ -8,10 +8,15 @@ import org.jspecify.annotations.Nullable;
 interface ShardView {
   IdShard getShard();
 
+  IdReservations getReservations();
+
+  /** Returns whether every node can read the components of an admission that 0.5.0 lacks. */
+  boolean canExtendAdmissions();
+
   /** Returns the id's task unless the cells have applied it, even if that is not logged yet. */
   @Nullable IntentTask getOpenTask(long id);
 
-  /** Returns what this node knows of the cell. A new round follows the end of a probe. */
+  /** See {@link CellMonitor#checkHealth}. A new round follows the end of a probe. */
   Health checkCellHealth(long label);
 
   /** Passes to {@code onDone} whether the shard has its quorum, and then starts a new round. */

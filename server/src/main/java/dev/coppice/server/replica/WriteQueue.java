@@ -153,7 +153,7 @@ final class WriteQueue {
   }
 
   /** A request whose reply frees its share of the windows. */
-  private final class QueuedWrite implements Request {
+  private final class QueuedWrite implements QueuedRequest {
     final Client client;
     final Request request;
     final long byteCount;
@@ -185,7 +185,13 @@ final class WriteQueue {
               message.minOpenSequence(),
               message.ids(),
               message.vectors(),
-              (int) Math.max(1, message.timeoutMillis() - waitMillis));
+              (int) Math.max(1, message.timeoutMillis() - waitMillis),
+              message.fence());
+    }
+
+    @Override
+    public long getArrivalNanos() {
+      return arrivalNanos;
     }
 
     @Override

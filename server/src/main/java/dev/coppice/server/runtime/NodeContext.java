@@ -23,8 +23,9 @@ public record NodeContext(
     NodeTuning tuning,
     Counters counters,
     Caches caches) {
-  /** The budgets that all replicas of the node share. */
-  public record Caches(CacheBudget departures, CacheBudget querySamples) {}
+  /** The budgets and tables that all replicas of the node share. */
+  public record Caches(
+      CacheBudget departures, CacheBudget querySamples, RecentWrites recentWrites) {}
 
   /** Creates the context of the owner thread, with new caches. */
   public NodeContext(
@@ -51,7 +52,8 @@ public record NodeContext(
         counters,
         new Caches(
             new CacheBudget(tuning.writeMemoryBytes() / 2),
-            new CacheBudget(tuning.writeMemoryBytes() / 2)));
+            new CacheBudget(tuning.writeMemoryBytes() / 2),
+            new RecentWrites(scheduler, tuning)));
   }
 
   public ClusterSettings getSettings() {

@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.SearchResult;
+import dev.coppice.client.WriteCaller;
 import dev.coppice.geometry.Distance;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterHealth;
@@ -31,6 +33,9 @@ import java.util.function.Function;
  */
 final class FakeCluster implements Cluster, NodeAccess {
   static final int DIMENSION = 3;
+  static final long NODE_ID = 7;
+  static final long OTHER_NODE_ID = 8;
+  static final long CLOCK_ID = 99;
   static final SearchResult.Stats STATS = new SearchResult.Stats(2, 1, 100);
 
   private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2);
@@ -45,6 +50,8 @@ final class FakeCluster implements Cluster, NodeAccess {
   volatile boolean mayHaveDelayedInput;
   volatile long lastSendMillis;
   volatile Write lastWrite;
+  volatile WriteCaller lastCaller;
+  volatile long clockNanos = 1;
   volatile Function<Search, CompletableFuture<SearchResult>> searchHandler = this::scanPoints;
   volatile Function<Write, CompletableFuture<Void>> writeHandler = this::applyWrite;
 
@@ -89,6 +96,19 @@ final class FakeCluster implements Cluster, NodeAccess {
   }
 
   @Override
+  public ClockReply readClock() {
+    return new ClockReply(NODE_ID, CLOCK_ID, clockNanos);
+  }
+
+  /** One other node answers, and its clock equals this one's. */
+  @Override
+  public CompletableFuture<ClockReply> readClock(long nodeId) {
+    return nodeId == OTHER_NODE_ID
+        ? completedFuture(new ClockReply(nodeId, CLOCK_ID, clockNanos))
+        : CompletableFuture.failedFuture(new CoppiceException(ErrorCode.UNAVAILABLE, "no reply"));
+  }
+
+  @Override
   public CompletableFuture<NodeStats> getStats() {
     return completedFuture(
         new NodeStats(
@@ -121,7 +141,8 @@ final class FakeCluster implements Cluster, NodeAccess {
   }
 
   @Override
-  public CompletableFuture<Void> write(Write write) {
+  public CompletableFuture<Void> write(Write write, WriteCaller caller) {
+    lastCaller = caller;
     lastWrite = write;
     return writeHandler.apply(write);
   }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 final class AdmissionRoundTest implements ShardView {
   private final CellFixture fixture = new CellFixture();
   private final IdShard shard = new IdShard(fixture.context, 0, new byte[0], List.of());
+  private final IdReservations reservations = new IdReservations(fixture.scheduler, () -> {});
   private long rowMillis;
   private long sequence;
 
@@ -77,6 +78,16 @@ final class AdmissionRoundTest implements ShardView {
   @Override
   public IdShard getShard() {
     return shard;
+  }
+
+  @Override
+  public boolean canExtendAdmissions() {
+    return true;
+  }
+
+  @Override
+  public IdReservations getReservations() {
+    return reservations;
   }
 
   /** A round calls this once for each row that it examines. */

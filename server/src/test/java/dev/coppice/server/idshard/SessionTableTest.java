@@ -1,5 +1,6 @@
 package dev.coppice.server.idshard;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.message.Limits;
@@ -7,9 +8,21 @@ import org.junit.jupiter.api.Test;
 
 class SessionTableTest {
   private static void admit(SessionTable table, String clientId, long sequence) {
+    admit(table, clientId, sequence, /* reliesOnSequence= */ false);
+  }
+
+  private static void admit(
+      SessionTable table, String clientId, long sequence, boolean reliesOnSequence) {
     table.recordAdmission(
         new ShardBatch.Admission(
-            clientId, sequence, sequence, new long[] {1}, new float[0], new long[0]));
+            clientId,
+            sequence,
+            sequence,
+            new long[] {1},
+            new float[0],
+            new long[0],
+            sequence,
+            reliesOnSequence));
   }
 
   @Test
@@ -23,6 +36,59 @@ class SessionTableTest {
     assertThat(table.getRefusedIds("first", 1)).isEmpty();
     table.advanceClock(2L * Limits.MAX_TIMEOUT_MILLIS);
     assertThat(table.getRefusedIds("first", 1)).isNull();
+  }
+
+  @Test
+  void clientThatReliesOnItsSequenceIsKeptFor30MinutesAndNewOnesAreRefused() {
+    var original = new SessionTable();
+    admit(original, "first", 2, /* reliesOnSequence= */ true);
+    for (int index = 0; index < 30_000; index++) {
+      admit(original, "client-" + index, 1, /* reliesOnSequence= */ true);
+    }
+    SessionTable table = restoreTable(original);
+    table.advanceClock(MINUTES.toMillis(30));
+
+    assertThat(table.isAbandoned("first", 1)).isTrue();
+    assertThat(table.findRefusalReason("new", 8 << 20)).isNull();
+    assertThat(table.findRefusalReason("new", 1 << 20)).contains("30001 clients");
+    assertThat(table.findRefusalReason("first", 1 << 20)).isNull();
+    table.advanceClock(1);
+    assertThat(table.findRefusalReason("new", 0)).isNull();
+  }
+
+  @Test
+  void rebuiltShardRefusesUnknownClientsFor30Minutes() {
+    var original = new SessionTable();
+    original.recordRebuild();
+    admit(original, "known", 1);
+    SessionTable table = restoreTable(original);
+    table.advanceClock(MINUTES.toMillis(30));
+
+    assertThat(table.findRefusalReason("unknown", 0)).contains("rebuild");
+    assertThat(table.findRefusalReason("known", 0)).isNull();
+    assertThat(table.mayRefuseClients()).isTrue();
+    table.advanceClock(1);
+    assertThat(table.findRefusalReason("unknown", 0)).isNull();
+    assertThat(table.mayRefuseClients()).isFalse();
+  }
+
+  @Test
+  void contentHashSurvivesARestoreAndIsUnknownForAnEarlierRelease() {
+    var original = new SessionTable();
+    admit(original, "client", 6);
+    admit(original, "earlier", 0);
+    SessionTable table = restoreTable(original);
+
+    assertThat(table.hasContent("client", 6, 6)).isTrue();
+    assertThat(table.hasContent("client", 6, 7)).isFalse();
+    assertThat(table.hasContent("earlier", 0, 7)).isTrue();
+    assertThat(table.save().sessions().getLast().contentHashes()).isEmpty();
+  }
+
+  private static SessionTable restoreTable(SessionTable table) {
+    var restored = new SessionTable();
+    restored.load(table.save());
+    return restored;
   }
 
   @Test

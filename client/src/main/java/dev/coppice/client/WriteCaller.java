@@ -1,0 +1,32 @@
+package dev.coppice.client;
+
+/**
+ * The party that waits for a write. The write never replaces another that started after the last
+ * instant at which its caller is known to have waited. The methods run on the client's I/O thread.
+ */
+public interface WriteCaller {
+  /** A caller that waits until the write's future completes. */
+  WriteCaller WAITING =
+      new WriteCaller() {
+        @Override
+        public long getNanosSinceWaiting() {
+          return 0;
+        }
+
+        @Override
+        public boolean isAbandoned() {
+          return false;
+        }
+      };
+
+  /** Returns the time since the caller was last known to wait, or 0 if it is waiting now. */
+  long getNanosSinceWaiting();
+
+  /** Returns whether nobody needs the result, so that no further attempt may start. */
+  boolean isAbandoned();
+
+  /** Returns whether the caller may have stopped waiting before its write reached this process. */
+  default boolean mayHaveBeenDelayed() {
+    return false;
+  }
+}

@@ -1,0 +1,13 @@
+# A rebuilt shard applied a delayed duplicate
+
+**Found** by a model tester of 0.5.0: 135 s after `recover` had rebuilt an ID shard, sequence 1 of an HTTP caller replaced its sequence 2.
+
+**Cause.** The new shard has no sessions, and refused writes for only 2 of the 30 minutes for which a session orders them.
+
+**Fix.** A [fence](timed-out-write-overtakes-later-write.md) from before the rebuild is stale for every id. For 30 minutes, the shard refuses
+a write that has a `client_id` that it does not know and no token. Copying the sessions of a surviving replica would not do: it may lag, or not exist.
+
+**Tests.** `SessionTableTest.rebuiltShardRefusesUnknownClientsFor30Minutes`, `WriteOrderTest.rebuiltShardIgnoresTheLogIndexOfItsPredecessor`.
+
+**Cost.** Such callers, including the Python client of 0.5.0, get 503 from a rebuilt shard for 30 minutes instead of 2. The shard commits an
+empty batch each minute meanwhile, to advance its clock.

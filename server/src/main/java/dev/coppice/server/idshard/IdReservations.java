@@ -1,0 +1,121 @@
+package dev.coppice.server.idshard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the turn of each stale write of a contended id while it fetches a new token. Otherwise the
+ * writes that started later would be admitted meanwhile, and make the new token stale too.
+ */
+final class IdReservations {
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
+  private record Key(long id, String clientId, long sequence) {
+    Key(long id, PendingWrite write) {
+      this(id, write.message.clientId(), write.message.sequence());
+    }
+  }
+
+  private static final class Reservation {
+    final Key key;
+    final long startNanos;
+    long expiryNanos;
+
+    /** The repeated request, once it has arrived. */
+    @Nullable PendingWrite write;
+
+    Reservation(Key key, long startNanos) {
+      this.key = key;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private static final Comparator<Reservation> START_ORDER =
+      Comparator.<Reservation>comparingLong(reservation -> reservation.startNanos)
+          .thenComparingLong(reservation -> reservation.key.sequence())
+          .thenComparing(reservation -> reservation.key.clientId());
+
+  private final Scheduler scheduler;
+  private final Runnable onExpiry;
+  private final Map<Key, Reservation> reservationsByKey = new HashMap<>();
+  private final Long2ObjectMap<NavigableSet<Reservation>> queuesById =
+      new Long2ObjectOpenHashMap<>();
+  private boolean isExpiryScheduled;
+
+  IdReservations(Scheduler scheduler, Runnable onExpiry) {
+    this.scheduler = scheduler;
+    this.onExpiry = onExpiry;
+  }
+
+  void reserveId(long id, PendingWrite write) {
+    Reservation reservation =
+        reservationsByKey.computeIfAbsent(
+            new Key(id, write), key -> new Reservation(key, write.startNanos));
+    reservation.expiryNanos = scheduler.nanoTime() + TIMEOUT_NANOS;
+    reservation.write = null;
+    queuesById.computeIfAbsent(id, (long _) -> new TreeSet<>(START_ORDER)).add(reservation);
+    scheduleExpiry();
+  }
+
+  /** Notes that {@code write} is present. Returns false if one that started earlier goes first. */
+  boolean claimTurn(long id, PendingWrite write) {
+    NavigableSet<Reservation> queue = queuesById.get(id);
+    if (queue == null) {
+      return true;
+    }
+    Reservation own = reservationsByKey.get(new Key(id, write));
+    if (own != null) {
+      own.write = write;
+    }
+    return (own == null ? write.startNanos : own.startNanos) <= queue.first().startNanos;
+  }
+
+  void releaseId(long id, PendingWrite write) {
+    Reservation own = queuesById.containsKey(id) ? reservationsByKey.get(new Key(id, write)) : null;
+    if (own != null) {
+      removeReservation(own);
+    }
+  }
+
+  private void removeReservation(Reservation reservation) {
+    reservationsByKey.remove(reservation.key);
+    NavigableSet<Reservation> queue = queuesById.get(reservation.key.id());
+    queue.remove(reservation);
+    if (queue.isEmpty()) {
+      queuesById.remove(reservation.key.id());
+    }
+  }
+
+  private void scheduleExpiry() {
+    if (!isExpiryScheduled && !reservationsByKey.isEmpty()) {
+      isExpiryScheduled = true;
+      scheduler.schedule(TIMEOUT_NANOS / 4, this::removeExpired);
+    }
+  }
+
+  /** A write keeps its turn while it waits for other writes, but not for a cell. */
+  private void removeExpired() {
+    isExpiryScheduled = false;
+    long nowNanos = scheduler.nanoTime();
+    for (Reservation reservation : List.copyOf(reservationsByKey.values())) {
+      PendingWrite write = reservation.write;
+      if (write != null && write.isWaitingForWrites()) {
+        reservation.expiryNanos = nowNanos + TIMEOUT_NANOS;
+      } else if (reservation.expiryNanos <= nowNanos) {
+        removeReservation(reservation);
+        onExpiry.run();
+      }
+    }
+    scheduleExpiry();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.coppice.server.idshard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.cluster.Fact.Recovery;
+import dev.coppice.protocol.message.WriteFence;
+import dev.coppice.protocol.message.WriteToken;
+import dev.coppice.server.cell.CellFixture;
+import dev.coppice.server.runtime.RecentWrites;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Two replicas of one shard, each with a node's table and clock of its own. */
+final class WriteOrderTest {
+  private static final long ID = 1;
+
+  private final CellFixture fixture = new CellFixture();
+  private final RecentWrites recentWrites =
+      new RecentWrites(fixture.scheduler, fixture.context.tuning());
+  private final WriteOrder leader = new WriteOrder(fixture.context, recentWrites, false);
+  private final WriteOrder follower = createReplica(/* isRestored= */ false);
+  private long logIndex;
+
+  @Test
+  void onlyALaterWriteOfTheSameIdMakesAFenceStale() {
+    admit(ID);
+    WriteFence fence = createFence(leader);
+    admit(ID + 1);
+    assertThat(List.of(leader, follower)).noneMatch(order -> order.isStale(fence, ID));
+
+    admit(ID);
+    assertThat(List.of(leader, follower)).allMatch(order -> order.isStale(fence, ID));
+  }
+
+  @Test
+  void writeThatStartedBeforeTheTokenIsNoConflict() {
+    long startNanos = fixture.context.nanoTime();
+    fixture.scheduler.advanceMillis(1);
+    WriteFence fence = createFence(leader);
+    admit(ID);
+    leader.setStartNanos(0, startNanos);
+
+    assertThat(leader.isStale(fence, ID)).isFalse();
+  }
+
+  @Test
+  void lateTokenProvesOnlyTheCallersWaitLessTheDrift() {
+    admit(ID);
+    fixture.scheduler.advanceMillis(999);
+    WriteToken token = leader.createToken(0);
+
+    assertThat(leader.isStale(createLateFence(token, 940), ID)).isFalse();
+    assertThat(leader.isStale(createLateFence(token, 950), ID)).isTrue();
+  }
+
+  @Test
+  void restoredReplicaAssumesWritesUpToItsCreation() {
+    WriteFence fence = createFence(leader);
+    admit(ID);
+    WriteOrder restored = createReplica(/* isRestored= */ true);
+    fixture.scheduler.advanceMillis(1);
+
+    assertThat(restored.isStale(fence, ID)).isTrue();
+    assertThat(restored.isStale(createFence(restored), ID)).isFalse();
+  }
+
+  @Test
+  void rebuiltShardIgnoresTheLogIndexOfItsPredecessor() {
+    admit(ID);
+    admit(ID);
+    WriteFence fence = createFence(leader);
+    fixture.context.map().learnFacts(List.of(new Recovery(4, new long[0], new long[0])));
+    WriteOrder rebuilt = createReplica(/* isRestored= */ false);
+    rebuilt.recordBatch(1, List.of());
+
+    assertThat(rebuilt.isStale(fence, ID)).isTrue();
+  }
+
+  @Test
+  void fullTableForgetsAWriteButStillRejectsEarlierFences() {
+    WriteFence fence = createFence(leader);
+    admit(ID);
+    long maxIdCount = fixture.context.tuning().writeMemoryBytes() / 4 / 32;
+    long[] otherIds = LongStream.rangeClosed(ID + 1, ID + maxIdCount).toArray();
+    leader.recordBatch(++logIndex, List.of(createAdmission(otherIds)));
+    fixture.scheduler.advanceMillis(1);
+
+    assertThat(recentWrites.findEntry(ID)).isNull();
+    assertThat(leader.isStale(fence, ID)).isTrue();
+    assertThat(leader.isStale(createFence(leader), ID)).isFalse();
+  }
+
+  private WriteOrder createReplica(boolean isRestored) {
+    return new WriteOrder(
+        fixture.context, new RecentWrites(fixture.scheduler, fixture.context.tuning()), isRestored);
+  }
+
+  private void admit(long id) {
+    logIndex++;
+    fixture.scheduler.advanceMillis(1);
+    for (WriteOrder order : List.of(leader, follower)) {
+      order.recordBatch(logIndex, List.of(createAdmission(id)));
+    }
+    fixture.scheduler.advanceMillis(1);
+  }
+
+  private static ShardBatch.Admission createAdmission(long... ids) {
+    return new ShardBatch.Admission("client", 1, 1, ids, new float[0], new long[0], 0, false);
+  }
+
+  private static WriteFence createFence(WriteOrder issuer) {
+    WriteToken token = issuer.createToken(0);
+    return new WriteFence(token, token, 0, false, false, false);
+  }
+
+  private static WriteFence createLateFence(WriteToken token, long lateMillis) {
+    return new WriteFence(
+        WriteToken.NONE, token, MILLISECONDS.toNanos(lateMillis), true, false, false);
+  }
+}

@@ -1,0 +1,227 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.WriteCaller;
+import dev.coppice.client.WriteException;
+import dev.coppice.client.WriteIdentity;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The write of the first client is held up, and the second client writes the same id. */
+final class LateWriteTest {
+  private static final List<String> ADDRESSES =
+      IntStream.range(0, 5).mapToObj(index -> "server" + index + ":1").toList();
+  private static final long SHARD_ID = Ids.getShardGroupId(0);
+  private static final long[] IDS = {7};
+  private static final long[] OTHER_IDS = {8};
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers = new ArrayList<>(cluster.foundCluster(ADDRESSES, 3));
+  private final ClientCore first = cluster.connect(ADDRESSES);
+  private final ClientCore second = cluster.connect(ADDRESSES);
+
+  /** The caller of a gateway, which is known to wait only at the instant of its request. */
+  private final class RemoteCaller implements WriteCaller {
+    private final long startNanos = cluster.events.getNowNanos();
+
+    @Override
+    public long getNanosSinceWaiting() {
+      return cluster.events.getNowNanos() - startNanos;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return false;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void attemptThatArrivesAfterItsTimeoutDoesNotUndoALaterDelete(boolean restartsNodes) {
+    cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    delayFirstClient(SECONDS.toNanos(100), SECONDS.toNanos(31));
+    assertThatThrownBy(() -> cluster.await(() -> first.upsert(IDS, new float[] {1}, null)))
+        .hasMessageContaining("1 have an unknown outcome");
+    cluster.await(() -> second.delete(IDS, null));
+    if (restartsNodes) {
+      servers.forEach(Server::kill);
+      servers.replaceAll(server -> cluster.start(server.address, ADDRESSES, server.disk));
+    }
+
+    cluster.runSeconds(120);
+
+    assertThat(getPoint()).isEmpty();
+    assertThat(countStaleWrites()).isPositive();
+  }
+
+  @Test
+  void writeThatWaitsForItsCellDoesNotUndoALaterDelete() {
+    cluster.await(() -> first.upsert(OTHER_IDS, new float[] {0}, null));
+    cluster.runSeconds(2);
+    ReplicaFinder.findCellMajority(servers, Ids.FIRST_LABEL, SHARD_ID)
+        .forEach(server -> server.process.pause(MILLISECONDS.toNanos(2200)));
+    cluster.events.runFor(MILLISECONDS.toNanos(600));
+    CompletableFuture<Void> late = startRemoteUpsert(1);
+    cluster.runSeconds(1);
+    assertThat(late).isNotDone();
+
+    cluster.await(() -> second.delete(IDS, null));
+    cluster.waitUntil(late::isDone);
+
+    assertThat(getPoint()).isEmpty();
+    assertRefusedAsStale(late);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gatewayThatWasCutOffDoesNotOverwriteALaterWrite(boolean killsLeader) {
+    cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    cluster.network.addRule(
+        (source, _, _) -> source.equals("client0") ? Rule.DROP : 0, SECONDS.toNanos(5));
+    CompletableFuture<Void> late = startRemoteUpsert(1);
+    cluster.runSeconds(2);
+    cluster.await(() -> second.upsert(IDS, new float[] {2}, null));
+    if (killsLeader) {
+      ReplicaFinder.findLeader(servers, SHARD_ID).kill();
+    }
+    cluster.waitUntil(late::isDone);
+
+    assertThat(getPoint().orElseThrow()).containsExactly(2);
+    assertThat(late).isCompletedExceptionally();
+  }
+
+  /** The new leader learns of the previous write's commit only after this write has started. */
+  @Test
+  void gatewayOverwritesItsOwnPreviousWriteDuringAFailover() {
+    Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
+    cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    leader.kill();
+
+    CompletableFuture<Void> write = startRemoteUpsert(1);
+    cluster.waitUntil(write::isDone);
+
+    assertThat(write).isCompleted();
+    assertThat(getPoint().orElseThrow()).containsExactly(1);
+  }
+
+  @Test
+  void callerThatStillWaitsOverwritesAConcurrentWrite() {
+    cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    delayFirstClient(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(10));
+    CompletableFuture<Void> slow = startUpsert(first, 1, WriteCaller.WAITING);
+    cluster.await(() -> second.upsert(IDS, new float[] {2}, null));
+    cluster.waitUntil(slow::isDone);
+
+    assertThat(slow).isCompleted();
+    assertThat(getPoint().orElseThrow()).containsExactly(1);
+  }
+
+  @Test
+  void contendedIdStarvesNoWriter() {
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    for (int index = 0; index < 200; index++) {
+      writes.add(startUpsert(index % 2 == 0 ? first : second, index, WriteCaller.WAITING));
+    }
+    cluster.waitUntil(() -> writes.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
+    assertThat(countStaleWrites()).isLessThan(3L * writes.size());
+  }
+
+  @Test
+  void gatewayWritesThatQueueForOneIdAreNotRefused() {
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    for (int index = 0; index < 40; index++) {
+      writes.add(startUpsert(index % 2 == 0 ? first : second, index, new RemoteCaller()));
+      cluster.events.runFor(MILLISECONDS.toNanos(12));
+    }
+    cluster.waitUntil(() -> writes.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(writes).allSatisfy(write -> assertThat(write).isCompleted());
+  }
+
+  @Test
+  void nearWriterOfTheSameIdDoesNotStarveAFarOne() {
+    delayFirstClient(MILLISECONDS.toNanos(100), SECONDS.toNanos(60));
+    long startNanos = cluster.events.getNowNanos();
+    CompletableFuture<Void> far = startUpsert(first, -1, WriteCaller.WAITING);
+    for (int count = 0; !far.isDone(); count++) {
+      float[] vector = {count};
+      cluster.await(() -> second.upsert(IDS, vector, null));
+    }
+
+    assertThat(far).isCompleted();
+    assertThat(cluster.events.getNowNanos() - startNanos).isLessThan(SECONDS.toNanos(1));
+  }
+
+  @Test
+  void reusedSequenceWithOtherContentIsRefused() {
+    var identity = new WriteIdentity("loader", 1);
+    cluster.await(() -> first.upsert(IDS, new float[] {1}, identity));
+    ReplicaFinder.findLeader(servers, SHARD_ID).kill();
+
+    cluster.await(() -> second.upsert(IDS, new float[] {1}, identity));
+    assertThatThrownBy(() -> cluster.await(() -> second.upsert(IDS, new float[] {2}, identity)))
+        .cause()
+        .isInstanceOfSatisfying(
+            WriteException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT));
+    assertThatThrownBy(() -> cluster.await(() -> second.delete(IDS, identity)))
+        .hasMessageContaining("client_id=loader has used sequence=1 for a different write");
+    assertThat(getPoint().orElseThrow()).containsExactly(1);
+  }
+
+  private void delayFirstClient(long delayNanos, long durationNanos) {
+    cluster.network.addRule(
+        (source, _, type) -> source.equals("client0") && type.contains("Write") ? delayNanos : 0,
+        durationNanos);
+  }
+
+  private CompletableFuture<Void> startRemoteUpsert(float value) {
+    return startUpsert(first, value, new RemoteCaller());
+  }
+
+  private CompletableFuture<Void> startUpsert(ClientCore client, float value, WriteCaller caller) {
+    return cluster
+        .await(
+            () -> completedFuture(List.of(client.upsert(IDS, new float[] {value}, null, caller))))
+        .getFirst();
+  }
+
+  private Optional<float[]> getPoint() {
+    return cluster.await(() -> second.get(IDS[0]));
+  }
+
+  private long countStaleWrites() {
+    return servers.stream()
+        .mapToLong(server -> server.node.getContext().counters().get(Counter.WRITES_STALE))
+        .sum();
+  }
+
+  private static void assertRefusedAsStale(CompletableFuture<Void> write) {
+    assertThat(write.exceptionNow())
+        .isInstanceOfSatisfying(
+            WriteException.class,
+            failure -> {
+              assertThat(failure.isStale()).isTrue();
+              assertThat(failure.getRefusedIds()).containsExactly(IDS);
+            });
+  }
+}
