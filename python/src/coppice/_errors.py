@@ -6,7 +6,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-TRANSIENT_CODES = frozenset({"OVERLOADED", "UNAVAILABLE", "DEADLINE_EXCEEDED", "OUTCOME_UNKNOWN", "REQUEST_TIMEOUT"})
+STALE_TOKEN_CODE = "STALE_WRITE_TOKEN"
+TRANSIENT_CODES = frozenset(
+    {"OVERLOADED", "UNAVAILABLE", "DEADLINE_EXCEEDED", "OUTCOME_UNKNOWN", "REQUEST_TIMEOUT", STALE_TOKEN_CODE}
+)
 
 
 class CoppiceError(Exception):

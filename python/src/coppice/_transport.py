@@ -16,7 +16,7 @@ from typing import Any
 import urllib3
 
 from coppice._connections import LIVENESS_CHECK, LivenessCheck, create_pools, split_body
-from coppice._errors import TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
+from coppice._errors import STALE_TOKEN_CODE, TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
 
 JSON_MEDIA_TYPE = "application/json"
 
@@ -29,6 +29,9 @@ _NODE_PENALTY_S = 30.0
 _FOREIGN_NODE_PENALTY_S = 600.0
 _MIN_LIVENESS_INTERVAL_S = 0.5
 _CLUSTER_ID_HEADER = "Coppice-Cluster-Id"
+_WRITE_TOKEN_HEADER = "Coppice-Write-Token"
+# No node has issued this token, so a write with it is refused with a valid one.
+_INITIAL_WRITE_TOKEN = "0" * 48
 _WRONG_CLUSTER_STATUS = 421
 _BINARY_PROTOCOL_MAGIC = "CPPC"
 
@@ -90,6 +93,7 @@ class Transport:
         self._failure_times: dict[str, float] = {}
         self._rejection_times: dict[str, float] = {}
         self._request_count = 0
+        self._write_token = _INITIAL_WRITE_TOKEN
 
     def close(self) -> None:
         self._pools.clear()
@@ -188,6 +192,7 @@ class Transport:
             "Content-Type": media_type,
             "Content-Length": str(len(body)),
             "Coppice-Time": str(time.time_ns() // 1_000_000),
+            _WRITE_TOKEN_HEADER: self._write_token,
         }
         if self.cluster_id is not None:
             headers[_CLUSTER_ID_HEADER] = self.cluster_id
@@ -212,11 +217,13 @@ class Transport:
             message = f"{url} returned status={response.status} without {_CLUSTER_ID_HEADER}={self.cluster_id}"
             is_transient = not 400 <= response.status < 500 or self.find_other_url(url) is not None
             return Failure(CoppiceError(message, "UNAVAILABLE"), is_transient, is_unanswered=True, fields={})
+        if response.status != _WRONG_CLUSTER_STATUS:
+            self._write_token = response.headers.get(_WRITE_TOKEN_HEADER, self._write_token)
         if response.status == 200:
             self.cluster_id = self.cluster_id or _get_cluster_id(response)
             return Response(url, response.data)
         failure = _parse_failure(url, response)
-        if failure.is_transient:
+        if failure.is_transient and failure.error.code != STALE_TOKEN_CODE:
             self.record_failure(url)
         return failure
 

@@ -56,6 +56,7 @@ class Writer:
 
     A point id always uses the same stream. The cluster rejects a sequence once it has seen a
     higher one of that client id, so an abandoned write cannot replace a later one of its point.
+    The transport's write token extends that to the writes of other clients.
     """
 
     def __init__(self, transport: Transport) -> None:

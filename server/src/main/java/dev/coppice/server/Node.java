@@ -1,12 +1,15 @@
 package dev.coppice.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
+import dev.coppice.protocol.message.ClientMessage.ClockRequest;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
@@ -146,6 +149,15 @@ public final class Node {
     return current == null ? null : current.health.getClusterHealth();
   }
 
+  /** Returns the time on the node's monotonic clock, or null if it is not ready. Thread-safe. */
+  @Nullable ClockReply readClock() {
+    if (!isReady()) {
+      return null;
+    }
+    long clockId = getContext().caches().recentWrites().getClockId();
+    return new ClockReply(self.nodeId(), clockId, getContext().nanoTime());
+  }
+
   ProcessHealth getProcessHealth() {
     return processHealth;
   }
@@ -268,6 +280,8 @@ public final class Node {
       case WriteRequest _, RelayedWrite _ when getPauseDetector().mayHaveDelayedInput() ->
           request.reply(new RedirectReply(0, null));
 
+      case ClockRequest _ ->
+          request.reply(requireNonNullElseGet(readClock(), this::createNotReadyError));
       case Message _ when services != null -> services.dispatchRequest(request);
       case MapPageRequest _, SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
           request.reply(createNotReadyError());

@@ -7,6 +7,7 @@ import dev.coppice.index.Searcher;
 import dev.coppice.index.SegmentCatalog;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.EventLoop;
@@ -264,6 +265,11 @@ public final class NodeProcess implements AutoCloseable {
     @Override
     public void recordSendTime(Object origin, long sendMillis) {
       run.node().getPauseDetector().recordSendTime(origin, sendMillis);
+    }
+
+    @Override
+    public @Nullable ClockReply readClock() {
+      return run.node().readClock();
     }
 
     @Override

@@ -35,9 +35,7 @@ public interface NodeAccess {
   void recordSendTime(Object origin, long sendMillis);
 
   /** Returns the time on the node's monotonic clock, or null if the node is not ready. */
-  default @Nullable ClockReply readClock() {
-    return null;
-  }
+  @Nullable ClockReply readClock();
 
   CompletableFuture<NodeStats> getStats();
 
