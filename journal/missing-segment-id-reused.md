@@ -8,4 +8,7 @@ was durable, and by then a flush had reused it.
 
 **Fix.** Every id that a checkpoint names is reserved, whether or not its file exists. It has no cost.
 
-**Test.** `SegmentRetentionTest.releaseOfAMissingFileDeletesNoNewFile`.
+**Related, found by reading.** A damaged replica also released the intact files that it shared with another after a split, so that those could be
+deleted while in use. The start now takes those releases back.
+
+**Tests.** `SegmentRetentionTest`.

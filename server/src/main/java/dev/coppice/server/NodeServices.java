@@ -49,6 +49,7 @@ import dev.coppice.server.membership.LoadReporter;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
 import dev.coppice.server.message.NodeMessage.CreateGroup;
 import dev.coppice.server.message.NodeMessage.DirectoryRequest;
+import dev.coppice.server.message.NodeMessage.DiskStallNotice;
 import dev.coppice.server.message.NodeMessage.GroupInquiry;
 import dev.coppice.server.message.NodeMessage.HandoffReadiness;
 import dev.coppice.server.message.NodeMessage.JoinReply;
@@ -230,6 +231,7 @@ final class NodeServices implements GroupFactory {
         batch.packets().forEach(replicas::deliverPacket);
       }
       case ReplacementNotice notice -> replicas.getContacts().recordReplacement(notice);
+      case DiskStallNotice notice -> replicas.getStalledNodes().recordStall(notice.nodeId());
       case RecoveryNotice notice -> recoveryMonitor.handleNotice(notice);
       case WriteRequest write ->
           replicas.handleLeaderRequest(

@@ -1,5 +1,6 @@
 package dev.coppice.protocol.status;
 
+import dev.coppice.protocol.codec.Added;
 import java.util.List;
 
 /**
@@ -12,6 +13,7 @@ import java.util.List;
  * @param failedRate the queries and write requests that failed on the node
  * @param httpFailedRate the HTTP requests for data that got status 429 or 5xx
  * @param outages the node's groups that wait for another node after a restart
+ * @param isDiskStalled the disk hangs, fails, is full or is too slow, so the node stores no writes
  */
 public record NodeHealth(
     long freeDiskBytes,
@@ -21,7 +23,30 @@ public record NodeHealth(
     double congestedRate,
     double failedRate,
     double httpFailedRate,
-    List<Outage> outages) {
+    List<Outage> outages,
+    @Added boolean isDiskStalled) {
+  /** Describes a node whose disk is not stalled. */
+  public NodeHealth(
+      long freeDiskBytes,
+      long certificateExpiryMillis,
+      double offeredRate,
+      double answeredRate,
+      double congestedRate,
+      double failedRate,
+      double httpFailedRate,
+      List<Outage> outages) {
+    this(
+        freeDiskBytes,
+        certificateExpiryMillis,
+        offeredRate,
+        answeredRate,
+        congestedRate,
+        failedRate,
+        httpFailedRate,
+        outages,
+        false);
+  }
+
   /** A group that waits for the replicas on {@code awaitedNodeIds}. */
   public record Outage(long groupId, long[] awaitedNodeIds) {}
 }

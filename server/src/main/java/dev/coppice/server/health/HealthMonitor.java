@@ -170,6 +170,7 @@ public final class HealthMonitor {
         (last.congested() - first.congested()) / seconds,
         (last.failed() - first.failed()) / seconds,
         (last.httpFailed() - first.httpFailed()) / seconds,
-        recoveryMonitor.describeOutages());
+        recoveryMonitor.describeOutages(),
+        replicas.isDiskStalled());
   }
 }

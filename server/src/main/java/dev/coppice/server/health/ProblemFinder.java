@@ -68,13 +68,7 @@ final class ProblemFinder {
 
   static List<Problem> findProblems(List<NodeStatus> nodes, Sample sample) {
     var problems = new ArrayList<Problem>();
-    addNodeProblem(
-        problems,
-        Kind.NODES_DOWN,
-        "down or not answering",
-        nodes.stream()
-            .filter(node -> node.state() == NodeState.DOWN || node.state() == NodeState.UNKNOWN)
-            .toList());
+    addDownProblem(problems, nodes);
     List<NodeStatus> congestedNodes =
         selectNodes(
             nodes,
@@ -109,6 +103,30 @@ final class ProblemFinder {
                     < Math.max(MIN_FREE_BYTES, MIN_FREE_SHARE_OF_STORED * load.storedBytes())));
     addCertificateProblem(problems, nodes, sample.timeMillis());
     return problems;
+  }
+
+  /** A stalled disk has no kind of its own, which earlier clients could not decode. */
+  private static void addDownProblem(List<Problem> problems, List<NodeStatus> nodes) {
+    var parts = new ArrayList<Problem>();
+    addNodeProblem(
+        parts,
+        Kind.NODES_DOWN,
+        "down or not answering",
+        nodes.stream()
+            .filter(node -> node.state() == NodeState.DOWN || node.state() == NodeState.UNKNOWN)
+            .toList());
+    addNodeProblem(
+        parts,
+        Kind.NODES_DOWN,
+        "unable to write to a stalled disk",
+        selectNodes(nodes, (_, health) -> health.isDiskStalled()));
+    if (!parts.isEmpty()) {
+      problems.add(
+          new Problem(
+              Kind.NODES_DOWN,
+              parts.stream().mapToLong(Problem::count).sum(),
+              parts.stream().map(Problem::message).collect(joining("; "))));
+    }
   }
 
   private static void addCertificateProblem(

@@ -53,6 +53,10 @@ public sealed interface NodeMessage extends Message {
   /** Tells a group that {@code node} is a member that recovers, and finds no leader. */
   record RecoveryNotice(long groupId, NodeRecord node) implements NodeMessage {}
 
+  /** Tells a voter of the sender's groups, at each tick, that the sender's disk is stalled. */
+  @Added
+  record DiskStallNotice(long nodeId) implements NodeMessage {}
+
   /** One Raft message between two members. */
   record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}
 

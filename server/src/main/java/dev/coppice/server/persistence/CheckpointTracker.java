@@ -95,6 +95,12 @@ final class CheckpointTracker {
     }
   }
 
+  /** See {@link NodeStore#retainFile}. */
+  void retainFile(long fileId) {
+    releasedFileIds.remove(fileId);
+    unreferencedFileIds.removeIf(id -> id == fileId);
+  }
+
   /** Deleting a file can wait for the file system's journal, so it leaves the owner thread. */
   private void unlinkFile(long fileId) {
     // A failed open releases its files twice: through the stores that did open, and by id.
@@ -120,6 +126,11 @@ final class CheckpointTracker {
   long expireLog() {
     minBoundary = wal.endFile();
     return minBoundary;
+  }
+
+  /** Returns the size of the newest checkpoints of all subjects. */
+  long getCheckpointBytes() {
+    return checkpointBytes;
   }
 
   long[] getFileIds(long subjectId) {

@@ -67,7 +67,10 @@ public final class NodeStore {
             workers,
             tuning.walFileBytes(),
             walRecord ->
-                state.replayRecord(walRecord.sequence(), CODEC.decode(walRecord.payload())));
+                state.replayRecord(
+                    walRecord.sequence(),
+                    walRecord.payload().length,
+                    CODEC.decode(walRecord.payload())));
     disk.list().stream()
         .filter(name -> name.startsWith(OBSOLETE_MARKER_PREFIX))
         .forEach(disk::delete);
@@ -85,7 +88,7 @@ public final class NodeStore {
       checkpoints.add(
           replica.checkpoint().groupId(),
           replica.sequence(),
-          0,
+          replica.byteCount(),
           replica.checkpoint().image().getFileIds());
     }
     checkpoints.deleteOrphanFiles();
@@ -172,6 +175,11 @@ public final class NodeStore {
     checkpoints.releaseFile(fileId);
   }
 
+  /** Undoes the releases of a file that a checkpoint still names, and that a store has opened. */
+  public void retainFile(long fileId) {
+    checkpoints.retainFile(fileId);
+  }
+
   /** Returns whether the disk is so full that only the WAL may grow, and only for deletes. */
   public boolean isDiskFull() {
     return reserve.isInUse();
@@ -186,14 +194,17 @@ public final class NodeStore {
 
   /**
    * Shortens the WAL, and passes each group that needs a newer checkpoint to {@code
-   * checkpointGroup}. Call it periodically.
+   * checkpointGroup}. Call it periodically. On a full disk it keeps the WAL as short as possible,
+   * if the checkpoints fit.
+   *
+   * @param bufferedBytes the size of the rows that are in no segment, which checkpoints include
    */
-  public void truncateLog(long minWalBytes, LongConsumer checkpointGroup) {
-    long[] dueSubjectIds = checkpoints.truncateLog(minWalBytes);
+  public void truncateLog(long minWalBytes, long bufferedBytes, LongConsumer checkpointGroup) {
+    long[] dueSubjectIds = checkpoints.truncateLog(isDiskFull() ? 0 : minWalBytes);
     if (!wal.isStalled()) {
       reserve.tryAllocate();
     }
-    if (wal.isStalled() || isDiskFull()) {
+    if (wal.isStalled() || (isDiskFull() && !hasSpaceForCheckpoints(bufferedBytes))) {
       return;
     }
     for (long subjectId : dueSubjectIds) {
@@ -203,6 +214,12 @@ public final class NodeStore {
         checkpointNode();
       }
     }
+  }
+
+  /** A checkpoint that does not fit would stall the WAL, and the estimate is not exact. */
+  private boolean hasSpaceForCheckpoints(long bufferedBytes) {
+    long byteCount = checkpoints.getCheckpointBytes() + bufferedBytes;
+    return 2 * byteCount + wal.getPendingBytes() < reserve.getUsableBytes(byteCount);
   }
 
   private void checkpointNode() {

@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** The result of replaying the WAL. */
 public final class RecoveredState {
   private record ReplayedReplica(
-      long sequence, ReplicaCheckpoint checkpoint, PersistentState.Replayer replayer) {}
+      long sequence,
+      int byteCount,
+      ReplicaCheckpoint checkpoint,
+      PersistentState.Replayer replayer) {}
 
-  /** A replica's last checkpoint, brought up to date, and that checkpoint's WAL sequence. */
-  public record RecoveredReplica(long sequence, ReplicaCheckpoint checkpoint) {}
+  /** A replica's last checkpoint, brought up to date, and its WAL sequence and stored size. */
+  public record RecoveredReplica(long sequence, int byteCount, ReplicaCheckpoint checkpoint) {}
 
   private final Long2ObjectMap<ReplayedReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
   final Long2LongMap removedMemberIds = new Long2LongLinkedOpenHashMap();
@@ -34,7 +37,7 @@ public final class RecoveredState {
   /**
    * Applies one record. One whose checkpoint was deleted is skipped: a later checkpoint covers it.
    */
-  void replayRecord(long sequence, WalRecord walRecord) {
+  void replayRecord(long sequence, int byteCount, WalRecord walRecord) {
     switch (walRecord) {
       case NodeCheckpoint checkpoint -> {
         nodeId = checkpoint.nodeId();
@@ -64,7 +67,10 @@ public final class RecoveredState {
           replicas.put(
               checkpoint.groupId(),
               new ReplayedReplica(
-                  sequence, checkpoint, new PersistentState.Replayer(checkpoint.raft())));
+                  sequence,
+                  byteCount,
+                  checkpoint,
+                  new PersistentState.Replayer(checkpoint.raft())));
       case ReplicaAppend append -> {
         ReplayedReplica replica = replicas.get(append.groupId());
         if (replica != null) {
@@ -86,6 +92,7 @@ public final class RecoveredState {
       recovered.add(
           new RecoveredReplica(
               replica.sequence(),
+              replica.byteCount(),
               new ReplicaCheckpoint(
                   old.groupId(), old.memberId(), replica.replayer().getState(), old.image())));
     }

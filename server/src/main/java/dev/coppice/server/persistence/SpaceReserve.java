@@ -69,6 +69,13 @@ final class SpaceReserve implements WriteAheadLog.Reserve {
     return Optional.ofNullable(fileNames.poll());
   }
 
+  /** Returns the space that the WAL can fill with records of up to {@code maxRecordBytes}. */
+  long getUsableBytes(long maxRecordBytes) {
+    long spareBytes =
+        maxRecordBytes < getSpareFileBytes() ? fileNames.size() * getSpareFileBytes() : 0;
+    return Math.max(disk.getFreeBytes(), spareBytes);
+  }
+
   /** Allocates a missing reserve if that leaves as much space free. */
   void tryAllocate() {
     if (isAllocated) {

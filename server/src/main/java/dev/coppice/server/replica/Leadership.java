@@ -31,6 +31,8 @@ final class Leadership {
 
   void tick() {
     voterMonitor.demoteAbsentVoter();
+    // In an idle group, no message follows the end of a voter's disk stall.
+    voterMonitor.promoteReturnedVoter();
     Reconfigure replacement = voterMonitor.planReplacement();
     if (replacement != null
         && (reconfigurer == null || !reconfigurer.hasTargetVoters(replacement.voterNodeIds()))) {

@@ -16,10 +16,13 @@ final class LogTruncator {
 
   private final NodeContext context;
   private final NodeStore store;
+  private final MemoryUsage memory;
   private final LongConsumer checkpointGroup;
   private final LongLinkedOpenHashSet dueGroupIds = new LongLinkedOpenHashSet();
 
-  LogTruncator(NodeContext context, NodeStore store, LongConsumer checkpointGroup) {
+  LogTruncator(
+      NodeContext context, NodeStore store, MemoryUsage memory, LongConsumer checkpointGroup) {
+    this.memory = memory;
     this.context = context;
     this.store = store;
     this.checkpointGroup = checkpointGroup;
@@ -28,7 +31,8 @@ final class LogTruncator {
   /** Deletes the WAL files that nothing needs, and schedules the checkpoints that are due. */
   void truncateLog() {
     boolean wasIdle = dueGroupIds.isEmpty();
-    store.truncateLog(context.tuning().minWalBytes(), dueGroupIds::add);
+    store.truncateLog(
+        context.tuning().minWalBytes(), memory.getTotalBufferedBytes(), dueGroupIds::add);
     if (wasIdle) {
       scheduleCheckpoint();
     }

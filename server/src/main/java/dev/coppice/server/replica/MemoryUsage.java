@@ -96,6 +96,14 @@ final class MemoryUsage {
     return totalBufferedBytes > limitBytes || hasOversizedBuffer(replica);
   }
 
+  boolean isAnyBufferFull() {
+    return usageByReplica.keySet().stream().anyMatch(this::isBufferFull);
+  }
+
+  long getTotalBufferedBytes() {
+    return totalBufferedBytes;
+  }
+
   /** Returns whether {@code replica} alone has too many buffered rows for a checkpoint. */
   boolean hasOversizedBuffer(Replica replica) {
     Usage usage = usageByReplica.get(replica);

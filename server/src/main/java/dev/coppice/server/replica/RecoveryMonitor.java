@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.status.NodeHealth.Outage;
 import dev.coppice.raft.RaftNode;
+import dev.coppice.server.message.NodeMessage.DiskStallNotice;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
 import dev.coppice.server.message.NodeMessage.RecoveryNotice;
@@ -15,6 +17,7 @@ import dev.coppice.server.message.NodeMessage.ReplacementNotice;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ public final class RecoveryMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryMonitor.class);
   private static final long FIRST_WARNING_DELAY_NANOS = SECONDS.toNanos(3);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(30);
+  private static final int DISK_STALL_NOTICE_LEVEL = 3;
 
   private final ReplicaSet replicas;
   private final NodeContext context;
@@ -62,7 +66,11 @@ public final class RecoveryMonitor {
       }
     }
     isMapChecked = isMapChecked || (checkMap() && isMapCurrent);
-    isRecovered = isMapChecked && all.stream().noneMatch(this::isImpaired);
+    if (replicas.isDiskStalled()) {
+      announceDiskStall(all);
+    }
+    isRecovered =
+        isMapChecked && !replicas.isDiskStalled() && all.stream().noneMatch(this::isImpaired);
     logWaitingGroups();
   }
 
@@ -130,6 +138,20 @@ public final class RecoveryMonitor {
       for (long nodeId : MemberIds.remove(placement.voterNodeIds(), self.nodeId())) {
         context.sendToNode(nodeId, new RecoveryNotice(groupId, self));
       }
+    }
+  }
+
+  /** A leader could not tell: the node answers its probes, and an idle group writes nothing. */
+  private void announceDiskStall(List<Replica> all) {
+    replicas.getStalledNodes().recordStall(self.nodeId());
+    if (FeatureLevel.getClusterLevel(context.map().getNodes()) >= DISK_STALL_NOTICE_LEVEL) {
+      all.stream()
+          .map(replica -> replica.getRaft().getConfiguration().voters())
+          .flatMapToLong(Arrays::stream)
+          .map(Ids::getNodeId)
+          .distinct()
+          .filter(nodeId -> nodeId != self.nodeId())
+          .forEach(nodeId -> context.sendToNode(nodeId, new DiskStallNotice(self.nodeId())));
     }
   }
 

@@ -76,6 +76,8 @@ final class ReplicaRecovery {
     for (ReplicaCheckpoint checkpoint : checkpoints) {
       List<PointStore> stores = storesByGroupId.get(checkpoint.groupId());
       if (stores != null) {
+        // After a split, a dropped replica may have released files that this one shares.
+        Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::retainFile);
         replicas
             .startReplica(
                 checkpoint.groupId(),

@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +58,8 @@ public final class ReplicaSet {
   private final RowPrefetcher prefetcher;
   private final MemoryUsage memory;
   private final LogBackpressure backpressure;
+  private final DiskMonitor diskMonitor;
+  private final StalledNodes stalledNodes;
   private final PeerContacts contacts;
   private final GroupFounder founder;
   private final SoleVoterCheck soleVoterCheck;
@@ -83,6 +86,7 @@ public final class ReplicaSet {
             (nodeId, packets) -> getContacts().sendBatch(nodeId, new RaftBatch(packets)));
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
+    stalledNodes = new StalledNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
     leaderMonitor = new LeaderMonitor(this);
@@ -94,7 +98,12 @@ public final class ReplicaSet {
     prefetcher =
         new RowPrefetcher(
             context.scheduler(), context.workers(), store.getSegments()::getPageFaultCount);
-    truncator = new LogTruncator(context, store, this::checkpointGroup);
+    truncator = new LogTruncator(context, store, memory, this::checkpointGroup);
+    diskMonitor =
+        new DiskMonitor(
+            store.getWal(),
+            memory::isAnyBufferFull,
+            () -> context.counters().get(Counter.MAINTENANCE_TASKS));
   }
 
   /** Sets the listener for changes that the planner should hear of at once. */
@@ -154,7 +163,13 @@ public final class ReplicaSet {
       return null;
     }
     // A follower that cannot write its log falls behind, and each read would wait for its timeout.
-    return store.getWal().isStalled() && replica.getLeaderRole() == null ? null : replica;
+    boolean isFallingBehind = store.getWal().isStalled() || isDiskStalled();
+    return isFallingBehind && replica.getLeaderRole() == null ? null : replica;
+  }
+
+  /** See {@link DiskMonitor}. */
+  public boolean isDiskStalled() {
+    return diskMonitor.isStalled();
   }
 
   @Nullable SnapshotFetch findSnapshotFetch(long groupId) {
@@ -174,6 +189,10 @@ public final class ReplicaSet {
 
   public PeerContacts getContacts() {
     return contacts;
+  }
+
+  public StalledNodes getStalledNodes() {
+    return stalledNodes;
   }
 
   public GroupFounder getFounder() {
@@ -233,7 +252,9 @@ public final class ReplicaSet {
     } else if (replica.getLeaderRole() != null
         && backpressure.shouldRefuse(request.getMessage(), memory.isBufferFull(replica))) {
       request.reply(backpressure.createError(groupId));
-      leaveLeadershipsIfDiskIsFull();
+      if (store.isDiskFull()) {
+        transferLeadershipsIfDue();
+      }
     } else if (replica.getLeaderRole() != null
         && request.getMessage() instanceof CellWrite write
         && !writeAdmission.tryAdmitCellWrite(write)) {
@@ -268,6 +289,9 @@ public final class ReplicaSet {
       return;
     }
     Replica replica = replicas.get(packet.groupId());
+    if (isDiskStalled() && packet.message() instanceof RaftMessage.TimeoutNow) {
+      return;
+    }
     if (backpressure.shouldDrop(
         packet.message(), replica != null && memory.isBufferFull(replica))) {
       return;
@@ -336,8 +360,11 @@ public final class ReplicaSet {
         onPlacementChanged(placement);
       }
     }
+    diskMonitor.tick();
     if (store.getWal().isStalled()) {
       transferAllLeaderships();
+    } else if (isDiskStalled()) {
+      transferLeadershipsIfDue();
     }
     truncator.truncateLog();
     memory.trimLogs();
@@ -363,9 +390,9 @@ public final class ReplicaSet {
     return isTransferred && context.nanoTime() >= leaseEndNanos;
   }
 
-  /** An attempt stops a group's deletes until it times out, which it does if all disks are full. */
-  private void leaveLeadershipsIfDiskIsFull() {
-    if (store.isDiskFull() && context.nanoTime() >= nextTransferNanos) {
+  /** An attempt stops a group's writes until it times out, as it does if no disk is better. */
+  private void transferLeadershipsIfDue() {
+    if (context.nanoTime() >= nextTransferNanos) {
       nextTransferNanos =
           context.nanoTime() + 4 * context.tuning().raft().maxElectionTimeoutNanos();
       transferAllLeaderships();
@@ -373,11 +400,13 @@ public final class ReplicaSet {
   }
 
   private boolean transferAllLeaderships() {
+    LongPredicate hasWorkingDisk = voter -> !stalledNodes.contains(Ids.getNodeId(voter));
     boolean isDone = true;
     for (Replica replica : replicas.values()) {
       RaftNode raft = replica.getRaft();
       if (raft.isLeader()
-          && (!raft.isReadyLeader() || Reconfigurer.transferLeadership(replica, _ -> true) != 0)) {
+          && (!raft.isReadyLeader()
+              || Reconfigurer.transferLeadership(replica, hasWorkingDisk) != 0)) {
         isDone = false;
       }
     }

@@ -13,7 +13,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Demotes the absent voters of a group, and promotes them when they have caught up.
+ * Demotes the voters of a group that are absent or whose disks are stalled, and promotes them when
+ * they have caught up.
  *
  * <p>A restarted voter cannot recover while one of three is absent, because it may have lost what
  * only that one holds. After the demotion, the one remaining voter holds every committed entry.
@@ -43,6 +44,9 @@ final class VoterMonitor {
     }
     long nowNanos = owner.context.nanoTime();
     for (long voter : raft.getConfiguration().voters()) {
+      if (hasStalledDisk(voter) && hasWorkingQuorumWithout(voter) && tryDemote(voter)) {
+        return;
+      }
       boolean isDown = owner.isNodeDown(Ids.getNodeId(voter));
       if (raft.isResponsive(voter)) {
         absentSinceNanos.remove(voter);
@@ -63,6 +67,7 @@ final class VoterMonitor {
     Configuration current = raft.getConfiguration();
     for (long voter : current.demotedVoters()) {
       if (raft.isCaughtUp(voter)
+          && !hasStalledDisk(voter)
           && raft.proposeConfiguration(
               MemberIds.append(current.voters(), voter),
               MemberIds.remove(current.learners(), voter),
@@ -97,6 +102,22 @@ final class VoterMonitor {
     return Arrays.equals(targetNodeIds, voterNodeIds)
         ? null
         : new Reconfigure(replica.getGroupId(), targetNodeIds, new long[0], 0);
+  }
+
+  private boolean hasStalledDisk(long memberId) {
+    return owner.getStalledNodes().contains(Ids.getNodeId(memberId));
+  }
+
+  /**
+   * Returns whether the other voters can commit a demotion. If not, the group must be able to go on
+   * with whichever disk works first.
+   */
+  private boolean hasWorkingQuorumWithout(long voter) {
+    Configuration current = raft.getConfiguration();
+    return Arrays.stream(current.voters())
+            .filter(other -> other != voter && raft.isResponsive(other) && !hasStalledDisk(other))
+            .count()
+        > current.voters().length / 2;
   }
 
   /** Keeps a majority of the nominal voters, so that no write is acknowledged on fewer disks. */

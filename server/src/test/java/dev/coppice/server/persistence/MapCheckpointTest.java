@@ -38,7 +38,7 @@ final class MapCheckpointTest {
       assertThat(step).isLessThan(60);
       // Each filler record grows the log towards its limit of four times the checkpoints.
       store.saveMapChange(new ArrayList<>(map.getActivePlacements()));
-      store.truncateLog(0, _ -> {});
+      store.truncateLog(0, 0, _ -> {});
       scheduler.runTasks(random.nextInt(8));
       crashedDisks.add(disk.copy());
       crashedDisks.getLast().crash(random);

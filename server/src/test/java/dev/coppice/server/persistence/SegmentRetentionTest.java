@@ -43,7 +43,7 @@ final class SegmentRetentionTest {
           fileIds[groupId] = writeFile();
         }
         case 1 -> writeCheckpoint(groupId, fileIds[groupId]);
-        case 2 -> store.truncateLog(0, id -> writeCheckpoint(id, fileIds[(int) id]));
+        case 2 -> store.truncateLog(0, 0, id -> writeCheckpoint(id, fileIds[(int) id]));
         default -> scheduler.runTasks(random.nextInt(4));
       }
     }
@@ -99,8 +99,28 @@ final class SegmentRetentionTest {
     assertThat(recovered.getSegments().listFileIds()).containsExactly(newFileId);
   }
 
+  /** An export, or another cell after a split, can use a file that no checkpoint names. */
+  @Test
+  void sharedFileOutlivesItsCheckpointsUntilItsLastUserReleasesIt() {
+    long fileId = writeFile();
+    writeCheckpoint(1, fileId);
+    writeCheckpoint(2, fileId);
+    store.getSegments().delete(fileId);
+    store.releaseFile(fileId);
+    store.removeReplica(1, 1);
+    store.retainFile(fileId);
+
+    writeCheckpoint(2, writeFile());
+    deleteUnusedFiles();
+    assertThat(store.getSegments().contains(fileId)).isTrue();
+
+    store.getSegments().delete(fileId);
+    deleteUnusedFiles();
+    assertThat(store.getSegments().contains(fileId)).isFalse();
+  }
+
   private void deleteUnusedFiles() {
-    store.truncateLog(Long.MAX_VALUE, _ -> {});
+    store.truncateLog(Long.MAX_VALUE, 0, _ -> {});
     scheduler.advanceMillis(1);
   }
 

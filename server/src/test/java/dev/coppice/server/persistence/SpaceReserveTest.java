@@ -11,6 +11,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SpaceReserveTest {
   private static final int WAL_FILE_BYTES = 4096;
@@ -30,7 +32,7 @@ final class SpaceReserveTest {
         .isInstanceOf(UncheckedIOException.class);
 
     disk.setCapacityBytes(Long.MAX_VALUE);
-    store.truncateLog(Long.MAX_VALUE, _ -> {});
+    store.truncateLog(Long.MAX_VALUE, 0, _ -> {});
     assertThat(store.isDiskFull()).isFalse();
     assertThat(
             disk.list().stream()
@@ -38,6 +40,34 @@ final class SpaceReserveTest {
                 .mapToLong(disk::getSize)
                 .sum())
         .isEqualTo(2 * WAL_FILE_BYTES);
+  }
+
+  @Test
+  void checkpointsKeepTheLogWritableOnAFullDisk() {
+    NodeStore store = openStore();
+    fillDisk();
+    for (int recordCount = 0; recordCount < 1000; recordCount++) {
+      assertLogIsWritable(store);
+      store.truncateLog(Long.MAX_VALUE, 0, _ -> {});
+    }
+    assertThat(store.isDiskFull()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void checkpointsAreWrittenOnlyIfTheyFit(boolean isFreedSpaceUsable) {
+    NodeStore store = openStore();
+    fillDisk();
+    if (!isFreedSpaceUsable) {
+      disk.setCapacityBytes(0);
+    }
+    assertLogIsWritable(store);
+    long lastSequence = store.expireLog() - 1;
+
+    store.truncateLog(Long.MAX_VALUE, WAL_FILE_BYTES, _ -> {});
+    assertThat(store.getWal().getLastSequence()).isEqualTo(lastSequence);
+    store.truncateLog(Long.MAX_VALUE, 0, _ -> {});
+    assertThat(store.getWal().getLastSequence()).isEqualTo(lastSequence + 1);
   }
 
   @Test

@@ -1,0 +1,82 @@
+package dev.coppice.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.status.ClusterHealth.Kind;
+import dev.coppice.server.runtime.Workers.Lane;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log of one node of three stops completing writes, while the node answers its peers. */
+final class StalledDiskTest {
+  private static final long STALL_NANOS = SECONDS.toNanos(60);
+
+  private Simulation simulation;
+  private SimulatedMachine stalled;
+  private List<SimulatedMachine> others;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void nodeGivesUpLeadershipsAndVotesUntilItsDiskWorks(int seed) {
+    stallShardLeader(seed);
+
+    assertThat(stalled.getReplicas()).allMatch(replica -> replica.getLeaderRole() == null);
+    assertThat(stalled.getNode().isRecovered()).isFalse();
+    assertThat(getPlacements())
+        .allSatisfy(
+            placement ->
+                assertThat(placement.getActiveVoterNodeIds()).doesNotContain(stalled.getNodeId()));
+    assertThat(requireNonNull(others.getFirst().getNode().getClusterHealth()).problems())
+        .filteredOn(problem -> problem.kind() == Kind.NODES_DOWN)
+        .singleElement()
+        .matches(problem -> problem.message().endsWith("stalled disk: " + stalled.getAddress()));
+
+    simulation.events.runFor(STALL_NANOS);
+    assertThat(stalled.getNode().isRecovered()).isTrue();
+    assertThat(getPlacements()).allMatch(placement -> placement.demotedNodeIds().length == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void groupsServeAfterAnotherNodeRestarts(int seed) {
+    stallShardLeader(seed);
+    others.getFirst().crash(SECONDS.toNanos(1), /* isPowerLoss= */ false);
+    simulation.events.runFor(SECONDS.toNanos(8));
+
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("with a stalled disk, after a restart");
+  }
+
+  private void stallShardLeader(int seed) {
+    long candidateSeed = 1000L * seed;
+    do {
+      simulation = new Simulation(Scenario.STEADY_STATE, candidateSeed++, _ -> {});
+    } while (simulation.cluster.getMachines().size() != 3);
+    simulation.convergence.waitUntilConverged();
+    stalled =
+        simulation.cluster.getMachines().stream()
+            .filter(StalledDiskTest::leadsFirstShard)
+            .findFirst()
+            .orElseThrow();
+    others = simulation.cluster.getMachines().stream().filter(other -> other != stalled).toList();
+    stalled.getWorkers().stallLane(Lane.LOG, STALL_NANOS);
+    simulation.workload.upsertAll();
+    simulation.events.runFor(SECONDS.toNanos(15));
+  }
+
+  private static boolean leadsFirstShard(SimulatedMachine machine) {
+    return machine.getReplicas().stream()
+        .anyMatch(
+            replica ->
+                replica.getGroupId() == Ids.getShardGroupId(0) && replica.getLeaderRole() != null);
+  }
+
+  private List<Placement> getPlacements() {
+    return List.copyOf(others.getFirst().getNode().getContext().map().getActivePlacements());
+  }
+}
