@@ -60,6 +60,9 @@ final class RecoveryPoller {
       } else {
         scheduler.schedule(POLL_INTERVAL_NANOS, () -> sendRequest(runId, new RecoverPoll(runId)));
       }
+    } else if (reply instanceof ErrorReply error && error.code() == ErrorCode.NOT_FOUND) {
+      result.completeExceptionally(
+          new CoppiceException(error.code(), error.message() + "; run the command again"));
     } else if (reply instanceof ErrorReply error) {
       result.completeExceptionally(error.toException());
     } else if (scheduler.nanoTime() < deadlineNanos) {

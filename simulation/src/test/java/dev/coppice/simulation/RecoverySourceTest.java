@@ -12,6 +12,7 @@ import dev.coppice.index.StoreManifest;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.State;
@@ -242,6 +243,55 @@ final class RecoverySourceTest {
 
     assertThat(runRecovery(cellVoters.getLast(), false).state()).isEqualTo(State.SUCCEEDED);
     checkIds(0, POINT_COUNT);
+  }
+
+  @Test
+  void nodeThatNoSurvivorKnewIsEvictedButALaterOneIsNot() {
+    Server survivor = servers.getFirst();
+    survivor.kill();
+    Server unknown = cluster.start("b0:1", ADDRESSES, new InMemoryDisk());
+    cluster.waitUntil(() -> unknown.node.isReady() && findReplica(unknown, SHARD) != null);
+    cluster.runSeconds(3);
+    unknown.kill();
+    killAllExcept(survivor);
+    assertThat(runRecovery(restartServer(survivor), true).state()).isEqualTo(State.SUCCEEDED);
+
+    Server returned = cluster.start(unknown.address, ADDRESSES, unknown.disk);
+    Server later = cluster.start("b1:1", List.of(survivor.address), new InMemoryDisk());
+    cluster.runSeconds(150);
+    assertThat(returned.isEvicted).isTrue();
+    assertThat(later.isEvicted).isFalse();
+    assertThat(later.node.isRecovered()).isTrue();
+  }
+
+  @Test
+  void healthShowsAnUnfinishedRecoveryAndTheReadOnlyPeriod() {
+    upsertPoints(0, POINT_COUNT);
+    haltGroup(SHARD);
+    Server coordinator = others.getFirst();
+    long oldVersion = getPlacementVersion(coordinator, SHARD);
+    cluster.await(
+        () -> cluster.call(coordinator.address, new RecoverRequest(-1, false, false, false)));
+    cluster.waitUntil(() -> getPlacementVersion(cellVoters.getFirst(), SHARD) > oldVersion);
+    Server restarted = restartServer(coordinator);
+    cluster.runSeconds(30);
+    assertThat(requireNonNull(restarted.node.getClusterHealth()).problems())
+        .anyMatch(
+            problem ->
+                problem.kind() == Kind.GROUPS_UNAVAILABLE
+                    && problem.message().contains("run it again"));
+
+    assertThat(runRecovery(restarted, false).state()).isEqualTo(State.SUCCEEDED);
+    cluster.runSeconds(30);
+    assertThat(requireNonNull(restarted.node.getClusterHealth()).problems())
+        .map(problem -> problem.kind().name())
+        .containsExactly("SHARDS_READ_ONLY");
+    cluster.runSeconds(100);
+    assertThat(requireNonNull(restarted.node.getClusterHealth()).problems()).isEmpty();
+  }
+
+  private static long getPlacementVersion(Server server, long groupId) {
+    return requireNonNull(server.node.getContext().map().getPlacement(groupId)).version();
   }
 
   private void upsertPoints(int firstId, int endId) {

@@ -1,6 +1,7 @@
 package dev.coppice.protocol.cluster;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.codec.Added;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -146,9 +147,16 @@ public sealed interface Fact {
    *
    * @param groupIds the groups that are being rebuilt; no handoff begins unless it is empty
    * @param readOnlyGroupIds the ID shards that have recently lost their client sessions
+   * @param memberNodeIds unless empty, the nodes that took part; all earlier others are evicted
    */
-  record Recovery(long version, long[] groupIds, long[] readOnlyGroupIds) implements Fact {
+  record Recovery(
+      long version, long[] groupIds, long[] readOnlyGroupIds, @Added long[] memberNodeIds)
+      implements Fact {
     public static final Recovery NONE = new Recovery(0, new long[0], new long[0]);
+
+    public Recovery(long version, long[] groupIds, long[] readOnlyGroupIds) {
+      this(version, groupIds, readOnlyGroupIds, new long[0]);
+    }
 
     public boolean isRunning() {
       return groupIds.length > 0;

@@ -27,7 +27,8 @@ public record ClusterHealth(List<Problem> problems, boolean isComplete) {
     OVERLOADED(Level.DEGRADED),
     REQUESTS_FAILING(Level.DEGRADED),
     DISK_LOW(Level.DEGRADED),
-    CERTIFICATE_EXPIRING(Level.DEGRADED);
+    CERTIFICATE_EXPIRING(Level.DEGRADED),
+    SHARDS_READ_ONLY(Level.DEGRADED);
 
     private final Level level;
 

@@ -6,6 +6,7 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -232,8 +233,35 @@ final class StatusBuilder {
         Kind.GROUPS_UNKNOWN,
         GroupState.UNKNOWN,
         groupId -> Ids.formatGroup(groupId) + " has not reported a leader");
+    addRecoveryProblem(problems);
     problems.sort(Comparator.comparing(Problem::kind));
     return new ClusterHealth(problems, directoryProblem == null);
+  }
+
+  /** A lost cell is retired, and a new group has a leader, before the new group has its rows. */
+  private void addRecoveryProblem(List<Problem> problems) {
+    Recovery recovery = map.getRecovery();
+    if (recovery.isRunning()) {
+      long otherCount =
+          streamGroups(groupId -> groupId != Ids.DIRECTORY && !recovery.isRebuilding(groupId))
+              .filter(group -> group.state() == GroupState.UNAVAILABLE)
+              .count();
+      problems.removeIf(problem -> problem.kind() == Kind.GROUPS_UNAVAILABLE);
+      problems.add(
+          new Problem(
+              Kind.GROUPS_UNAVAILABLE,
+              recovery.groupIds().length + otherCount,
+              "%s is unavailable until `coppice recover` has finished; if that was interrupted, run it again"
+                  .formatted(
+                      Ids.formatGroup(recovery.groupIds()[recovery.groupIds().length - 1]))));
+    } else if (recovery.readOnlyGroupIds().length > 0) {
+      problems.add(
+          new Problem(
+              Kind.SHARDS_READ_ONLY,
+              recovery.readOnlyGroupIds().length,
+              "%s refuses writes for two minutes after its rebuild"
+                  .formatted(Ids.formatGroup(recovery.readOnlyGroupIds()[0]))));
+    }
   }
 
   /** Describes the first group in {@code state}, which is a cell if possible. */

@@ -9,6 +9,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -59,6 +60,9 @@ final class Rebuild {
   /** Exceeds the map versions that a lost directory has published to clients alone. */
   private static final long MAP_VERSION_GAP = 1L << 32;
 
+  /** An earlier release cannot store {@link Recovery#memberNodeIds}. */
+  private static final int MEMBER_LIST_FEATURE_LEVEL = 3;
+
   private final RecoveryCaller caller;
   private final ClusterMap map;
   private final Survey survey;
@@ -71,6 +75,9 @@ final class Rebuild {
 
   /** The cells that own leaves. */
   private final NavigableSet<Long> labels = new TreeSet<>();
+
+  /** Empty until the fence has reached every node that any present node knows. */
+  private long[] memberNodeIds = {};
 
   Rebuild(RecoveryCaller caller, Survey survey, Consumer<String> onStep) {
     this.caller = caller;
@@ -94,6 +101,7 @@ final class Rebuild {
     return haltLostGroups()
         .thenCompose(_ -> retireLostCells())
         .thenCompose(_ -> Futures.repeat(caller.scheduler, this::mergeMaps))
+        .thenRun(this::listMembers)
         .thenCompose(_ -> Ownership.waitUntilStable(caller))
         .thenCompose(this::rebuildCells)
         .thenCompose(_ -> rebuildShards())
@@ -153,6 +161,12 @@ final class Rebuild {
     return caller
         .applyOnNodes(newNodes, new UpdateNode(lostIds, map.createDelta(0).facts()))
         .thenApply(_ -> true);
+  }
+
+  private void listMembers() {
+    if (FeatureLevel.getClusterLevel(map.getNodes()) >= MEMBER_LIST_FEATURE_LEVEL) {
+      memberNodeIds = nodes.stream().mapToLong(NodeRecord::nodeId).toArray();
+    }
   }
 
   private CompletableFuture<Void> rebuildCells(Ownership ownership) {
@@ -272,7 +286,7 @@ final class Rebuild {
   /** Gives every node {@code facts} and the next version of the {@link Recovery} fact. */
   private CompletableFuture<Void> rebuildRemainingGroups(long[] remainingIds, List<Fact> facts) {
     var allFacts = new ArrayList<>(facts);
-    allFacts.add(new Recovery(++caller.recoveryVersion, remainingIds, readOnlyIds));
+    allFacts.add(new Recovery(++caller.recoveryVersion, remainingIds, readOnlyIds, memberNodeIds));
     return updateNodes(new long[0], allFacts);
   }
 

@@ -45,15 +45,31 @@ final class RecoveryFence {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryFence.class);
   private static final long WARNING_NANOS = MINUTES.toNanos(5);
+  private static final int READ_ONLY_INTERVAL_COUNT = 8;
+  private static final long INTERVAL_NANOS = READ_ONLY_NANOS / READ_ONLY_INTERVAL_COUNT;
 
   private final NodeContext context;
   private final ClusterMap map;
   private long observedVersion;
   private long observedSinceNanos;
 
+  /** That of the latest recovery which this node took part in, or knew at its start. */
+  private long memberRunCount;
+
+  /**
+   * Whether the node started with replicas, and outside a recovery. One that has just joined can be
+   * unknown to a recovery too, but gets only current replicas.
+   */
+  private final boolean mayHaveOldReplicas;
+
   RecoveryFence(NodeContext context) {
     this.context = context;
     map = context.map();
+    memberRunCount = RecoveryVersions.getRunCount(map.getRecovery().version());
+    mayHaveOldReplicas =
+        !map.getRecovery().isRunning()
+            && map.getActivePlacements().stream()
+                .anyMatch(placement -> placement.hasNode(context.nodeId()));
   }
 
   /** Returns the reply that refuses {@code message}, or null if it may proceed. */
@@ -90,10 +106,26 @@ final class RecoveryFence {
 
   boolean isEvicted(long nodeId) {
     NodeRecord node = map.getNode(nodeId);
-    return node != null && node.isEvicted();
+    return (node != null && node.isEvicted()) || (nodeId == context.nodeId() && checkOmission());
   }
 
-  /** Ends the read-only period. Every node would write the same fact, so any may be the first. */
+  /** Returns whether a recovery went on without this node, because no present node knew of it. */
+  private boolean checkOmission() {
+    Recovery recovery = map.getRecovery();
+    long runCount = RecoveryVersions.getRunCount(recovery.version());
+    if (!mayHaveOldReplicas || runCount <= memberRunCount || recovery.memberNodeIds().length == 0) {
+      return false;
+    }
+    if (LongArrayList.wrap(recovery.memberNodeIds()).contains(context.nodeId())) {
+      memberRunCount = runCount;
+    }
+    return runCount > memberRunCount;
+  }
+
+  /**
+   * Counts the read-only period in the fact, so that restarts do not extend it. Every node would
+   * write the same fact, so any may be the first.
+   */
   void tick() {
     Recovery recovery = map.getRecovery();
     if (recovery.version() != observedVersion) {
@@ -104,11 +136,32 @@ final class RecoveryFence {
       LOGGER.warn(
           "Cells do not split or merge, because a recovery has not finished. If it was"
               + " interrupted, run 'coppice recover' again.");
-    } else if (!recovery.isRunning()
-        && recovery.readOnlyGroupIds().length > 0
-        && context.nanoTime() - observedSinceNanos > READ_ONLY_NANOS) {
-      map.learnFacts(List.of(new Recovery(recovery.version() + 1, new long[0], new long[0])));
+    } else if (!recovery.isRunning() && recovery.readOnlyGroupIds().length > 0) {
+      countIntervals(recovery);
     }
+  }
+
+  private void countIntervals(Recovery recovery) {
+    long passedCount = (context.nanoTime() - observedSinceNanos) / INTERVAL_NANOS;
+    if (passedCount == 0) {
+      return;
+    }
+    int intervalCount =
+        (int)
+            Math.min(
+                READ_ONLY_INTERVAL_COUNT,
+                RecoveryVersions.getIntervalCount(recovery.version()) + passedCount);
+    observedVersion = RecoveryVersions.withIntervalCount(recovery.version(), intervalCount);
+    observedSinceNanos += passedCount * INTERVAL_NANOS;
+    map.learnFacts(
+        List.of(
+            new Recovery(
+                observedVersion,
+                new long[0],
+                intervalCount < READ_ONLY_INTERVAL_COUNT
+                    ? recovery.readOnlyGroupIds()
+                    : new long[0],
+                recovery.memberNodeIds())));
   }
 
   private boolean isSuperseded(long recoveryVersion) {

@@ -8,12 +8,29 @@ import java.util.random.RandomGenerator;
  * <pre>
  * 23 bits: run count | 32 random bits, which order concurrent runs | 8 bits: step
  * </pre>
+ *
+ * <p>The steps from 128 on count the intervals of the read-only period that have passed.
  */
 final class RecoveryVersions {
   private static final int STEP_BITS = 8;
   private static final int COUNT_SHIFT = STEP_BITS + Integer.SIZE;
+  private static final int STEP_MASK = (1 << STEP_BITS) - 1;
+  private static final int FIRST_INTERVAL_STEP = 128;
 
   private RecoveryVersions() {}
+
+  static long getRunCount(long version) {
+    return version >>> COUNT_SHIFT;
+  }
+
+  static int getIntervalCount(long version) {
+    return Math.max(0, (int) (version & STEP_MASK) - FIRST_INTERVAL_STEP);
+  }
+
+  /** Returns the version of the same run after {@code intervalCount} intervals. */
+  static long withIntervalCount(long version, int intervalCount) {
+    return (version & ~STEP_MASK) | (FIRST_INTERVAL_STEP + intervalCount);
+  }
 
   /** Returns the first version of a run that supersedes that of {@code knownVersion}. */
   static long createFirst(long knownVersion, RandomGenerator random) {

@@ -57,4 +57,18 @@ final class RecoveryFenceTest {
     fence.tick();
     assertThat(fence.findRefusal(write)).isNull();
   }
+
+  @Test
+  void restartDoesNotStartTheReadOnlyPeriodAgain() {
+    var recovery = new Recovery(1, new long[0], new long[] {Ids.getShardGroupId(0)});
+    fixture.context.map().learnFacts(List.of(recovery));
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      assertThat(fixture.context.map().getRecovery().readOnlyGroupIds()).isNotEmpty();
+      var restartedFence = new RecoveryFence(fixture.context);
+      restartedFence.tick();
+      fixture.scheduler.advanceMillis(NANOSECONDS.toMillis(RecoveryFence.READ_ONLY_NANOS) / 4);
+      restartedFence.tick();
+    }
+    assertThat(fixture.context.map().getRecovery().readOnlyGroupIds()).isEmpty();
+  }
 }
