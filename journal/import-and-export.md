@@ -16,7 +16,7 @@ Each fault was a guess with a default. The rules now are one per kind, shared by
 - Comments are removed by line before the CSV parser runs. Its own comment marker would also skip a row that starts with `#N/A`.
 
 Rewriting four samples in 140 ways found one more: `1.200` in a file of integers with semicolons, now refused. Reordered
-columns give reordered components, as documented.
+columns give reordered components, unless [their names have numbers](csv-rows-misread.md).
 
 ## HDF5: jhdf 0.13.0, the newest available
 From its source: array indexes are mapped to positions by the current shape instead of the maximum shape, and without moving the

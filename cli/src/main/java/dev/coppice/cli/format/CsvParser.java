@@ -68,8 +68,8 @@ final class CsvParser {
     }
     for (; !row.isEmpty(); row = rows.readRow()) {
       lineNumber = rows.getLineNumber();
-      checkRowIndex(layout, rows.pollSkippedRecord());
       checkShape(layout, row);
+      checkRowIndex(layout, rows.pollSkippedRecord());
       checkFieldCount(layout, row);
       parseDataRow(layout, row);
     }

@@ -280,6 +280,7 @@ class PointReaderTest {
         arguments("csv", "x,y,z\n,,\n4,5,6\n", "an earlier row has only empty"),
         arguments("csv", "\t\t\n4.5\t5\t6\n", "an earlier row has only empty"),
         arguments("csv", "v\n\"[3,2,1]\"\n\"\"\n\"[4,5,6]\"\n", "an earlier row has only empty"),
+        arguments("csv", "Report,,\n,,\nx,y,z\n1,2,3\n", "remove any title"),
         arguments("csv", "id,x0,x2,x1\n7,4,5,6\n", "not in the order of their numbers"),
         arguments("csv", "x,y,z\n", "no data rows"),
         arguments("csv", "id,x,y,z\n9007199254740992.0,2,3,4\n", "line 2: column 1: id="),
