@@ -253,6 +253,12 @@ public final class Cell implements StateMachine {
     return handoffs.isOpen();
   }
 
+  /** A later handoff would carry the departures into its recipient's log. */
+  @Override
+  public void dropRemovedVectors() {
+    departures.dropRecordsUntil(context.nanoTime());
+  }
+
   /**
    * A merge during a handoff would make the seal classify its points again, on the owner thread.
    */

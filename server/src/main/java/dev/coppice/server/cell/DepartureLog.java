@@ -57,7 +57,7 @@ public final class DepartureLog {
     budget.chargeEntry(departure.getBytes(), () -> dropRecordsUntil(timeNanos));
   }
 
-  private synchronized void dropRecordsUntil(long timeNanos) {
+  synchronized void dropRecordsUntil(long timeNanos) {
     while (!records.isEmpty() && records.element().timeNanos() <= timeNanos) {
       dropOldestRecord();
     }

@@ -54,6 +54,7 @@ final class ReplicaPurge {
       return Progress.RUNNING;
     }
     if (stores == null) {
+      machine.dropRemovedVectors();
       stores = machine.getStores();
       stores.forEach(PointStore::beginPurge);
     }

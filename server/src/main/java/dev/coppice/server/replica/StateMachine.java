@@ -24,6 +24,9 @@ public interface StateMachine {
     return () -> !hasUnfinishedWork();
   }
 
+  /** Drops the overwritten vectors that are on the heap and could be written again. */
+  default void dropRemovedVectors() {}
+
   /** Returns whether large merges of the stores should wait. It must not stay true for long. */
   default boolean defersLargeRewrites() {
     return false;

@@ -21,6 +21,7 @@ import dev.coppice.server.cell.CellCommand.Seal;
 import dev.coppice.server.cell.CellCommand.Stage;
 import dev.coppice.server.cell.CellCommand.StageChunk;
 import dev.coppice.server.cell.CellCommand.Write;
+import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.HandoffAttempt;
 import dev.coppice.server.message.NodeMessage.CellWriteReply;
 import dev.coppice.server.message.NodeMessage.HandoffReply;
@@ -93,6 +94,17 @@ final class CellTest {
 
     assertThat(donor.getRegions().ownsLeaf(MOVED_LEAF)).isFalse();
     assertThat(write(recipient, createInsertions(MOVED_LEAF, 50, 50))).isEmpty();
+  }
+
+  @Test
+  void handoffCarriesNoVectorThatAPurgeHasDropped() {
+    long nowNanos = fixture.context.nanoTime();
+    donor.getDepartures().add(new Departure(1, 2, new float[] {1}, new float[] {2}, 0), nowNanos);
+
+    donor.dropRemovedVectors();
+
+    assertThat(donor.getDepartures().createHistory(nowNanos).departures()).isEmpty();
+    assertThat(donor.getDepartures().getHorizonNanos()).isGreaterThan(nowNanos);
   }
 
   @Test
