@@ -95,6 +95,33 @@ def test_keeps_text_and_labels_literal(browser: WebDriver, cluster: LocalCluster
     wait_for_text(browser, "tooltip", MARKUP)
 
 
+def replace_status(browser: WebDriver, status: dict[str, Any]) -> None:
+    browser.execute_script(
+        "const body = arguments[0]; window.fetch = async () => new Response(body)", json.dumps(status)
+    )
+
+
+def test_marks_charts_and_updates_details_when_the_directory_is_lost(browser: WebDriver, cluster: LocalCluster) -> None:
+    status = coppice.Client(cluster.get_url()).get_cluster()
+    sample = dict.fromkeys(
+        ("time_ms", "write_rate", "shed_rate", "failed_rate", "mean_utilization", "max_utilization"), 0
+    )
+    sample |= {"query_rate": 10, "mean_p50_ms": 1, "max_p99_ms": 345}
+    open_with_status(browser, cluster, status)
+    replace_status(browser, status | {"history": [sample]})
+    wait_for_text(browser, "figures", "345 ms")
+    ActionChains(browser).send_keys(Keys.TAB + Keys.TAB).perform()
+    wait_for_text(browser, "tooltip", "(up)")
+    assert browser.find_element(By.ID, "charts").value_of_css_property("opacity") == "1"
+
+    nodes = [node | {"state": "UNKNOWN", "load": None} for node in status["nodes"]]
+    replace_status(browser, status | {"history": [], "nodes": nodes})
+
+    wait_for_text(browser, "tooltip", "(unknown)")
+    wait_for_text(browser, "charts-note", "not current")
+    assert browser.find_element(By.ID, "charts").value_of_css_property("opacity") != "1"
+
+
 def test_fits_one_screen_with_1000_nodes(browser: WebDriver, cluster: LocalCluster) -> None:
     status = coppice.Client(cluster.get_url()).get_cluster()
     open_with_status(browser, cluster, create_large_status(status, 1000, 20_000))

@@ -22,9 +22,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -43,16 +41,13 @@ public final class DirectoryStatus {
   /** Covers an election and the report of its result. */
   private static final long ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
 
-  private static final long SAMPLE_INTERVAL_MILLIS = 2000;
-  private static final int MAX_SAMPLE_COUNT = 150;
-
   private final NodeContext context;
   private final ClusterMap map;
   private final PlannerRunner plannerRunner;
   private final long startNanos;
   private final Long2ObjectMap<Observation> observationsByNodeId = new Long2ObjectOpenHashMap<>();
   private final Long2LongMap reportNanosByNodeId = new Long2LongOpenHashMap();
-  private final Deque<Sample> history = new ArrayDeque<>();
+  private final SampleHistory history = new SampleHistory();
   private Long2LongMap leaderlessSinceNanos = new Long2LongOpenHashMap();
   private StatusBatch requests = new StatusBatch();
   private @Nullable ClusterHealth health;
@@ -92,7 +87,7 @@ public final class DirectoryStatus {
     requests = new StatusBatch();
     Observations observations = observeNodes(nowNanos);
     List<ClusterStatus.Event> eventsCopy = List.copyOf(events);
-    List<Sample> historyCopy = List.copyOf(history);
+    List<Sample> historyCopy = history.toList();
     Long2LongMap previous = leaderlessSinceNanos;
     var next = new Long2LongOpenHashMap();
     LongPredicate hasElectionTimedOut =
@@ -121,7 +116,7 @@ public final class DirectoryStatus {
             leaderlessSinceNanos = next;
             lastEvaluationNanos = nowNanos;
             health = builder.getHealth();
-            recordSample(builder.getSample());
+            builder.findSample().ifPresent(history::addSample);
             sendReplies.run();
           };
         });
@@ -146,16 +141,5 @@ public final class DirectoryStatus {
         new Long2ObjectOpenHashMap<>(observationsByNodeId),
         unresponsiveNodeIds,
         context.scheduler().currentTimeMillis());
-  }
-
-  private void recordSample(Sample sample) {
-    if (history.isEmpty()
-        || Math.abs(sample.timeMillis() - history.getLast().timeMillis())
-            >= SAMPLE_INTERVAL_MILLIS) {
-      history.addLast(sample);
-    }
-    if (history.size() > MAX_SAMPLE_COUNT) {
-      history.removeFirst();
-    }
   }
 }

@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -132,8 +133,13 @@ final class StatusBuilder {
     return health;
   }
 
-  Sample getSample() {
-    return sample;
+  /**
+   * Returns nothing while a live node has not reported to a new leader, which would count as idle.
+   */
+  Optional<Sample> findSample() {
+    return view.isWarm() || observations.byNodeId().keySet().containsAll(liveNodeIds)
+        ? Optional.of(sample)
+        : Optional.empty();
   }
 
   /** A summary has the history in place of the cells and ID shards. */
@@ -161,7 +167,7 @@ final class StatusBuilder {
         view.events(),
         view.totals(),
         isSummary && health.isComplete()
-            ? Stream.concat(view.history().stream(), Stream.of(sample)).toList()
+            ? Stream.concat(view.history().stream(), findSample().stream()).toList()
             : List.of());
   }
 

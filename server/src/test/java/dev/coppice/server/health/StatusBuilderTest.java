@@ -64,6 +64,14 @@ class StatusBuilderTest {
   }
 
   @Test
+  void newLeaderHasNoSampleBeforeTheNodesHaveReported() {
+    isWarm = false;
+    assertThat(buildStatus(true).history()).hasSize(1);
+    observations.byNodeId().remove(4);
+    assertThat(buildStatus(true).history()).isEmpty();
+  }
+
+  @Test
   void distinguishesMinorityAndMajorityOfAbsentVoters() {
     observations.unresponsiveNodeIds().add(1);
     assertThat(getKinds()).containsExactly(Kind.NODES_DOWN, Kind.GROUPS_UNDER_REPLICATED);

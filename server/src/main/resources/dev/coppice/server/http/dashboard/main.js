@@ -3,7 +3,7 @@
 import { Chart, createLinearAxis, createLogarithmicAxis } from "./chart.js";
 import { isAbsent, renderNodes } from "./nodes.js";
 import { renderTreemap } from "./treemap.js";
-import { createElement, createRow, formatCount, formatNumber, formatTime, getElement } from "./view.js";
+import { createElement, createRow, formatCount, formatNumber, formatTime, getElement, refreshDetails } from "./view.js";
 
 const MIN_POLL_INTERVAL_MILLIS = 1000;
 // The status of a large cluster is polled less often, to stay below this many characters per second.
@@ -41,6 +41,7 @@ const charts = [
   ]),
 ];
 let samples = [];
+let clusterId = null;
 let cluster = null;
 let cells = [];
 let staleTimer = 0;
@@ -103,7 +104,7 @@ function renderFigures() {
     ["Queries/s", formatNumber(sample?.query_rate)],
     ["Shed/s", formatNumber(sample?.shed_rate)],
     ["Failed/s", formatNumber(sample?.failed_rate)],
-    ["Worst node's p99", sample ? `${formatNumber(sample.max_p99_ms)} ms` : "unknown"],
+    ["Worst node's p99", sample?.query_rate > 0 ? `${formatNumber(sample.max_p99_ms)} ms` : "unknown"],
   ];
   getElement("figures").replaceChildren(
     ...figures.map(([name, value]) =>
@@ -146,12 +147,15 @@ function renderCanvases() {
   if (cluster) {
     renderTreemap(cells);
     charts.forEach((chart) => chart.render(samples));
+    refreshDetails();
   }
 }
 
 function renderSummary(summary) {
   cluster = summary;
   mergeHistory(summary.history);
+  getElement("charts").classList.toggle("stale", summary.history.length === 0);
+  getElement("charts-note").hidden = summary.history.length > 0;
   const { settings } = cluster;
   getElement("settings").textContent = [
     `${settings.dimension} dimensions`,
@@ -208,6 +212,11 @@ async function pollStatus(path, signIn, onStatus, onError) {
         }
         if (!response.ok) {
           throw new Error(body.error.message);
+        }
+        const responseClusterId = response.headers.get("Coppice-Cluster-Id");
+        if (responseClusterId !== clusterId) {
+          clusterId = responseClusterId;
+          samples = [];
         }
         onStatus(body);
         intervalMillis = Math.max(intervalMillis, (1000 * text.length) / MAX_POLL_RATE);

@@ -13,6 +13,8 @@ const FRACTION_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigit
 const COMPACT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 const TIME_FORMAT = new Intl.DateTimeFormat("en-US", { timeStyle: "medium", hourCycle: "h23" });
 
+let refreshTooltip = () => {};
+
 export const getElement = (id) => document.getElementById(id);
 export const formatNumber = (value) =>
   (value ?? null) === null ? "unknown" : (value < 10 ? FRACTION_FORMAT : INTEGER_FORMAT).format(value);
@@ -59,6 +61,13 @@ export function prepareCanvas(canvas) {
   return { context, width, height };
 }
 
+/** Updates the open details after their items have been rendered again. */
+export function refreshDetails() {
+  if (!getElement("tooltip").hidden) {
+    refreshTooltip();
+  }
+}
+
 /**
  * Shows the details of an item of `element` on hover, on touch and by the arrow keys. `items` has `getCount()`,
  * `findIndex(pointerEvent)`, `getLines(index)` and `reveal(index)`, which returns the item's viewport position.
@@ -70,7 +79,12 @@ export function attachDetails(element, items) {
   function showItem(index, { x, y }) {
     selectedIndex = index;
     tooltip.hidden = false;
-    tooltip.textContent = items.getLines(index).join("\n");
+    // A screen reader announces each assignment.
+    const text = items.getLines(index).join("\n");
+    if (tooltip.textContent !== text) {
+      tooltip.textContent = text;
+    }
+    refreshTooltip = () => (index < items.getCount() ? showItem(index, { x, y }) : hideItem());
     const clampOffset = (offset, limit) => `${Math.max(0, Math.min(offset + 14, limit - 8))}px`;
     tooltip.style.left = "0";
     tooltip.style.left = clampOffset(x, innerWidth - tooltip.offsetWidth);
