@@ -8,11 +8,12 @@ running members, and answered from it.
 **Cause.** `ClusterJoiner` tested the marker before the members' announcements, and did not wait for any.
 
 **Fix.** The first seed listens for 2.5 s with the marker too, and joins a member that announces the same set of seeds. A member with
-other seeds is not followed, because the address may have passed from its cluster to a new one on purpose.
+other seeds may belong to a cluster that has given up this address. The marker therefore fixes half of the cluster id, and such a member
+is followed if that half matches.
 
-**Test.** `IdentityTest.restoredInitMarkerFoundsNoClusterBesideRunningMembers`.
+**Test.** `IdentityTest.restoredInitMarkerFoundsNoClusterBesideRunningMembers` and `onlyTheOriginalInitMarkerFollowsMembersWithOtherSeeds`.
 
 **Cost.** A new cluster starts up to 2.5 s later. To found one on the seeds of another, stop the other's nodes first.
 
-**Limit.** If no such member runs, the copy looks like a first start. The new cluster has another id, so the two never mix, and neither
+**Limit.** If no member runs, the copy looks like a first start. The new cluster has another id, so the two never mix, and neither
 loses data.

@@ -35,7 +35,8 @@ public interface RaftHost {
    * Returns whether the member's disk is known to be gone. It then counts as an empty voter that
    * agrees with everything, so that one half of an even number of voters can replace it. A leader
    * that depends on this is not {@linkplain RaftNode#isReadyLeader ready}, and can only change the
-   * configuration.
+   * configuration. The host must ensure that two running halves do not each get true for a member
+   * of the other.
    */
   boolean isErased(long memberId);
 

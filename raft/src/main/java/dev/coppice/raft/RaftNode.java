@@ -400,11 +400,16 @@ public final class RaftNode {
     return replica.getConfiguration();
   }
 
+  /** Returns the voters of the latest configuration and of the committed one. */
+  public long[] getQuorumVoters() {
+    return replica.getQuorumVoters();
+  }
+
   /** Returns whether this member is a quorum by itself. */
   public boolean isSoleVoter() {
     return getConfiguration().voters().length == 1
         && getConfiguration().isVoter(replica.memberId)
-        && replica.getQuorumVoters().length == 1;
+        && getQuorumVoters().length == 1;
   }
 
   public Configuration getAppliedConfiguration() {

@@ -127,6 +127,17 @@ public final class Node {
     ClusterJoiner.createRejoinMarker(disk, clusterId);
   }
 
+  /**
+   * Returns whether a stopped node that has run {@code onEvicted} may have acknowledged writes that
+   * its cluster lacks.
+   */
+  public boolean mayHaveDivergedWrites() {
+    NodeServices current = services;
+    return current == null
+        || current.replicas.getSoleVoterCheck().isOutdated()
+        || current.recovery.hasEvictedShardMajority();
+  }
+
   public boolean isReady() {
     return services != null;
   }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param settings used only if this node founds the cluster
  * @param cpuCapacity the cores that the node can count on, which may be a fraction; a value above
  *     its core count stands for all of them
+ * @param socketId equal for two processes only if they cannot listen at the same time; 0 if unknown
  */
 public record NodeConfig(
     String address,
@@ -21,8 +22,9 @@ public record NodeConfig(
     NodeTuning tuning,
     PlannerOptions plannerOptions,
     double cpuCapacity,
-    String machineId) {
-  /** Creates the configuration of a node whose machine is unknown. */
+    String machineId,
+    long socketId) {
+  /** Creates the configuration of a node whose machine and socket are unknown. */
   public NodeConfig(
       String address,
       String httpUrl,
@@ -32,6 +34,6 @@ public record NodeConfig(
       NodeTuning tuning,
       PlannerOptions plannerOptions,
       double cpuCapacity) {
-    this(address, httpUrl, zone, seeds, settings, tuning, plannerOptions, cpuCapacity, "");
+    this(address, httpUrl, zone, seeds, settings, tuning, plannerOptions, cpuCapacity, "", 0);
   }
 }

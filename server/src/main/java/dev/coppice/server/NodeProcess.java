@@ -34,6 +34,7 @@ import dev.coppice.server.runtime.ThreadWorkers;
 import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.DiskSegmentStorage;
+import dev.coppice.server.storage.DivergedStores;
 import dev.coppice.server.storage.FileDisk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -67,6 +68,7 @@ public final class NodeProcess implements AutoCloseable {
   private final NodeOptions options;
   private final TransportSecurity security;
   private final FileDisk disk;
+  private final DivergedStores divergedStores;
   private final HttpServer httpServer;
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private volatile Run run;
@@ -79,6 +81,7 @@ public final class NodeProcess implements AutoCloseable {
             ? TransportSecurity.createPlaintext()
             : TransportSecurity.forNode(credentials);
     disk = new FileDisk(options.dataDirectory());
+    divergedStores = new DivergedStores(options.dataDirectory());
     warmUpScans();
     run = startRun();
     try {
@@ -180,7 +183,8 @@ public final class NodeProcess implements AutoCloseable {
             options.isChurnEnabled() ? NodeTuning.createAccelerated() : NodeTuning.createDefault(),
             plannerOptions,
             options.cpuCapacity(),
-            MachineId.read());
+            MachineId.read(),
+            MachineId.computeSocketId(options.listenAddress()));
     Runnable onEvicted =
         () -> {
           loop.close();
@@ -201,6 +205,12 @@ public final class NodeProcess implements AutoCloseable {
         failedLoop.close();
         run.queryThreads().close();
         run.workers().close();
+        if (run.node().mayHaveDivergedWrites()) {
+          LOGGER.error(
+              "{} may hold acknowledged writes that the cluster lacks. It stays until an operator"
+                  + " deletes it; see DIVERGED_DATA in the runbook.",
+              divergedStores.keepStore());
+        }
         run.node().setDataAside();
         run = startRun();
         httpServer.dropClusterClient();

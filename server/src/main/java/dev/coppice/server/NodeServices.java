@@ -125,6 +125,7 @@ final class NodeServices implements GroupFactory {
     plannerOptions = config.plannerOptions();
     seeds = config.seeds();
     replicas = new ReplicaSet(context, store, this);
+    replicas.getErasureRule().setLocalSocketId(config.socketId());
     recoveryMonitor = new RecoveryMonitor(replicas, self);
     health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
     statusSurvey = new StatusSurvey(context);
@@ -227,10 +228,14 @@ final class NodeServices implements GroupFactory {
       case SearchRequest search -> coordinator.search(search, request);
       case ScanRequest scan -> scanService.handleScanRequest(scan, request);
       case RaftBatch batch -> {
+        replicas.getErasureRule().recordSender(batch);
         recoveryMonitor.checkRecipients(batch);
         batch.packets().forEach(replicas::deliverPacket);
       }
-      case ReplacementNotice notice -> replicas.getContacts().recordReplacement(notice);
+      case ReplacementNotice notice -> {
+        replicas.getErasureRule().recordSender(notice);
+        replicas.getContacts().recordReplacement(notice);
+      }
       case DiskStallNotice notice -> replicas.getStalledNodes().recordStall(notice.nodeId());
       case RecoveryNotice notice -> recoveryMonitor.handleNotice(notice);
       case WriteRequest write ->

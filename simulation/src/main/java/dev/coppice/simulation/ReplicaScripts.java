@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.Operator.Order;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.time.Duration;
@@ -141,7 +142,8 @@ final class ReplicaScripts {
 
   /**
    * One node stays down for long, and another restarts from its own, an old or an empty disk. The
-   * cluster must serve again without the first, and without an operator.
+   * cluster must serve again without the first, and without an operator. If all others restart, an
+   * operator only has to rule out that the first has run a recovery.
    */
   static void restartWhileNodeIsDown(Simulation simulation) {
     EventQueue events = simulation.events;
@@ -164,12 +166,23 @@ final class ReplicaScripts {
       simulation.faults.injectFault(
           fault == Fault.CLUSTER_POWER_LOSS ? Fault.POWER_LOSS : fault, target, DOWNTIME_NANOS);
     }
+    if (fault == Fault.CLUSTER_POWER_LOSS) {
+      events.schedule(DEMOTION_NANOS / 2, () -> releaseGroupsThatAwaitDemotedVoters(simulation));
+    }
     events.runFor(DEMOTION_NANOS);
     simulation.workload.takeFailure();
     simulation.workload.upsertAll();
     simulation.workload.requireSuccess("after " + fault + " while one node was down");
     simulation.workload.readAll();
     simulation.workload.requireSuccess("after " + fault + " while one node was down");
+  }
+
+  private static void releaseGroupsThatAwaitDemotedVoters(Simulation simulation) {
+    for (SimulatedMachine machine : simulation.cluster.getReadyMachines()) {
+      machine.getReplicas().stream()
+          .filter(Replica::awaitsDemotedVoters)
+          .forEach(replica -> machine.getProcess().execute(replica::trustDisk));
+    }
   }
 
   /** Saves the target's disk, and then writes all points while the lagging voter is cut off. */

@@ -47,7 +47,9 @@ final class SimulatedCluster {
             parameters.settings(),
             parameters.tuning(),
             parameters.planner(),
-            Double.POSITIVE_INFINITY);
+            Double.POSITIVE_INFINITY,
+            "",
+            /* socketId= */ machines.size() + 1);
     machines.add(new SimulatedMachine(environment, config));
     return machines.getLast();
   }

@@ -3,6 +3,7 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.server.membership.NodeAnnouncer;
 import java.util.function.Consumer;
 
 /**
@@ -51,6 +52,9 @@ final class Simulation {
     events.waitUntilResolved(
         () ->
             cluster.getReadyMachines().size() == parameters.nodeCount()
+                    // A sole voter that has restarted listens for members before it leads.
+                    && (parameters.nodeCount() > 1
+                        || cluster.getMachines().getFirst().isRecovered())
                 ? null
                 : "the cluster has not formed",
         STARTUP_TIMEOUT_NANOS);
@@ -86,6 +90,7 @@ final class Simulation {
   }
 
   private void cutPowerDuringFounding() {
+    events.runFor(NodeAnnouncer.LISTEN_NANOS);
     for (int count = 0; count < 3; count++) {
       events.runFor(events.drawNanos(FOUNDING_DELAY));
       cluster.chooseMachine().crash(events.drawNanos(FOUNDING_DELAY), /* isPowerLoss= */ true);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -69,6 +70,11 @@ final class EvictionTest {
     for (int index = 0; index < victims.size(); index++) {
       movedServers.add(cluster.start(MOVED_SEEDS.get(index), MOVED_SEEDS, victims.get(index).disk));
     }
+    // They wait for the survivor, which they have demoted.
+    cluster.runSeconds(10);
+    for (Server server : movedServers) {
+      server.process.execute(() -> server.node.getReplicas().forEach(Replica::trustDisk));
+    }
     cluster.waitUntilRecovered(movedServers);
 
     cluster.runSeconds(PARTITION_SECONDS);
@@ -88,6 +94,15 @@ final class EvictionTest {
     cluster.runSeconds(10);
     assertThat(seed.isEvicted).isTrue();
     assertThat(newServer.node.getClusterId()).isZero();
+  }
+
+  @Test
+  void onlyEvictedMajoritiesMayHaveDivergedWrites() {
+    partitionSurvivor();
+    runRecovery(survivor);
+    cluster.runSeconds(PARTITION_SECONDS);
+    assertThat(victims).allMatch(server -> server.node.mayHaveDivergedWrites());
+    assertThat(survivor.node.mayHaveDivergedWrites()).isFalse();
   }
 
   @Test

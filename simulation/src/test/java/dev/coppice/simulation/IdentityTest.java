@@ -83,6 +83,27 @@ final class IdentityTest {
     assertThat(restored.node.getClusterId()).isEqualTo(servers.getLast().node.getClusterId());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheOriginalInitMarkerFollowsMembersWithOtherSeeds(boolean isOriginal) {
+    List<String> addresses = createAddresses("a", 3);
+    List<String> ownSeeds = addresses.subList(0, 1);
+    InMemoryDisk image = createInitializedDisk();
+    Server founder = cluster.start(ownSeeds.getFirst(), ownSeeds, image.copy());
+    cluster.waitUntil(founder.node::isReady);
+    addresses.stream()
+        .skip(1)
+        .forEach(other -> cluster.start(other, addresses, new InMemoryDisk()));
+    cluster.runSeconds(60);
+    founder.kill();
+
+    Server next =
+        cluster.start(founder.address, ownSeeds, isOriginal ? image : createInitializedDisk());
+    cluster.waitUntil(next.node::isReady);
+
+    assertThat(next.node.getClusterId() == founder.node.getClusterId()).isEqualTo(isOriginal);
+  }
+
   @Test
   void seedOfAnotherClusterDoesNotWinWhileTheOthersAreSilent() {
     List<Server> servers = cluster.foundCluster(createAddresses("a", 3), 3);
@@ -286,6 +307,12 @@ final class IdentityTest {
     } else {
       join.run();
     }
+  }
+
+  private InMemoryDisk createInitializedDisk() {
+    var disk = new InMemoryDisk();
+    disk.create(ClusterJoiner.createFoundingMarkerName(cluster.events.getRandom())).close();
+    return disk;
   }
 
   private List<Server> startEmpty(List<String> seeds) {

@@ -106,6 +106,7 @@ final class ManualCluster {
   }
 
   Server start(String address, List<String> seeds, InMemoryDisk disk, String machineId) {
+    long socketId = (machineId + address).hashCode();
     var server = new Server(address, disk);
     var config =
         new NodeConfig(
@@ -117,7 +118,8 @@ final class ManualCluster {
             NodeTuning.createDefault(),
             PlannerOptions.createDefault(),
             1,
-            machineId);
+            machineId,
+            socketId);
     Transport sockets = network.createTransport(address, server.process, Role.NODE);
     QueryLoops queryLoops = environment.startQueryLoops(address, server.process, sockets);
     Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();

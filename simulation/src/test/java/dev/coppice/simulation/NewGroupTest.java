@@ -102,7 +102,7 @@ final class NewGroupTest {
     long memberId = Ids.createMemberId(halted.getNodeId(), 0);
     send(
         halted,
-        new RaftBatch(List.of(new RaftPacket(LABEL, memberId, memberId, new HaltNotice(1)))));
+        new RaftBatch(List.of(new RaftPacket(LABEL, memberId, memberId, new HaltNotice(1))), 0));
     assertThat(findReplica(halted)).get().matches(Replica::isHalted);
 
     cluster.runSeconds(20);

@@ -80,6 +80,7 @@ final class SoleVoterTest {
 
     cluster.runSeconds(PARTITION_SECONDS);
     assertThat(restored.isEvicted).isTrue();
+    assertThat(restored.node.mayHaveDivergedWrites()).isTrue();
     checkRejoin(restored, seeds);
   }
 

@@ -17,11 +17,15 @@ import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
 import dev.coppice.server.storage.Disk;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,11 +35,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Only the first seed founds one, and only with {@link #FOUNDING_MARKER}, because an empty disk
  * may be a replaced one. The marker may be from a restored disk, so every seed must have answered
- * that it has no cluster, and no member with the same seeds may have announced itself.
+ * that it has no cluster, and no member with the same seeds, or of the marker's own cluster, may
+ * have announced itself.
  */
 public final class ClusterJoiner {
-  /** The file by which an operator asks for a new cluster. It is deleted once the node has one. */
+  /** Starts the name of the file by which an operator asks for a new cluster. */
   public static final String FOUNDING_MARKER = "found-cluster";
+
+  private static final String FOUNDING_MARKER_PREFIX = FOUNDING_MARKER + "-";
 
   /** Precedes the cluster id in the name of a file on a disk whose contents were set aside. */
   private static final String REJOIN_MARKER_PREFIX = "rejoin-";
@@ -57,6 +64,9 @@ public final class ClusterJoiner {
   /** The cluster that the node was a member of before its data was set aside, or 0. */
   private final long formerClusterId;
 
+  /** The seeds of announcers that belong to a cluster which this disk has not founded. */
+  private final Set<List<String>> foreignSeedLists = new HashSet<>();
+
   /** The last node that has announced itself with the same seeds. */
   private @Nullable NodeRecord member;
 
@@ -77,14 +87,17 @@ public final class ClusterJoiner {
     this.foundingSettings = foundingSettings;
     this.onJoined = onJoined;
     startNanos = rpc.getScheduler().nanoTime();
-    formerClusterId =
-        disk.list().stream()
-            .filter(name -> name.startsWith(REJOIN_MARKER_PREFIX))
-            .mapToLong(
-                name ->
-                    HexFormat.fromHexDigitsToLong(name.substring(REJOIN_MARKER_PREFIX.length())))
-            .findFirst()
-            .orElse(0);
+    formerClusterId = findMarkerIds(REJOIN_MARKER_PREFIX).findFirst().orElse(0);
+  }
+
+  /**
+   * Returns a name for the founding marker that also fixes the upper half of the cluster id. A
+   * restored marker then recognizes the cluster that it has founded. The lower half is drawn at the
+   * founding, so that two clusters from one image differ.
+   */
+  public static String createFoundingMarkerName(RandomGenerator random) {
+    return FOUNDING_MARKER_PREFIX
+        + HexFormat.of().toHexDigits(random.nextInt(1, Integer.MAX_VALUE));
   }
 
   /** Makes the node of an empty {@code disk} join no other cluster than {@code clusterId}. */
@@ -96,7 +109,7 @@ public final class ClusterJoiner {
   /** Call it once the node's map is durable. */
   public static void deleteMarkers(Disk disk) {
     disk.list().stream()
-        .filter(name -> name.equals(FOUNDING_MARKER) || name.startsWith(REJOIN_MARKER_PREFIX))
+        .filter(name -> name.startsWith(FOUNDING_MARKER) || name.startsWith(REJOIN_MARKER_PREFIX))
         .forEach(disk::delete);
   }
 
@@ -110,10 +123,19 @@ public final class ClusterJoiner {
       return;
     }
     if (formerClusterId != 0) {
-      askMember(announcement.node().address());
+      askMember(announcement.node().address(), clusterId -> clusterId == formerClusterId);
     } else if (Set.copyOf(announcement.seeds()).equals(Set.copyOf(seeds))) {
-      // With other seeds, it may be a member of the cluster that has had this address before.
       member = announcement.node();
+    } else if (!foreignSeedLists.contains(announcement.seeds())
+        && findMarkerIds(FOUNDING_MARKER_PREFIX).findAny().isPresent()) {
+      // It may also be a member of another cluster that has had this address before.
+      askMember(
+          announcement.node().address(),
+          clusterId -> {
+            foreignSeedLists.add(announcement.seeds());
+            return findMarkerIds(FOUNDING_MARKER_PREFIX)
+                .anyMatch(upperHalf -> upperHalf == clusterId >>> Integer.SIZE);
+          });
     }
   }
 
@@ -166,30 +188,33 @@ public final class ClusterJoiner {
   private void foundOrRejoin() {
     if (member != null) {
       logWaiting("member " + member.address(), "its cluster has the same seeds as this node");
-      askMember(member.address());
-    } else if (!disk.list().contains(FOUNDING_MARKER)) {
+      askMember(member.address(), _ -> true);
+    } else if (disk.list().stream().noneMatch(name -> name.startsWith(FOUNDING_MARKER))) {
       logWaiting(
           "a cluster",
           "no seed has one. If this is a new cluster, run `coppice init --data-dir DIR` with this"
               + " node's data directory. Otherwise start a member, or add one to --seeds.");
-    } else if (rpc.getScheduler().nanoTime() - startNanos >= NodeAnnouncer.LISTEN_NANOS) {
+    } else if (!isAskingMember
+        && rpc.getScheduler().nanoTime() - startNanos >= NodeAnnouncer.LISTEN_NANOS) {
       foundCluster(
           seeds.stream().map(seed -> requireNonNull(emptySeeds.get(seed))).distinct().toList());
     }
   }
 
-  private void askMember(String address) {
+  /** Joins the member's cluster if {@code isExpected} holds for its id. */
+  private void askMember(String address, LongPredicate isExpected) {
     if (!isAskingMember) {
       isAskingMember = true;
       rpc.call(
           address,
           new JoinRequest(/* isProbe= */ false),
           TIMEOUT_NANOS,
+          4,
           reply -> {
             isAskingMember = false;
             if (reply instanceof JoinReply join
                 && join.map() != null
-                && (formerClusterId == 0 || join.map().clusterId() == formerClusterId)) {
+                && isExpected.test(join.map().clusterId())) {
               finishJoin(ClusterMap.create(join.map()));
             }
           });
@@ -198,8 +223,19 @@ public final class ClusterJoiner {
 
   private void foundCluster(List<NodeRecord> nodes) {
     LOGGER.info("Creating a new cluster on the seeds {}", seeds);
-    long clusterId = rpc.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE);
+    long randomId = rpc.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE);
+    long clusterId =
+        findMarkerIds(FOUNDING_MARKER_PREFIX)
+            .map(upperHalf -> upperHalf << Integer.SIZE | Integer.toUnsignedLong((int) randomId))
+            .findFirst()
+            .orElse(randomId);
     finishJoin(Genesis.createMap(clusterId, foundingSettings, nodes));
+  }
+
+  private LongStream findMarkerIds(String prefix) {
+    return disk.list().stream()
+        .filter(name -> name.startsWith(prefix))
+        .mapToLong(name -> HexFormat.fromHexDigitsToLong(name.substring(prefix.length())));
   }
 
   private void retryJoin(String seed, String reason) {

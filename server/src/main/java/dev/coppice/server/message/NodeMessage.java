@@ -47,8 +47,12 @@ public sealed interface NodeMessage extends Message {
   /** The seed's identity, and its map unless it has no cluster yet. */
   record JoinReply(NodeRecord node, @Nullable MapDelta map) implements NodeMessage {}
 
-  /** Tells a node that its Raft messages for another have reached {@code successor}. */
-  record ReplacementNotice(NodeRecord successor) implements NodeMessage {}
+  /**
+   * Tells a node that its Raft messages for another have reached {@code successor}.
+   *
+   * @param socketId as in {@link RaftBatch}
+   */
+  record ReplacementNotice(NodeRecord successor, @Added long socketId) implements NodeMessage {}
 
   /** Tells a group that {@code node} is a member that recovers, and finds no leader. */
   record RecoveryNotice(long groupId, NodeRecord node) implements NodeMessage {}
@@ -60,8 +64,12 @@ public sealed interface NodeMessage extends Message {
   /** One Raft message between two members. */
   record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}
 
-  /** The Raft messages of one turn, for all groups. */
-  record RaftBatch(List<RaftPacket> packets) implements NodeMessage {}
+  /**
+   * The Raft messages of one turn, for all groups.
+   *
+   * @param socketId identifies the sender's listening socket; 0 if it is unknown
+   */
+  record RaftBatch(List<RaftPacket> packets, @Added long socketId) implements NodeMessage {}
 
   /** Asks a voter of a group that does not exist yet to send each voter a {@link GroupInquiry}. */
   @Added

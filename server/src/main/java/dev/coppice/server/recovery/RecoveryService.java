@@ -1,6 +1,7 @@
 package dev.coppice.server.recovery;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
@@ -10,8 +11,10 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.message.NodeMessage.EvictionNotice;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -23,6 +26,7 @@ public final class RecoveryService {
   private static final int MAX_RUN_COUNT = 16;
 
   private final NodeContext context;
+  private final ReplicaSet replicas;
   private final RecoveryFence fence;
   private final EvictionCheck evictionCheck;
   private final EvictionNotifier evictionNotifier;
@@ -46,6 +50,7 @@ public final class RecoveryService {
       Consumer<Request> dispatcher,
       Runnable onEvicted) {
     this.context = context;
+    this.replicas = replicas;
     this.onEvicted = onEvicted;
     fence = new RecoveryFence(context);
     evictionCheck = new EvictionCheck(context, dispatcher);
@@ -88,6 +93,19 @@ public final class RecoveryService {
 
   public boolean isEvicted() {
     return isEvicted;
+  }
+
+  /**
+   * Returns whether the evicted nodes are a majority of an ID shard of this node. Only then can
+   * they have acknowledged writes without the others.
+   */
+  public boolean hasEvictedShardMajority() {
+    return replicas.getAll().stream()
+        .filter(replica -> Ids.isShard(replica.getGroupId()))
+        .map(Replica::getVoterNodeIds)
+        .anyMatch(
+            nodeIds ->
+                2 * Arrays.stream(nodeIds).filter(fence::isEvicted).count() > nodeIds.length);
   }
 
   /** Notifies {@code node} if it is evicted; its address may be unknown to the map. */

@@ -86,7 +86,9 @@ public final class RecoveryMonitor {
   public void checkRecipients(RaftBatch batch) {
     for (RaftPacket packet : batch.packets()) {
       if (Ids.getNodeId(packet.toMemberId()) != self.nodeId()) {
-        context.sendToNode(Ids.getNodeId(packet.fromMemberId()), new ReplacementNotice(self));
+        context.sendToNode(
+            Ids.getNodeId(packet.fromMemberId()),
+            new ReplacementNotice(self, replicas.getErasureRule().getLocalSocketId()));
         return;
       }
     }

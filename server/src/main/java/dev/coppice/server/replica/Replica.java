@@ -54,6 +54,7 @@ public final class Replica {
   private boolean isFlushScheduled;
   private boolean isClosed;
   private boolean isHaltReported;
+  private boolean awaitsDemotedVoters;
 
   Replica(
       ReplicaSet owner, long groupId, long memberId, PersistentState state, StateMachine machine) {
@@ -128,9 +129,23 @@ public final class Replica {
     return raft.getRecoveryState() == RecoveryState.EMPTY;
   }
 
-  /** Returns the nodes of {@link RaftNode#getAwaitedVoters}. */
+  /** Returns the nodes of {@link RaftNode#getAwaitedVoters}, or the awaited demoted voters. */
   public long[] getAwaitedNodeIds() {
-    return Ids.getNodeIds(raft.getAwaitedVoters());
+    return awaitsDemotedVoters()
+        ? owner.demotedVoterCheck.getAwaitedNodeIds(this)
+        : Ids.getNodeIds(raft.getAwaitedVoters());
+  }
+
+  /**
+   * Returns whether the replica has the votes to lead, and waits for a {@link DemotedVoterCheck}.
+   */
+  public boolean awaitsDemotedVoters() {
+    return awaitsDemotedVoters && isRecovering() && !isHalted() && raft.getLeaderId() == 0;
+  }
+
+  /** Returns the active voters of the latest configuration in the log. */
+  public long[] getVoterNodeIds() {
+    return Ids.getNodeIds(raft.getConfiguration().voters());
   }
 
   /** See {@link RaftNode#trustDisk}. Only an operator or a {@link GroupFounder} can know that. */
@@ -414,7 +429,8 @@ public final class Replica {
 
     @Override
     public boolean mayLead(boolean areAllRecovering) {
-      return owner.getSoleVoterCheck().mayLead(Replica.this);
+      awaitsDemotedVoters = areAllRecovering && !owner.demotedVoterCheck.checkVoters(Replica.this);
+      return !awaitsDemotedVoters && owner.getSoleVoterCheck().mayLead(Replica.this);
     }
 
     @Override
@@ -427,7 +443,7 @@ public final class Replica {
 
     @Override
     public boolean isErased(long memberId) {
-      return owner.getContacts().findSuccessor(Ids.getNodeId(memberId)).isPresent();
+      return owner.getErasureRule().isErased(Replica.this, memberId);
     }
 
     @Override

@@ -51,6 +51,7 @@ public final class ReplicaSet {
   final GroupFactory factory;
   final RaftOutbox outbox;
   final LeaderMonitor leaderMonitor;
+  final DemotedVoterCheck demotedVoterCheck;
   private final StoreMaintainer maintainer;
   private final Scrubber scrubber;
   private final LogTruncator truncator;
@@ -63,6 +64,7 @@ public final class ReplicaSet {
   private final PeerContacts contacts;
   private final GroupFounder founder;
   private final SoleVoterCheck soleVoterCheck;
+  private final ErasureRule erasureRule;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
 
   /** New groups of this node. The donor's leader may crash before it sends CreateGroup. */
@@ -83,12 +85,17 @@ public final class ReplicaSet {
     outbox =
         new RaftOutbox(
             context.scheduler(),
-            (nodeId, packets) -> getContacts().sendBatch(nodeId, new RaftBatch(packets)));
+            (nodeId, packets) ->
+                getContacts()
+                    .sendBatch(
+                        nodeId, new RaftBatch(packets, getErasureRule().getLocalSocketId())));
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
     stalledNodes = new StalledNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
+    demotedVoterCheck = new DemotedVoterCheck(context);
+    erasureRule = new ErasureRule(this);
     leaderMonitor = new LeaderMonitor(this);
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
@@ -197,6 +204,10 @@ public final class ReplicaSet {
 
   public GroupFounder getFounder() {
     return founder;
+  }
+
+  public ErasureRule getErasureRule() {
+    return erasureRule;
   }
 
   public SoleVoterCheck getSoleVoterCheck() {

@@ -1,0 +1,34 @@
+package dev.coppice.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DivergedStoresTest {
+  @Test
+  void keptStoresOutlastLaterEvictionsAndPurges(@TempDir Path directory) throws IOException {
+    var stores = new DivergedStores(directory);
+    try (var disk = new FileDisk(directory)) {
+      assertThat(stores.hasStore()).isFalse();
+      for (int index = 1; index <= 2; index++) {
+        disk.create("file").close();
+        stores.keepStore();
+        disk.quarantine();
+        disk.deleteQuarantine();
+        assertThat(disk.list()).isEmpty();
+      }
+    }
+
+    for (int index = 1; index <= 2; index++) {
+      assertThat(stores.hasStore()).isTrue();
+      Path keptStore = directory.resolve(DivergedStores.NAME_PREFIX + index);
+      Files.delete(keptStore.resolve("file"));
+      Files.delete(keptStore);
+    }
+    assertThat(stores.hasStore()).isFalse();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.coppice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.storage.InMemoryDisk;
+import dev.coppice.simulation.ManualCluster.Server;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One of three nodes is demoted in every group, and the two others stop. */
+final class DemotedVoterTest {
+  private static final List<String> SEEDS = List.of("a0:1", "a1:1", "a2:1");
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers = cluster.foundCluster(SEEDS, 3);
+  private final List<Server> activeVoters = servers.subList(0, 2);
+  private final Server demoted = servers.getLast();
+
+  @BeforeEach
+  void demoteVoter() {
+    demoted.kill();
+    cluster.runSeconds(30);
+  }
+
+  @Test
+  void evictedVotersServeNothingWhileTheRecoveredNodeIsDown() {
+    activeVoters.forEach(Server::kill);
+    Server survivor = restartServer(demoted);
+    runRecovery(survivor, new RecoverRequest(1, false, false, true));
+    survivor.kill();
+
+    List<Server> evicted = restartActiveVoters();
+    assertThat(getReplicas(evicted)).isNotEmpty().allMatch(Replica::isRecovering);
+
+    restartServer(survivor);
+    cluster.waitUntil(() -> evicted.stream().allMatch(server -> server.isEvicted));
+  }
+
+  @Test
+  void restartedVotersServeOnceTheDemotedOneReturns() {
+    List<Server> restarted = restartActiveVoters();
+    assertThat(getReplicas(restarted))
+        .anyMatch(
+            replica ->
+                replica.getAwaitedNodeIds().length == 1
+                    && replica.getAwaitedNodeIds()[0] == demoted.getNodeId());
+    restartServer(demoted);
+    cluster.waitUntilRecovered(restarted);
+  }
+
+  @Test
+  void restartedVotersServeOnceTheDemotedOneIsReplaced() {
+    List<Server> restarted = restartActiveVoters();
+    cluster.start(demoted.address, SEEDS, new InMemoryDisk());
+    cluster.waitUntilRecovered(restarted);
+  }
+
+  @Test
+  void restartedVotersServeOnceTheirDisksAreTrusted() {
+    List<Server> restarted = restartActiveVoters();
+    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, true, false));
+    cluster.waitUntilRecovered(restarted);
+  }
+
+  @Test
+  void rollingRestartNeedsNoDemotedVoter() {
+    for (Server server : activeVoters) {
+      server.kill();
+      cluster.waitUntilRecovered(List.of(restartServer(server)));
+    }
+  }
+
+  private List<Server> restartActiveVoters() {
+    activeVoters.forEach(Server::kill);
+    List<Server> restarted = activeVoters.stream().map(this::restartServer).toList();
+    cluster.runSeconds(30);
+    return restarted;
+  }
+
+  private Server restartServer(Server stopped) {
+    Server server = cluster.start(stopped.address, SEEDS, stopped.disk);
+    cluster.waitUntil(() -> server.node.isReady());
+    return server;
+  }
+
+  private void runRecovery(Server coordinator, RecoverRequest request) {
+    cluster.await(() -> cluster.call(coordinator.address, request));
+    cluster.runSeconds(40);
+    var reply = (RecoverReply) cluster.await(() -> cluster.call(coordinator.address, request));
+    assertThat(reply.report().state()).isEqualTo(State.SUCCEEDED);
+  }
+
+  private static List<Replica> getReplicas(List<Server> servers) {
+    return servers.stream().flatMap(server -> server.node.getReplicas().stream()).toList();
+  }
+}
