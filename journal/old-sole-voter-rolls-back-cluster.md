@@ -15,14 +15,16 @@ check asked only the peers in the old map, and nothing compared their placements
   that calls extends that time until its map has been seen. Members also announce themselves to nodes that are down.
 - It keeps asking for as long as it is a sole voter, and exchanges no Raft message with an unchecked node. A message from a second
   history would halt the true one.
-- With the proof it stops, sets its data aside and rejoins as a new node.
+- With the proof it stops, [keeps its data](recover-during-partition.md) and rejoins as a new node.
+- Its ping replies carry its version of the directory. A node or Java client with a newer one treats it as unreachable. A caller pings
+  before it uses a peer that has been down, but a new client's first read may come without a ping.
 
 **Rejected.** Letting the old replicas follow the true leader. The disk does not tell whether an earlier run has served in isolation, and
 if it has, the group halts.
 
 **Test.** `SoleVoterTest`.
 
-**Cost.** A single node serves 2.5 to 3 s later after a restart. No format changes.
+**Cost.** A single node serves 2.5 to 3 s later after a restart. A ping reply has 12 more bytes.
 
 **No fix exists** for a copy that reaches no member and that none reaches: it sees exactly what a single node sees after a restart, and
 that must serve unattended.

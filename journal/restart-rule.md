@@ -55,8 +55,8 @@ smaller bounds with membership changes and four or five voters. The model has no
 
 Erased voters and `CommitNotice` were then added to the model, which found two faults that no seed had. A paused candidate
 combined a forgotten vote with a voter that was erased later; the set of erased voters is now fixed at the start of each round
-(`LATE_ERASURE`). And two of four voters that keep running, while each takes the other for erased, both win a term; the guarantees
-exclude that. The searches below then completed without a violation.
+(`LATE_ERASURE`). And two of four voters that keep running, while each takes the other for erased, both win a term
+([since fixed](both-voters-replaced-across-partition.md)). The searches below then completed without a violation.
 
 | Nodes, initial voters | Terms, entries | Restarts | Other | Million states |
 |---|---|---|---|---|

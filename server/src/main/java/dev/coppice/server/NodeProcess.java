@@ -38,6 +38,7 @@ import dev.coppice.server.storage.DivergedStores;
 import dev.coppice.server.storage.FileDisk;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -99,7 +100,8 @@ public final class NodeProcess implements AutoCloseable {
 
   /** Lets the node of {@code dataDirectory} found a cluster, if it is the first of empty seeds. */
   public static void permitFounding(Path dataDirectory) {
-    FileDisk.createMarker(dataDirectory, ClusterJoiner.FOUNDING_MARKER);
+    FileDisk.createMarker(
+        dataDirectory, ClusterJoiner.createFoundingMarkerName(new SecureRandom()));
   }
 
   public void awaitTermination() {
