@@ -152,6 +152,7 @@ public final class NodeProcess implements AutoCloseable {
       transport.listen(options.listenAddress());
       Node node = loop.call(() -> createNode(loop, transport, workers, queryThreads));
       node.getProcessHealth().setCertificateExpiry(security.getCertificateExpiryMillis());
+      node.getProcessHealth().setDivergedDataCheck(divergedStores::hasStore);
       return new Run(loop, workers, transport, queryThreads, node);
     } catch (RuntimeException e) {
       loop.close();

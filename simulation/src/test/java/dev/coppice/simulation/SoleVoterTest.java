@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +83,22 @@ final class SoleVoterTest {
     assertThat(restored.isEvicted).isTrue();
     assertThat(restored.node.mayHaveDivergedWrites()).isTrue();
     checkRejoin(restored, seeds);
+  }
+
+  @Test
+  void clientOfTheOthersRejectsTheAnswersOfAnIsolatedCopy() {
+    Server restored = restoreInIsolation();
+    ClientCore client = cluster.connect(ADDRESSES.subList(1, 3));
+    // The client's requests and pings fail while the copy listens for members.
+    cluster.network.addRule(
+        (source, destination, _) ->
+            source.startsWith("client") && destination.equals(FIRST_ADDRESS) ? Rule.DROP : 0,
+        SECONDS.toNanos(5));
+    for (int count = 0; count < 200; count++) {
+      assertThat(cluster.await(() -> client.get(LATE_POINT_ID))).isPresent();
+      cluster.events.runFor(MILLISECONDS.toNanos(100));
+    }
+    assertThat(hasLeader(restored)).isTrue();
   }
 
   private Server restoreInIsolation() {

@@ -5,6 +5,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
 import java.util.List;
@@ -32,8 +33,12 @@ public sealed interface ClientMessage extends Message {
   /** Asks for an {@link PingReply}, to tell a slow node from a stopped one. */
   record PingRequest() implements ClientMessage {}
 
-  /** The cluster of the node, or 0 if it has not joined one. */
-  record PingReply(long clusterId) implements ClientMessage {}
+  /**
+   * The cluster of the node, or 0 if it has not joined one.
+   *
+   * @param soleVoterVersion that of the directory's placement if the node is its only voter, or 0
+   */
+  record PingReply(long clusterId, @Added long soleVoterVersion) implements ClientMessage {}
 
   /** Asks for a page of the whole cluster map. A new client sends {@link #FIRST}. */
   record MapPageRequest(long snapshotId, int pageIndex) implements ClientMessage {
@@ -220,7 +225,8 @@ public sealed interface ClientMessage extends Message {
   record StatusRequest(boolean isSummary) implements ClientMessage {}
 
   /** The state of the cluster. It is encoded separately, so that no event loop need do that. */
-  record StatusReply(byte[] encodedStatus) implements ClientMessage {}
+  record StatusReply(byte[] encodedStatus, @Added List<Problem> addedProblems)
+      implements ClientMessage {}
 
   /** Asks for the counters of the receiving node. */
   record StatsRequest() implements ClientMessage {}

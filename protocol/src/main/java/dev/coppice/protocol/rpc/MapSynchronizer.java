@@ -51,7 +51,7 @@ public final class MapSynchronizer {
     this.rpc = rpc;
     this.map = map;
     this.seeds = seeds;
-    rpc.setClusterId(map.getClusterId());
+    rpc.setMap(map);
     if (map.getNextPageRequest() != null) {
       rpc.getScheduler().defer(() -> refresh(null));
     }

@@ -68,6 +68,9 @@ public final class PeerState {
   /** A disconnect has happened since the last received envelope. */
   boolean isDisconnected;
 
+  /** Its last ping reply showed that it runs on a disk from before the cluster grew. */
+  boolean isOutdated;
+
   PeerState(String address) {
     this.address = address;
   }

@@ -2,6 +2,7 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
@@ -59,6 +60,7 @@ public final class Rpc implements Transport.Listener {
   private Consumer<String> peerLossListener = _ -> {};
   private IntSupplier loadSupplier = () -> 0;
   private @Nullable ErrorReply lastRejection;
+  private @Nullable ClusterMap map;
   private long nextRequestId;
   private long clusterId;
   private int dialedPeerCount;
@@ -94,6 +96,12 @@ public final class Rpc implements Transport.Listener {
   /** Binds this process to a cluster, so that it ignores another one at a reused address. */
   public void setClusterId(long clusterId) {
     this.clusterId = clusterId;
+  }
+
+  /** The same, and also ignores the nodes that {@code newMap} shows to be outdated sole voters. */
+  void setMap(ClusterMap newMap) {
+    map = newMap;
+    clusterId = newMap.getClusterId();
   }
 
   public void setRequestHandler(Consumer<Request> requestHandler) {
@@ -261,8 +269,15 @@ public final class Rpc implements Transport.Listener {
       return;
     }
     PeerState peer = peersByConnection.get(connection);
+    if (peer != null && envelope.message() instanceof PingReply ping) {
+      peer.isOutdated = !isForeign && isOutdated(ping);
+    }
     if (peer != null && isForeign) {
       rejectForeignPeer(peer, connection, envelope);
+    } else if (peer != null && peer.isOutdated) {
+      // Its answers may be from a second history. A later ping finds its successor.
+      onDisconnect(connection, null);
+      watcher.ping(peer);
     } else if (peer != null) {
       peer.lastReceiveNanos = scheduler.nanoTime();
       peer.recordLoad(envelope.load(), peer.lastReceiveNanos);
@@ -279,10 +294,27 @@ public final class Rpc implements Transport.Listener {
 
   private void handleRequest(Request request) {
     if (request.getMessage() instanceof PingRequest) {
-      request.reply(new PingReply(clusterId));
+      request.reply(new PingReply(clusterId, getSoleVoterVersion()));
     } else {
       requestHandler.accept(request);
     }
+  }
+
+  private long getSoleVoterVersion() {
+    Placement directory = map == null ? null : map.getPlacement(Ids.DIRECTORY);
+    if (map == null || directory == null || directory.voterNodeIds().length != 1) {
+      return 0;
+    }
+    String voterAddress = map.getAddress(directory.voterNodeIds()[0]);
+    return voterAddress != null && isLocal(voterAddress) ? directory.version() : 0;
+  }
+
+  private boolean isOutdated(PingReply ping) {
+    Placement directory = map == null ? null : map.getPlacement(Ids.DIRECTORY);
+    return directory != null
+        && directory.voterNodeIds().length > 1
+        && ping.soleVoterVersion() != 0
+        && ping.soleVoterVersion() < directory.version();
   }
 
   /** Treats an address that a node of another cluster has taken as unreachable. */

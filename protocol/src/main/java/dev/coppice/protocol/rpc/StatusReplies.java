@@ -2,19 +2,54 @@ package dev.coppice.protocol.rpc;
 
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.message.ClientMessage.StatusReply;
+import dev.coppice.protocol.status.ClusterHealth;
+import dev.coppice.protocol.status.ClusterHealth.Kind;
+import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Converts between a status and its reply, on any thread. */
 public final class StatusReplies {
   private static final RecordCodec<ClusterStatus> CODEC = RecordCodec.of(ClusterStatus.class);
+  private static final Kind FIRST_ADDED_KIND = Kind.SHARDS_READ_ONLY;
 
   private StatusReplies() {}
 
+  /** A client of 0.5.0 skips an unknown component of the reply, but nothing within the status. */
   public static StatusReply encode(ClusterStatus status) {
-    return new StatusReply(CODEC.encode(status));
+    var knownProblems = new ArrayList<Problem>();
+    var addedProblems = new ArrayList<Problem>();
+    for (Problem problem : status.health().problems()) {
+      (problem.kind().compareTo(FIRST_ADDED_KIND) < 0 ? knownProblems : addedProblems).add(problem);
+    }
+    List<String> divergedAddresses =
+        status.nodes().stream()
+            .filter(NodeStatus::hasDivergedData)
+            .map(NodeStatus::address)
+            .toList();
+    if (!divergedAddresses.isEmpty()) {
+      addedProblems.add(
+          new Problem(
+              Kind.DIVERGED_DATA,
+              divergedAddresses.size(),
+              "store.diverged-* on %s may hold acknowledged writes that the cluster lacks"
+                  .formatted(String.join(", ", divergedAddresses))));
+    }
+    ClusterStatus knownStatus =
+        status.withHealth(
+            new ClusterHealth(knownProblems, status.health().isComplete()),
+            status.nodes().stream().map(NodeStatus::withoutAddedComponents).toList());
+    return new StatusReply(CODEC.encode(knownStatus), addedProblems);
   }
 
   public static ClusterStatus decode(StatusReply reply) {
-    return CODEC.decode(reply.encodedStatus());
+    ClusterStatus status = CODEC.decode(reply.encodedStatus());
+    List<Problem> problems =
+        Stream.concat(status.health().problems().stream(), reply.addedProblems().stream()).toList();
+    return status.withHealth(
+        new ClusterHealth(problems, status.health().isComplete()), status.nodes());
   }
 }

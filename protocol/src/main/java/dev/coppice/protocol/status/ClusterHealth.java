@@ -28,7 +28,9 @@ public record ClusterHealth(List<Problem> problems, boolean isComplete) {
     REQUESTS_FAILING(Level.DEGRADED),
     DISK_LOW(Level.DEGRADED),
     CERTIFICATE_EXPIRING(Level.DEGRADED),
-    SHARDS_READ_ONLY(Level.DEGRADED);
+    SHARDS_READ_ONLY(Level.DEGRADED),
+    /** Only a status reply has it; see {@code StatusReplies}. */
+    DIVERGED_DATA(Level.DEGRADED);
 
     private final Level level;
 

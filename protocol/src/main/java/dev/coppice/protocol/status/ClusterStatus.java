@@ -32,6 +32,22 @@ public record ClusterStatus(
     return !health.hasProblem(ClusterHealth.Kind.DIRECTORY_UNAVAILABLE);
   }
 
+  public ClusterStatus withHealth(ClusterHealth newHealth, List<NodeStatus> newNodes) {
+    return new ClusterStatus(
+        settings,
+        newHealth,
+        cellCounts,
+        pendingOperationCount,
+        treeNodeCount,
+        newNodes,
+        cells,
+        idShards,
+        directory,
+        events,
+        totals,
+        history);
+  }
+
   /**
    * Sums over the cells.
    *
@@ -55,7 +71,25 @@ public record ClusterStatus(
       int replicaCount,
       int leaderCount,
       @Nullable NodeLoad load,
-      @Nullable NodeHealth health) {}
+      @Nullable NodeHealth health) {
+    public boolean hasDivergedData() {
+      return health != null && health.hasDivergedData();
+    }
+
+    /** See {@link NodeHealth#withoutAddedComponents}. */
+    public NodeStatus withoutAddedComponents() {
+      return new NodeStatus(
+          nodeId,
+          address,
+          httpUrl,
+          zone,
+          state,
+          replicaCount,
+          leaderCount,
+          load,
+          health == null ? null : health.withoutAddedComponents());
+    }
+  }
 
   /** Whether a group can commit. */
   public enum GroupState {

@@ -14,6 +14,7 @@ import java.util.List;
  * @param httpFailedRate the HTTP requests for data that got status 429 or 5xx
  * @param outages the node's groups that wait for another node after a restart
  * @param isDiskStalled the disk hangs, fails, is full or is too slow, so the node stores no writes
+ * @param hasDivergedData the node has set aside data that may hold writes which the cluster lacks
  */
 public record NodeHealth(
     long freeDiskBytes,
@@ -24,8 +25,9 @@ public record NodeHealth(
     double failedRate,
     double httpFailedRate,
     List<Outage> outages,
-    @Added boolean isDiskStalled) {
-  /** Describes a node whose disk is not stalled. */
+    @Added boolean isDiskStalled,
+    @Added boolean hasDivergedData) {
+  /** Describes a node with none of the added conditions. */
   public NodeHealth(
       long freeDiskBytes,
       long certificateExpiryMillis,
@@ -44,7 +46,21 @@ public record NodeHealth(
         failedRate,
         httpFailedRate,
         outages,
+        false,
         false);
+  }
+
+  /** Returns the part that 0.5.0 can decode within a status. */
+  public NodeHealth withoutAddedComponents() {
+    return new NodeHealth(
+        freeDiskBytes,
+        certificateExpiryMillis,
+        offeredRate,
+        answeredRate,
+        congestedRate,
+        failedRate,
+        httpFailedRate,
+        outages);
   }
 
   /** A group that waits for the replicas on {@code awaitedNodeIds}. */

@@ -171,6 +171,7 @@ public final class HealthMonitor {
         (last.failed() - first.failed()) / seconds,
         (last.httpFailed() - first.httpFailed()) / seconds,
         recoveryMonitor.describeOutages(),
-        replicas.isDiskStalled());
+        replicas.isDiskStalled(),
+        process.hasDivergedData.getAsBoolean());
   }
 }

@@ -113,6 +113,7 @@ final class Metrics {
     var counts = new EnumMap<ClusterHealth.Kind, Long>(ClusterHealth.Kind.class);
     if (health.isComplete()) {
       Arrays.stream(ClusterHealth.Kind.values()).forEach(kind -> counts.put(kind, 0L));
+      counts.remove(ClusterHealth.Kind.DIVERGED_DATA);
     }
     health.problems().forEach(problem -> counts.put(problem.kind(), problem.count()));
     GaugeSnapshot.Builder builder =

@@ -47,7 +47,7 @@ final class NodeFinder {
     return sendRequest(caller, address, new PingRequest())
         .thenCompose(
             reply -> {
-              if (!reply.equals(new PingReply(0))) {
+              if (!reply.equals(new PingReply(0, 0))) {
                 // Every node of this cluster answers a ping.
                 return completedFuture(reply instanceof RedirectReply);
               }

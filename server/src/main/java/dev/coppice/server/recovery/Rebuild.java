@@ -122,7 +122,11 @@ final class Rebuild {
 
   /** Stops a node that has returned since the survey, and has passed its eviction check. */
   private CompletableFuture<?> notifyAbsentNode(NodeRecord node) {
-    var call = new UpdateNode(new long[0], List.of(node.createEvicted()));
+    // The other evictions tell the node whether it has to keep its data.
+    var call =
+        new UpdateNode(
+            new long[0],
+            survey.getAbsentNodes().stream().<Fact>map(NodeRecord::createEvicted).toList());
     return node.state() == NodeState.REPLACED
         ? Futures.createCompleted()
         : caller.callAddress(node.address(), 0, call, caller.context.nanoTime());

@@ -162,6 +162,21 @@ class StatusBuilderTest {
         .hasSize(33_000);
   }
 
+  @Test
+  void reportsDivergedDataOutsideTheEncodedStatus() {
+    byte[] plainStatus = StatusReplies.encode(buildStatus(true)).encodedStatus();
+    createObservation(
+        2, new NodeHealth(FREE_BYTES, 0, 1000, 1000, 0, 0, 0, List.of(), false, true));
+
+    StatusReply reply = StatusReplies.encode(buildStatus(true));
+
+    assertThat(reply.encodedStatus()).isEqualTo(plainStatus);
+    assertThat(StatusReplies.decode(reply).health().problems())
+        .singleElement()
+        .matches(problem -> problem.kind() == Kind.DIVERGED_DATA)
+        .matches(problem -> problem.message().contains("db2"));
+  }
+
   private void createObservation(long nodeId, NodeHealth health) {
     observations.byNodeId().put(nodeId, new Observation(LOAD, health));
   }
