@@ -46,6 +46,7 @@ import dev.coppice.server.idshard.ShardReader;
 import dev.coppice.server.loop.OwnerServices;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.LoadReporter;
+import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
 import dev.coppice.server.message.NodeMessage.CreateGroup;
 import dev.coppice.server.message.NodeMessage.DirectoryRequest;
@@ -172,7 +173,7 @@ final class NodeServices implements GroupFactory {
         replicas.bootstrapGroup(placement);
       }
     }
-    replicas.getSoleVoterCheck().start(seeds, onEvicted);
+    replicas.getSoleVoterCheck().start(seeds, NodeAnnouncer.LISTEN_NANOS, onEvicted);
     reporter.scheduleReport();
     context.scheduler().scheduleRepeating(TICK_INTERVAL_NANOS, this::tick);
   }

@@ -7,7 +7,6 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.server.membership.NodeAnnouncer;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
 import dev.coppice.server.runtime.NodeContext;
@@ -48,6 +47,7 @@ public final class SoleVoterCheck {
   private boolean isActive;
   private boolean isOutdated;
   private boolean hasListened;
+  private long listenNanos;
   private long listenEndNanos = Long.MAX_VALUE;
 
   /** The calls to addresses that were known before the end of the listening period. */
@@ -62,12 +62,14 @@ public final class SoleVoterCheck {
   /**
    * Call it once the replicas of the disk have started.
    *
+   * @param newListenNanos the time within which running members announce themselves
    * @param newOnOutdated must stop the node, set its data aside and start a new node
    */
-  public void start(List<String> newSeeds, Runnable newOnOutdated) {
+  public void start(List<String> newSeeds, long newListenNanos, Runnable newOnOutdated) {
+    listenNanos = newListenNanos;
     seeds = newSeeds;
     onOutdated = newOnOutdated;
-    listenEndNanos = context.nanoTime() + NodeAnnouncer.LISTEN_NANOS;
+    listenEndNanos = context.nanoTime() + listenNanos;
     tick();
   }
 
@@ -167,7 +169,7 @@ public final class SoleVoterCheck {
   /** The node does not begin to lead while a member calls whose map it has not seen. */
   private void extendListening(long nodeId) {
     if (!isEvicted(nodeId) && isStarted()) {
-      listenEndNanos = context.nanoTime() + NodeAnnouncer.LISTEN_NANOS;
+      listenEndNanos = context.nanoTime() + listenNanos;
     }
   }
 
