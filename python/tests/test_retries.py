@@ -8,7 +8,9 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -123,6 +125,28 @@ def test_unsent_batches_are_refused(server: ScriptedServer) -> None:
     with pytest.raises(coppice.WriteError) as failure:
         server.connect_client().delete(np.arange(20_002))
     assert failure.value.refused_ids.tolist() == [10_000, 20_000, 20_001]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write stops at its first failed batch")
+def test_rows_after_a_lost_cell_are_sent(server: ScriptedServer) -> None:
+    server.replies = [create_write_error([0], [])]
+    with pytest.raises(coppice.WriteError) as failure:
+        server.connect_client().delete(np.arange(10_001))
+    assert failure.value.refused_ids.tolist() == [0]
+
+
+def test_stuck_write_does_not_block_another_thread(server: ScriptedServer) -> None:
+    server.replies = [create_write_error([], [1])]
+    client = server.connect_client()
+    with ThreadPoolExecutor(1) as executor:
+        stuck_write = executor.submit(client.delete, 1)
+        while not server.bodies:
+            time.sleep(0.001)
+        client.delete(2)
+        assert isinstance(stuck_write.exception(), coppice.WriteError)
+    requests = server.get_requests()
+    assert requests[-1]["ids"] == [1]
+    assert len({request["client_id"] for request in requests}) == 2
 
 
 def test_point_always_uses_one_client_id(server: ScriptedServer) -> None:

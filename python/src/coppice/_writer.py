@@ -1,8 +1,9 @@
 """Writes in batches, with retries that cannot overwrite a later write."""
 
-import threading
 import uuid
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 
@@ -43,44 +44,62 @@ class _Incomplete:
 
 
 class _Stream:
-    """One client id. Its lock keeps it to one request at a time, with increasing sequences."""
+    """One client id. It has one request at a time, with increasing sequences."""
 
     def __init__(self) -> None:
         self.client_id = str(uuid.uuid4())
         self.sequence = 0
-        self.lock = threading.Lock()
+
+
+class _StreamPool:
+    """The idle streams of one share of the ids. A batch never waits for one, so a stuck call blocks no other."""
+
+    def __init__(self) -> None:
+        self._idle_streams = deque([_Stream()])
+
+    @contextmanager
+    def acquire_stream(self) -> Iterator[_Stream]:
+        try:
+            stream = self._idle_streams.pop()
+        except IndexError:
+            stream = _Stream()
+        try:
+            yield stream
+        finally:
+            self._idle_streams.append(stream)
 
 
 class Writer:
     """Sends writes over several streams. Thread-safe.
 
-    A point id always uses the same stream. The cluster rejects a sequence once it has seen a
-    higher one of that client id, so an abandoned write cannot replace a later one of its point.
-    The transport's write token extends that to the writes of other clients.
+    A stream's sequences identify retries. The transport's write token keeps an abandoned write
+    from replacing a later one, whichever stream or client sends that.
     """
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._streams = [_Stream() for _ in range(transport.concurrency)]
+        self._pools = [_StreamPool() for _ in range(transport.concurrency)]
 
     def write(self, write: Write) -> None:
         hashes = (write.ids * _HASH_MULTIPLIER) >> np.uint64(32)
-        stream_indexes = hashes % np.uint64(len(self._streams))
+        pool_indexes = hashes % np.uint64(len(self._pools))
         tasks = []
-        for index, stream in enumerate(self._streams):
-            rows = _select_last_rows(write.ids, np.flatnonzero(stream_indexes == index))
+        for index, pool in enumerate(self._pools):
+            rows = _select_last_rows(write.ids, np.flatnonzero(pool_indexes == index))
             if len(rows):
-                tasks.append(partial(self._write_rows, write, stream, rows))
-        outcomes = [outcome for outcome in run_tasks(tasks, len(self._streams)) if outcome]
+                tasks.append(partial(self._write_rows, write, pool, rows))
+        outcomes = [outcome for outcome in run_tasks(tasks, len(self._pools)) if outcome]
         if outcomes:
             raise _combine_outcomes(write.ids, outcomes)
 
-    def _write_rows(self, write: Write, stream: _Stream, rows: NDArray[np.intp], stop: StopFlag) -> _Incomplete | None:
+    def _write_rows(
+        self, write: Write, pool: _StreamPool, rows: NDArray[np.intp], stop: StopFlag
+    ) -> _Incomplete | None:
         for start in range(0, len(rows), write.batch_size):
             if stop.is_set():
                 return _Incomplete(None, write.ids[rows[start:]], _NO_IDS)
             end = start + write.batch_size
-            with stream.lock:
+            with pool.acquire_stream() as stream:
                 stream.sequence += 1
                 body = write.encode_batch(rows[start:end], stream.client_id, stream.sequence)
                 outcome = self._send_batch(write, write.ids[rows[start:end]], body, stop)
