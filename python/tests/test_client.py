@@ -56,6 +56,13 @@ def test_max_distance_is_inclusive_on_every_path(client: coppice.Client, cluster
     client.delete(np.arange(5))
 
 
+def test_search_by_id_includes_its_point_among_identical_vectors(client: coppice.Client) -> None:
+    client.upsert(np.arange(5), np.ones((5, DIMENSION)))
+    results = [client.search_by_id(point_id, k=3).ids.tolist() for point_id in (1, 4)]
+    client.delete(np.arange(5))
+    assert results == [[0, 1, 2], [0, 1, 4]]
+
+
 def test_search_matches_brute_force(client: coppice.Client) -> None:
     ids = np.random.default_rng(1).integers(2**64, size=50_000, dtype=np.uint64)
     vectors = generate_vectors(2, len(ids))

@@ -4,6 +4,8 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.GetReply;
 import dev.coppice.protocol.message.ClientMessage.GetRequest;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,11 +87,37 @@ public final class ClientCore {
   }
 
   public CompletableFuture<SearchResult> search(Query query) {
+    return startSearch(query, scheduler.nanoTime());
+  }
+
+  public CompletableFuture<SearchResult> searchById(
+      long id, @Nullable Duration getTimeout, Function<float[], Query> createQuery) {
+    long startNanos = scheduler.nanoTime();
+    return fetchVector(id, computeDeadline(startNanos, getTimeout))
+        .thenCompose(
+            vector -> {
+              Query query =
+                  createQuery.apply(
+                      vector.orElseThrow(
+                          () ->
+                              new CoppiceException(
+                                  ErrorCode.NOT_FOUND,
+                                  "no point has id=" + Long.toUnsignedString(id))));
+              return startSearch(query, startNanos)
+                  .thenApply(result -> QueryPoint.includeInResult(id, query.k(), result));
+            });
+  }
+
+  private CompletableFuture<SearchResult> startSearch(Query query, long startNanos) {
     Limits.checkSearch(query.vector(), query.k(), getSettings().dimension());
     Limits.checkMaxDistance(query.maxDistance());
-    Duration queryTimeout = Objects.requireNonNullElse(query.timeout(), timeout);
-    Limits.checkTimeout(queryTimeout.toMillis());
-    return searchSender.search(query, scheduler.nanoTime() + queryTimeout.toNanos());
+    return searchSender.search(query, computeDeadline(startNanos, query.timeout()));
+  }
+
+  private long computeDeadline(long startNanos, @Nullable Duration requestTimeout) {
+    Duration effectiveTimeout = Objects.requireNonNullElse(requestTimeout, timeout);
+    Limits.checkTimeout(effectiveTimeout.toMillis());
+    return startNanos + effectiveTimeout.toNanos();
   }
 
   public CompletableFuture<@Nullable Void> upsert(
@@ -113,6 +142,10 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Optional<float[]>> get(long id) {
+    return fetchVector(id, createDeadline());
+  }
+
+  private CompletableFuture<Optional<float[]>> fetchVector(long id, long deadlineNanos) {
     var future = new CompletableFuture<Optional<float[]>>();
     long groupId = Ids.getShardGroupId(Ids.findShardIndex(id, getSettings().shardCount()));
     caller.callReplica(
@@ -120,7 +153,7 @@ public final class ClientCore {
         /* costClass= */ 0,
         ReadTarget.REPLICA,
         (_, _) -> new GetRequest(id),
-        createDeadline(),
+        deadlineNanos,
         outcome ->
             Replies.complete(
                 future,

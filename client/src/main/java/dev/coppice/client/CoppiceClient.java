@@ -13,6 +13,7 @@ import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -137,15 +138,16 @@ public final class CoppiceClient implements AutoCloseable {
   /** Searches with the query that {@code createQuery} makes from the vector of {@code id}. */
   public CompletableFuture<SearchResult> searchByIdAsync(
       long id, Function<float[], Query> createQuery) {
-    Supplier<CoppiceException> createNotFound =
-        () ->
-            new CoppiceException(
-                ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id));
-    return submit(
-        () ->
-            core.get(id)
-                .thenCompose(
-                    vector -> core.search(createQuery.apply(vector.orElseThrow(createNotFound)))));
+    return searchByIdAsync(id, null, createQuery);
+  }
+
+  /**
+   * The same, but {@code getTimeout} replaces the client's timeout for fetching the vector. That
+   * and the query's timeout both start with this call.
+   */
+  public CompletableFuture<SearchResult> searchByIdAsync(
+      long id, @Nullable Duration getTimeout, Function<float[], Query> createQuery) {
+    return submit(() -> core.searchById(id, getTimeout, createQuery));
   }
 
   public void upsert(long id, float[] vector) {

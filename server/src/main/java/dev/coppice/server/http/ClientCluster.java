@@ -20,7 +20,7 @@ record ClientCluster(CoppiceClient client) implements Cluster {
   public CompletableFuture<SearchResult> search(Search search) {
     float[] vector = search.vector();
     return vector == null
-        ? client.searchByIdAsync(search.id(), search::createQuery)
+        ? client.searchByIdAsync(search.id(), search.timeout(), search::createQuery)
         : client.searchAsync(search.createQuery(vector));
   }
 
