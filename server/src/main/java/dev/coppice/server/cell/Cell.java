@@ -34,6 +34,7 @@ import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.StateMachine;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -290,6 +291,7 @@ public final class Cell implements StateMachine {
   private Message applyWrite(Write write) {
     watermarks.merge(write.watermarks());
     var unownedLeafIds = new LongLinkedOpenHashSet();
+    var fencedIds = new LongArrayList();
     PointChanges accepted = PointChanges.createMutable();
     int shardCount = context.getSettings().shardCount();
     for (PointChanges.Insertion insertion : write.changes().insertions()) {
@@ -298,6 +300,7 @@ public final class Cell implements StateMachine {
       } else if (watermarks.isCompleted(
           Ids.findShardIndex(insertion.id(), shardCount), insertion.version())) {
         context.counters().increment(Counter.INSERTIONS_FENCED);
+        fencedIds.add(insertion.id());
       } else {
         accepted.insertions().add(insertion);
       }
@@ -316,7 +319,7 @@ public final class Cell implements StateMachine {
     accepted.applyTo(points);
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);
-    return new CellWriteReply(unownedLeafIds.toLongArray());
+    return new CellWriteReply(unownedLeafIds.toLongArray(), fencedIds.toLongArray());
   }
 
   private boolean isWritable(long leafId) {

@@ -136,10 +136,13 @@ public final class CellWriter {
     if (outcome.reply() instanceof CellWriteReply reply) {
       monitor.recordWriteAnswered(label);
       var unownedLeafIds = new LongOpenHashSet(reply.unownedLeafIds());
+      var fencedIds = new LongOpenHashSet(reply.fencedIds());
       failedTasks = new ArrayList<>();
       for (IntentTask task : tasks) {
         if (unownedLeafIds.contains(requireNonNull(task.leaf).id())) {
           failedTasks.add(task);
+        } else if (fencedIds.contains(task.intent.id())) {
+          task.owner.onInsertionFenced(task);
         } else if (task.runNextStep()) {
           submitTask(task);
         } else {

@@ -90,6 +90,10 @@ public final class IdShard implements StateMachine {
     return openByVersion.values();
   }
 
+  boolean isOpen(Intent intent) {
+    return openByVersion.containsKey(intent.version());
+  }
+
   void setIntentListener(Consumer<Intent> intentListener) {
     this.intentListener = intentListener;
   }

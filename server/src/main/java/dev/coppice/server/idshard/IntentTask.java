@@ -25,6 +25,9 @@ final class IntentTask {
     Watermark createWatermark(long version);
 
     void onTaskDone(IntentTask task);
+
+    /** Takes over a task whose insertion a cell has ignored as one that completed earlier. */
+    void onInsertionFenced(IntentTask task);
   }
 
   final Owner owner;

@@ -27,12 +27,16 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader role of an ID shard. It commits a batch of intents, has the cells apply them, and then
  * acknowledges. A new leader first resumes the intents that are open.
  */
 public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardLeader.class);
+
   /** Completions wait this long for a batch that would be proposed anyway. */
   private static final long COMPLETION_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
@@ -200,6 +204,37 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
             && 2 * completedVersions.size() >= AdmissionRound.getMaxRowCount(context);
     if (isCompletionDue || !waitingWrites.isEmpty()) {
       scheduleAdmission();
+    }
+  }
+
+  /**
+   * Either a successor has completed the intent, or the shard has lost the log in which its version
+   * completed. A read tells which, because it reflects every completion that a cell can know.
+   */
+  @Override
+  public void onInsertionFenced(IntentTask task) {
+    if (isClosed) {
+      return;
+    }
+    replica.read(
+        isCurrent -> {
+          // After the term, a snapshot may have replaced the state machine that this role knows.
+          if (isCurrent && !isClosed && shard.isOpen(task.intent)) {
+            context.scheduler().defer(() -> haltAfterRollback(task.intent));
+          } else {
+            cellWriter.submitTask(task);
+          }
+        });
+  }
+
+  private void haltAfterRollback(Intent intent) {
+    if (!replica.isHalted()) {
+      LOGGER.error(
+          "ID shard {} has been rolled back: a cell knows version={} as completed, but the shard"
+              + " has assigned it again.",
+          shard.getShardIndex(),
+          intent.version());
+      replica.halt();
     }
   }
 

@@ -179,8 +179,12 @@ public sealed interface NodeMessage extends Message {
       long groupId, List<Watermark> watermarks, PointChanges changes, long recoveryVersion)
       implements LeaderRequest {}
 
-  /** The changes of all leaves except {@code unownedLeafIds} are durable and visible. */
-  record CellWriteReply(long[] unownedLeafIds) implements NodeMessage {}
+  /**
+   * The changes of all leaves except {@code unownedLeafIds} are durable and visible.
+   *
+   * @param fencedIds the insertions that were ignored, because a watermark has them as completed
+   */
+  record CellWriteReply(long[] unownedLeafIds, @Added long[] fencedIds) implements NodeMessage {}
 
   /** Starts one attempt to copy a handoff's points, and discards those of earlier attempts. */
   record HandoffStage(long groupId, HandoffAttempt attempt) implements LeaderRequest {}

@@ -7,7 +7,6 @@ import dev.coppice.raft.Configuration;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;
 import dev.coppice.raft.PersistentState;
-import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
 import java.util.Arrays;
 import java.util.List;
@@ -36,8 +35,7 @@ public final class GroupReplacer {
   public void haltReplica(long groupId) {
     Replica replica = replicas.find(groupId);
     if (replica != null) {
-      replica.updateRaft(
-          raft -> raft.step(raft.getMemberId(), new RaftMessage.HaltNotice(raft.getTerm())));
+      replica.halt();
     }
   }
 

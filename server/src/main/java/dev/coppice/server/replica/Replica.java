@@ -119,6 +119,11 @@ public final class Replica {
     return raft.isHalted();
   }
 
+  /** Stops the replica permanently, and keeps its data. The next flush logs that. */
+  public void halt() {
+    updateRaft(node -> node.step(node.getMemberId(), new RaftMessage.HaltNotice(node.getTerm())));
+  }
+
   /** See {@link RaftNode#isRecovering}. */
   public boolean isRecovering() {
     return raft.isRecovering();
