@@ -42,6 +42,17 @@ final class LateWriteScripts {
     overwriteAndHandOff(simulation);
   }
 
+  /** Every attempt of a write arrives after its timeout, and after a later write of any client. */
+  static void delayAllAttempts(Simulation simulation) {
+    long timeoutNanos = simulation.environment.parameters().requestTimeout().toNanos();
+    simulation.faults.addRule(
+        (_, _, type) -> type.equals("WriteRequest") ? timeoutNanos + DELAY_NANOS : 0, timeoutNanos);
+    simulation.workload.upsertAll();
+    simulation.events.runFor(timeoutNanos + SECONDS.toNanos(1));
+    overwriteAndHandOff(simulation);
+    simulation.events.runFor(timeoutNanos + DELAY_NANOS);
+  }
+
   /**
    * A shard's leader pauses with open intents. Its successor completes them, their points are
    * overwritten and their leaves move. The old leader then resumes, unaware of all that.

@@ -25,6 +25,7 @@ enum Scenario {
   POWER_CUTS(50, 1, RandomFaultScripts::cutPower),
   LATE_MESSAGES(50, 3, RandomFaultScripts::delayMessages),
   LATE_RETRY(20, 3, LateWriteScripts::delayFirstAttempt),
+  ABANDONED_WRITE(10, 3, LateWriteScripts::delayAllAttempts),
   DEPOSED_SHARD_LEADER(20, 4, LateWriteScripts::resumeDeposedShardLeader),
   CORRUPTION(40, 3, RandomFaultScripts::corruptFile),
   BULK_IMPORT(15, 3, RandomFaultScripts::partitionForImport),

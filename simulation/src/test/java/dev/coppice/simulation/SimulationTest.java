@@ -17,6 +17,7 @@ final class SimulationTest {
     "POWER_CUTS, 8, files_torn disk_operations_interrupted fault_cluster_power_loss",
     "LATE_MESSAGES, 16, writes_deduplicated",
     "LATE_RETRY, 8, writes_deduplicated writes_abandoned",
+    "ABANDONED_WRITE, 6, client_unknown_writes writes_stale",
     "DEPOSED_SHARD_LEADER, 8, insertions_fenced",
     "CORRUPTION, 16, corrupt_logs_detected corrupt_segments",
     "BULK_IMPORT, 4, handoffs_finished",
