@@ -12,6 +12,7 @@ import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -122,6 +123,30 @@ final class LateWriteTest {
   }
 
   @Test
+  void gatewayOverwritesAnotherGatewaysPreviousWriteDuringAFailover() {
+    Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
+    cluster.await(() -> second.upsert(IDS, new float[] {0}, null));
+    cluster.runSeconds(2);
+    // The followers get the next entry, but do not learn that it is committed.
+    cluster.network.addRule(
+        (source, _, type) ->
+            source.equals(leader.address) && type.equals("RaftBatch") && hasWritten(leader, 2)
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(10));
+    CompletableFuture<Void> previous = startUpsert(second, 2, WriteCaller.WAITING);
+    cluster.waitUntil(() -> hasWritten(leader, 2));
+    cluster.events.runFor(MILLISECONDS.toNanos(200));
+    leader.kill();
+
+    CompletableFuture<Void> write = startRemoteUpsert(1);
+    cluster.waitUntil(() -> write.isDone() && previous.isDone());
+
+    assertThat(write).isCompleted();
+    assertThat(getPoint().orElseThrow()).containsExactly(1);
+  }
+
+  @Test
   void callerThatStillWaitsOverwritesAConcurrentWrite() {
     cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
     delayFirstClient(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(10));
@@ -213,6 +238,11 @@ final class LateWriteTest {
     return servers.stream()
         .mapToLong(server -> server.node.getContext().counters().get(Counter.WRITES_STALE))
         .sum();
+  }
+
+  private static boolean hasWritten(Server server, long writeCount) {
+    var shard = (IdShard) ReplicaFinder.findReplica(server, SHARD_ID).orElseThrow().getMachine();
+    return shard.getLastVersion() >= writeCount;
   }
 
   private static void assertRefusedAsStale(CompletableFuture<Void> write) {

@@ -137,6 +137,11 @@ public final class IdShard implements StateMachine {
   }
 
   @Override
+  public void recordAppend(long firstIndex) {
+    order.recordAppend(firstIndex);
+  }
+
+  @Override
   public byte[] saveMetadata() {
     return METADATA_CODEC.encode(
         new Metadata(lastVersion, List.copyOf(openByVersion.values()), sessions.save()));

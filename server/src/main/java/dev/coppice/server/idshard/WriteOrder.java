@@ -6,6 +6,9 @@ import dev.coppice.raft.ClockDrift;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.RecentWrites;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * What one replica of an ID shard knows of the times at which the admitted writes started. It
@@ -17,6 +20,9 @@ final class WriteOrder {
   private final RecentWrites recentWrites;
   private List<RecentWrites.Entry> lastBatchEntries = List.of();
   private long lastLogIndex;
+
+  /** When the entries from each index on were appended. A follower may apply them much later. */
+  private final NavigableMap<Long, Long> appendNanosByIndex = new TreeMap<>();
 
   /** Whether the shard may have had writes that this replica has not applied from the log. */
   private final boolean hasUnrecordedWrites;
@@ -34,6 +40,11 @@ final class WriteOrder {
     creationNanos = context.nanoTime();
   }
 
+  void recordAppend(long firstIndex) {
+    appendNanosByIndex.tailMap(firstIndex).clear();
+    appendNanosByIndex.put(firstIndex, context.nanoTime());
+  }
+
   /** Records an applied batch. {@code logIndex} 0 stands for a trial on a copy of the shard. */
   void recordBatch(long logIndex, List<ShardBatch.Admission> admissions) {
     if (logIndex == 0) {
@@ -41,15 +52,21 @@ final class WriteOrder {
     }
     unrecordedLogIndex = Math.min(unrecordedLogIndex, logIndex - 1);
     lastLogIndex = logIndex;
+    Map.Entry<Long, Long> append = appendNanosByIndex.floorEntry(logIndex);
+    if (append != null) {
+      appendNanosByIndex.headMap(append.getKey()).clear();
+    }
+    // Any other entry was in the log when the replica started.
+    long startNanos = append == null ? creationNanos : append.getValue();
     lastBatchEntries =
         admissions.stream()
-            .map(admission -> recentWrites.recordAdmission(logIndex, admission.ids()))
+            .map(admission -> recentWrites.recordAdmission(logIndex, startNanos, admission.ids()))
             .toList();
   }
 
   /**
-   * Replaces the time at which an admission of the last batch was applied by the earlier bound that
-   * its leader knows, so that the writes that queued behind it are not stale.
+   * Replaces the time at which an admission of the last batch was appended by the earlier bound
+   * that its leader knows, so that the writes that queued behind it are not stale.
    */
   void setStartNanos(int admissionIndex, long startNanos) {
     lastBatchEntries.get(admissionIndex).startNanos = startNanos;

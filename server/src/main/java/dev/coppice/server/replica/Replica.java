@@ -440,6 +440,9 @@ public final class Replica {
 
     @Override
     public long persist(HardState hardState, List<Entry> entries, boolean isDeferrable) {
+      if (!entries.isEmpty()) {
+        machine.recordAppend(entries.getFirst().index());
+      }
       long sequence =
           owner.store.appendRecord(new ReplicaAppend(groupId, hardState, entries), isDeferrable);
       notifyWhenDurable(sequence);

@@ -10,6 +10,9 @@ public interface StateMachine {
   /** Applies a committed command, and returns the reply for its proposer. */
   Message apply(long index, byte[] command);
 
+  /** Notes that the log has new entries from {@code firstIndex} on, before any is applied. */
+  default void recordAppend(long firstIndex) {}
+
   /** Returns the encoded state apart from {@link #getStores}. */
   byte[] saveMetadata();
 

@@ -60,9 +60,9 @@ public final class RecentWrites {
     return entry == null ? previousEntries.get(id) : entry;
   }
 
-  /** Records that the batch at {@code logIndex} admits {@code ids} now. */
-  public Entry recordAdmission(long logIndex, long[] ids) {
-    var entry = new Entry(logIndex, scheduler.nanoTime());
+  /** Records that the batch at {@code logIndex} admits a write of {@code ids}. */
+  public Entry recordAdmission(long logIndex, long startNanos, long[] ids) {
+    var entry = new Entry(logIndex, startNanos);
     currentEntryCount++;
     for (long id : ids) {
       // An id keeps at most one entry reachable.

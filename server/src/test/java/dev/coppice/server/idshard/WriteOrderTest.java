@@ -56,6 +56,23 @@ final class WriteOrderTest {
   }
 
   @Test
+  void followerDatesAWriteByTheLastAppendOfItsEntry() {
+    follower.recordAppend(1);
+    follower.recordAppend(3);
+    fixture.scheduler.advanceMillis(1);
+    WriteFence fence = createFence(follower);
+    fixture.scheduler.advanceMillis(1);
+    follower.recordAppend(2);
+    for (long index = 1; index <= 3; index++) {
+      follower.recordBatch(index, List.of(createAdmission(index)));
+    }
+
+    assertThat(follower.isStale(fence, 1)).isFalse();
+    assertThat(follower.isStale(fence, 2)).isTrue();
+    assertThat(follower.isStale(fence, 3)).isTrue();
+  }
+
+  @Test
   void restoredReplicaAssumesWritesUpToItsCreation() {
     WriteFence fence = createFence(leader);
     admit(ID);
@@ -84,7 +101,8 @@ final class WriteOrderTest {
     admit(ID);
     long maxIdCount = fixture.context.tuning().writeMemoryBytes() / 4 / 32;
     long[] otherIds = LongStream.rangeClosed(ID + 1, ID + maxIdCount).toArray();
-    leader.recordBatch(++logIndex, List.of(createAdmission(otherIds)));
+    leader.recordAppend(++logIndex);
+    leader.recordBatch(logIndex, List.of(createAdmission(otherIds)));
     fixture.scheduler.advanceMillis(1);
 
     assertThat(recentWrites.findEntry(ID)).isNull();
@@ -101,6 +119,7 @@ final class WriteOrderTest {
     logIndex++;
     fixture.scheduler.advanceMillis(1);
     for (WriteOrder order : List.of(leader, follower)) {
+      order.recordAppend(logIndex);
       order.recordBatch(logIndex, List.of(createAdmission(id)));
     }
     fixture.scheduler.advanceMillis(1);
