@@ -170,6 +170,7 @@ def run_change(cluster: Cluster, change: str, next_jar: str | None, duration_s: 
         stack.enter_context(
             mock.patch("socket.getaddrinfo", lambda host, *rest: get_addresses(cluster.resolve_host(host), *rest))
         )
+        run_command("init", "--data-dir", cluster.directory / "node-0")
         for index in range(len(cluster.ip_addresses)):
             cluster.start_node(index)
         cluster.wait_until_healthy(0)
