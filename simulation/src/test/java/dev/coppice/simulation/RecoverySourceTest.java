@@ -17,14 +17,20 @@ import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.OutgoingHandoff;
 import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.RecoveryReply;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.Operation;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Removal;
+import dev.coppice.server.message.RecoveryCall.ListSurvivors;
 import dev.coppice.server.message.RecoveryCall.OpenRows;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.message.RecoveryResult.RowPage;
+import dev.coppice.server.message.RecoveryResult.SurvivorList;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
@@ -35,6 +41,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -288,6 +295,77 @@ final class RecoverySourceTest {
         .containsExactly("SHARDS_READ_ONLY");
     cluster.runSeconds(100);
     assertThat(requireNonNull(restarted.node.getClusterHealth()).problems()).isEmpty();
+  }
+
+  @Test
+  void replacedShardReplicaIsKeptUntilTheRecoveryHasFinished() {
+    upsertPoints(0, POINT_COUNT);
+    waitForSegments();
+    haltGroup(SHARD);
+    Server survivor = others.getFirst();
+    long oldVersion = getPlacementVersion(survivor, SHARD);
+    var _ = cluster.call(survivor.address, new RecoverRequest(-1, false, false, false));
+    cluster.waitUntil(() -> getPlacementVersion(survivor, SHARD) > oldVersion);
+    killAllExcept(survivor);
+    cluster.runSeconds(30);
+    Server restarted = restartServer(survivor);
+
+    assertThat(runRecovery(restarted, true).state()).isEqualTo(State.SUCCEEDED);
+    checkIds(0, POINT_COUNT);
+    // The copy is removed, and stays so.
+    Server finished = restartServer(restarted);
+    var request = new RecoveryRequest(0, 0, new ListSurvivors());
+    assertThat(cluster.await(() -> cluster.call(finished.address, request)))
+        .isEqualTo(new RecoveryReply(new SurvivorList(List.of())));
+  }
+
+  @Test
+  void frozenPointsOfAnAvailableDonorAreKept() {
+    upsertPoints(0, POINT_COUNT);
+    // The cell moves to a majority of nodes that have no replica of the ID shard.
+    for (String address : List.of("b0:1", "b1:1")) {
+      servers.add(cluster.start(address, ADDRESSES, new InMemoryDisk()));
+    }
+    cluster.waitUntilRecovered(servers);
+    cluster.runSeconds(60);
+    List<Server> survivors =
+        servers.stream().filter(server -> findReplica(server, SHARD) == null).toList();
+    List<Server> victims = servers.stream().filter(server -> !survivors.contains(server)).toList();
+    long[] voterIds = getNodeIds(List.of(survivors.get(0), survivors.get(1), victims.get(0)));
+    // The planner would undo the orders, and a change of the leader ends one.
+    haltGroup(Ids.DIRECTORY);
+    for (int count = 0; count < 3; count++) {
+      sendOrder(new Operation.Reconfigure(CELL, voterIds, new long[0], voterIds[0]));
+      cluster.runSeconds(5);
+    }
+    cluster.network.addRule(
+        (_, _, type) ->
+            type.equals("HandoffActivate") && victims.getFirst().process.isAlive() ? Rule.DROP : 0,
+        SECONDS.toNanos(100));
+    sendOrder(
+        new Operation.Split(
+            CELL,
+            Operation.SplitCause.SIZE,
+            1 << 20,
+            getNodeIds(victims.subList(1, 4)),
+            new long[0]));
+    var donor = (Cell) requireNonNull(findReplica(survivors.get(0), CELL)).getMachine();
+    cluster.waitUntil(
+        () -> Stream.ofNullable(donor.getOutgoing()).anyMatch(OutgoingHandoff::isFrozen));
+    victims.forEach(Server::kill);
+
+    RecoveryReport report = runRecovery(survivors.get(0), true);
+    assertThat(report.state()).isEqualTo(State.SUCCEEDED);
+    assertThat(report.groups()).noneMatch(group -> group.groupId() == CELL);
+    checkIds(0, POINT_COUNT, Ids::isShard);
+  }
+
+  private void sendOrder(Operation operation) {
+    var _ = cluster.call(findLeader(CELL).address, new OperationOrder(operation));
+  }
+
+  private static long[] getNodeIds(List<Server> servers) {
+    return servers.stream().mapToLong(Server::getNodeId).toArray();
   }
 
   private static long getPlacementVersion(Server server, long groupId) {

@@ -84,6 +84,7 @@ final class RecoveryParticipant {
       }
       case ReplaceGroup replace -> {
         applyHaltedLogs(new long[] {replace.placement().groupId()});
+        survivors.retainShard(replace.placement().groupId());
         replacer.replaceReplica(replace.placement(), replace.firstCommand());
         replyWhenDurable(request);
       }
@@ -152,6 +153,7 @@ final class RecoveryParticipant {
     if (context.map().getRecovery().isRunning()) {
       return;
     }
+    replicas.getRetained().removeAll();
     for (Replica replica : replicas.getAll()) {
       Placement placement = context.map().getPlacement(replica.getGroupId());
       if (replica.isHalted()
@@ -214,6 +216,7 @@ final class RecoveryParticipant {
   private void updateNode(UpdateNode update) {
     Arrays.stream(update.haltedGroupIds()).forEach(replacer::haltReplica);
     context.map().learnFacts(update.facts());
+    survivors.retainHandoffs(update.haltedGroupIds());
     for (Fact fact : update.facts()) {
       if (fact instanceof Placement placement) {
         replicas.bootstrapGroup(placement);

@@ -20,11 +20,15 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Describes a node's <em>survivors</em>: its halted replicas of cells and ID shards. */
+/**
+ * Describes a node's <em>survivors</em>: its halted replicas of cells and ID shards, and its
+ * retained copies.
+ */
 final class SurvivorReader {
   private final NodeContext context;
   private final ReplicaSet replicas;
@@ -43,10 +47,38 @@ final class SurvivorReader {
     GroupReplacer.applyLog(replica, command -> isShard && ShardRecovery.isRefill(command));
   }
 
+  /** Copies the halted replica of an ID shard, before a new group takes its id. */
+  void retainShard(long groupId) {
+    Replica replica = replicas.find(groupId);
+    if (Ids.isShard(groupId) && replica != null && replica.isHalted()) {
+      replicas.getRetained().retainReplica(replica);
+    }
+  }
+
+  /**
+   * Copies the cells that have a handoff with one of {@code lostIds}. Once that is retired, a donor
+   * drops the frozen points and a recipient the staged ones, which may be their only copy.
+   */
+  void retainHandoffs(long[] lostIds) {
+    for (Replica replica : replicas.getAll()) {
+      if (!replica.isHalted() && replica.getMachine() instanceof Cell cell) {
+        OutgoingHandoff outgoing = cell.getOutgoing();
+        Cell.IncomingHandoff incoming = cell.getIncoming();
+        if (Arrays.stream(lostIds)
+            .anyMatch(
+                label ->
+                    (outgoing != null && outgoing.recipient().groupId() == label)
+                        || (incoming != null && incoming.attempt().donorLabel() == label))) {
+          replicas.getRetained().retainReplica(replica);
+        }
+      }
+    }
+  }
+
   List<Survivor> listSurvivors() {
     return Stream.concat(
             replicas.getAll().stream().flatMap(SurvivorReader::streamIfSurvivor),
-            Stream.<HaltedReplica>empty())
+            replicas.getRetained().getAll().stream())
         .map(
             replica ->
                 new Survivor(
@@ -61,7 +93,7 @@ final class SurvivorReader {
   @Nullable HaltedReplica findSurvivor(long groupId, long memberId) {
     return Stream.concat(
             Stream.ofNullable(replicas.find(groupId)).flatMap(SurvivorReader::streamIfSurvivor),
-            Stream.<HaltedReplica>empty())
+            replicas.getRetained().getAll().stream())
         .filter(replica -> replica.groupId() == groupId && replica.memberId() == memberId)
         .findFirst()
         .orElse(null);

@@ -63,6 +63,7 @@ public final class ReplicaSet {
   private final StalledNodes stalledNodes;
   private final PeerContacts contacts;
   private final GroupFounder founder;
+  private final RetainedReplicas retained = new RetainedReplicas(this);
   private final SoleVoterCheck soleVoterCheck;
   private final ErasureRule erasureRule;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
@@ -131,7 +132,11 @@ public final class ReplicaSet {
    * onDone}.
    */
   public void recoverReplicas(List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
-    new ReplicaRecovery(this, checkpoints, onDone).start();
+    List<ReplicaCheckpoint> originals =
+        checkpoints.stream().filter(each -> !RetainedReplicas.isCopy(each)).toList();
+    retained.openCopies(
+        checkpoints.stream().filter(RetainedReplicas::isCopy).toList(),
+        () -> new ReplicaRecovery(this, originals, onDone).start());
   }
 
   public List<Replica> getAll() {
@@ -202,6 +207,10 @@ public final class ReplicaSet {
     return stalledNodes;
   }
 
+  public RetainedReplicas getRetained() {
+    return retained;
+  }
+
   public GroupFounder getFounder() {
     return founder;
   }
@@ -245,6 +254,7 @@ public final class ReplicaSet {
   }
 
   private void checkpointGroup(long groupId) {
+    retained.writeCheckpoint(groupId);
     Replica replica = replicas.get(groupId);
     if (replica != null) {
       maintainer.checkpointUnlessOversized(replica);
