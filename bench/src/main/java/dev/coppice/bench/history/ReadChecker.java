@@ -26,6 +26,7 @@ final class ReadChecker {
 
   private final long[] writtenIds;
   private final WriteHistory writes;
+  private final SurvivalChecker survival;
   private final List<Write> refusedUpserts;
   private final Consumer<Violation> onViolation;
   private final int searchesPerBatch;
@@ -35,6 +36,7 @@ final class ReadChecker {
     this.writtenIds = writtenIds;
     this.onViolation = onViolation;
     writes = new WriteHistory(allWrites);
+    survival = new SurvivalChecker(writes, allWrites);
     refusedUpserts =
         allWrites.stream()
             .filter(write -> write.outcome() == Outcome.REFUSED && write.vector() != null)
@@ -44,8 +46,9 @@ final class ReadChecker {
   }
 
   void checkGet(Get get) {
-    checkState(
-        Promise.LAST_WRITE_WINS, get, get.id(), get.vector().length == 0 ? null : get.vector());
+    float[] vector = get.vector().length == 0 ? null : get.vector();
+    checkState(Promise.LAST_WRITE_WINS, get, get.id(), vector);
+    survival.recordGet(get, vector);
   }
 
   void checkExport(Export export) {
@@ -66,6 +69,7 @@ final class ReadChecker {
 
   /** Checks {@code search} now or in {@link #checkPendingSearches}. */
   void addSearch(Search search) {
+    survival.recordSearch(search, createFullAnswer(search));
     pendingSearches.add(search);
     if (pendingSearches.size() == searchesPerBatch) {
       checkPendingSearches();
@@ -148,6 +152,13 @@ final class ReadChecker {
 
   private void checkState(Promise promise, HistoryEvent read, long id, float @Nullable [] vector) {
     if (writes.isPossibleState(id, vector, read.startNanos(), read.endNanos())) {
+      if (survival.isReverted(read, id, vector)) {
+        reportViolation(
+            promise,
+            read,
+            "id=%s is %s, but an earlier read has observed a later write"
+                .formatted(formatId(id), formatState(vector)));
+      }
       return;
     }
     boolean showsRefusedWrite =
