@@ -88,7 +88,8 @@ final class SearchSender {
           demandCount,
           isLastCredit,
           query.maxDistance(),
-          costClass);
+          costClass,
+          query.isLeaseForbidden());
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {

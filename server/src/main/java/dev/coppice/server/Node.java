@@ -228,7 +228,7 @@ public final class Node {
     ClusterJoiner.deleteMarkers(disk);
     LOGGER.info("The cluster has id {} and {}", Ids.formatClusterId(clusterId), map.getSettings());
     if (map.getSettings().isLeaseEnabled() && !config.settings().isLeaseEnabled()) {
-      LOGGER.warn("--no-leases has no effect, because the cluster was created with leases");
+      getPauseDetector().disableLeases();
     }
     map.setLocalNode(self);
     var synchronizer = new MapSynchronizer(rpc, map, config.seeds());

@@ -276,8 +276,8 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     @Override
-    public void recordSendTime(Object origin, long sendMillis) {
-      run.node().getPauseDetector().recordSendTime(origin, sendMillis);
+    public boolean recordSendTime(Object origin, long sendMillis) {
+      return run.node().getPauseDetector().recordSendTime(origin, sendMillis);
     }
 
     @Override

@@ -140,8 +140,15 @@ final class ManualCluster {
 
   /** Sends {@code request} to one node, without retries. */
   CompletableFuture<Message> call(String address, Message request) {
+    return call(createClientRpc(), address, request);
+  }
+
+  Rpc createClientRpc() {
+    return new Rpc(clientProcess, createClientTransport(), null);
+  }
+
+  CompletableFuture<Message> call(Rpc rpc, String address, Message request) {
     var reply = new CompletableFuture<Message>();
-    var rpc = new Rpc(clientProcess, createClientTransport(), null);
     clientProcess.execute(() -> rpc.call(address, request, SECONDS.toNanos(8), 8, reply::complete));
     return reply;
   }

@@ -11,6 +11,7 @@ import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
@@ -34,6 +35,7 @@ final class PauseTest {
   private final Server leader;
   private final Server follower;
   private final ClientCore client;
+  private final Rpc readerRpc;
 
   PauseTest(boolean isMultiCore) {
     this.isMultiCore = isMultiCore;
@@ -46,6 +48,7 @@ final class PauseTest {
             .findFirst()
             .orElseThrow();
     client = cluster.connect(SEEDS);
+    readerRpc = cluster.createClientRpc();
   }
 
   @ParameterizedTest
@@ -53,6 +56,59 @@ final class PauseTest {
   void pauseThatTheMonotonicClockMissesCausesNoStaleRead(boolean isWallClockCorrected) {
     writePoint(1);
     acquireLease();
+    checkReadAfterHiddenPause(isWallClockCorrected);
+  }
+
+  /** The client's clock leads or lags by more than the pause. */
+  @ParameterizedTest
+  @ValueSource(longs = {-30, 30})
+  void senderWithAWrongClockRevealsAHiddenPause(long leadSeconds) {
+    writePoint(1);
+    follower.process.shiftWallClock(-SECONDS.toNanos(leadSeconds));
+    readForSeconds(5);
+    long leaseReadCount = getLeaseReadCount();
+    acquireLease();
+    assertThat(getLeaseReadCount()).isGreaterThan(leaseReadCount);
+    checkReadAfterHiddenPause(false);
+  }
+
+  @Test
+  void leadThatHasEndedHidesNoPause() {
+    writePoint(1);
+    follower.process.shiftWallClock(-SECONDS.toNanos(30));
+    readForSeconds(2);
+    // 30 ms in each period of the node's check, so that it sees no step.
+    for (int step = 0; step < 1000; step++) {
+      follower.process.shiftWallClock(MILLISECONDS.toNanos(30));
+      cluster.events.runFor(MILLISECONDS.toNanos(110));
+    }
+    acquireLease();
+    checkReadAfterHiddenPause(false);
+  }
+
+  @Test
+  void searchWithoutLeasesIsConfirmedByTheLeader() {
+    writePoint(1);
+    acquireLease();
+    long leaseReadCount = getLeaseReadCount();
+    var request = new SearchRequest(new float[] {0}, 1, false, 1000).withoutLeases();
+    assertThat(cluster.await(() -> cluster.call(follower.address, request)))
+        .isInstanceOf(SearchReply.class);
+    assertThat(getLeaseReadCount()).isEqualTo(leaseReadCount);
+  }
+
+  private long getLeaseReadCount() {
+    return follower.node.getContext().counters().get(Counter.LEASE_READS);
+  }
+
+  private void readForSeconds(int durationSeconds) {
+    for (int round = 0; round < 10 * durationSeconds; round++) {
+      readFromFollower();
+      cluster.events.runFor(MILLISECONDS.toNanos(100));
+    }
+  }
+
+  private void checkReadAfterHiddenPause(boolean isWallClockCorrected) {
     cluster.network.addRule(
         (source, destination, _) ->
             source.startsWith("server") && destination.equals(follower.address) ? Rule.DROP : 0,
@@ -104,7 +160,9 @@ final class PauseTest {
 
   private Message readFromFollower() {
     return cluster.await(
-        () -> cluster.call(follower.address, new SearchRequest(new float[] {0}, 1, false, 1000)));
+        () ->
+            cluster.call(
+                readerRpc, follower.address, new SearchRequest(new float[] {0}, 1, false, 1000)));
   }
 
   private void writePoint(float value) {

@@ -85,6 +85,7 @@ public sealed interface ClientMessage extends Message {
    * @param isLastCredit the client has no other credit at this node
    * @param maxDistance the greatest distance of a neighbor, or infinity
    * @param costClass the class that the client expects, whose credit the request spends
+   * @param isLeaseForbidden each cell must be read by ReadIndex
    */
   record SearchRequest(
       float[] vector,
@@ -95,10 +96,35 @@ public sealed interface ClientMessage extends Message {
       int demandCount,
       boolean isLastCredit,
       double maxDistance,
-      @Added int costClass)
+      @Added int costClass,
+      @Added boolean isLeaseForbidden)
       implements ClientMessage {
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
-      this(vector, k, allowPartial, timeoutMillis, false, 1, false, Double.POSITIVE_INFINITY, 0);
+      this(
+          vector,
+          k,
+          allowPartial,
+          timeoutMillis,
+          false,
+          1,
+          false,
+          Double.POSITIVE_INFINITY,
+          0,
+          false);
+    }
+
+    public SearchRequest withoutLeases() {
+      return new SearchRequest(
+          vector,
+          k,
+          allowPartial,
+          timeoutMillis,
+          isWide,
+          demandCount,
+          isLastCredit,
+          maxDistance,
+          costClass,
+          true);
     }
   }
 

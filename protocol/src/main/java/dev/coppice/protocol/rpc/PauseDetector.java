@@ -15,23 +15,24 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>A pause that the monotonic clock shows delays the periodic check. A pause that a hypervisor
  * hides from that clock makes the wall clock of each sender, and the node's own once it is
- * corrected, gain on it. A clock that is merely ahead looks like one pause, which costs time only.
+ * corrected, gain on it. The former is judged for each request ({@link SenderClock}), and the
+ * latter suspends all leases.
  */
 public final class PauseDetector {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long MIN_PAUSE_NANOS = SECONDS.toNanos(1);
 
   /** Below the 62 ms by which a leader outwaits a lease, so a shorter hidden pause is harmless. */
-  private static final long MAX_CLOCK_LEAD_MILLIS = 50;
+  static final long MAX_CLOCK_LEAD_MILLIS = 50;
 
   /** Outlasts every lease that was requested before the pause, and the input queued during it. */
-  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(1100);
+  static final long RECOVERY_NANOS = MILLISECONDS.toNanos(1100);
 
-  /** A sender whose clock has been set back would otherwise stop revealing pauses. */
+  /** How long an idle sender is remembered. */
   private static final long LEAD_RETENTION_NANOS = MINUTES.toNanos(10);
 
   private final Scheduler scheduler;
-  private final Map<Object, Long> leadMillisByOrigin = new ConcurrentHashMap<>();
+  private final Map<Object, SenderClock> clocksByOrigin = new ConcurrentHashMap<>();
 
   /** The wall clock minus the monotonic clock, at the last check. */
   private volatile long clockOffsetMillis;
@@ -39,6 +40,7 @@ public final class PauseDetector {
   private volatile long lastCheckNanos = Long.MAX_VALUE;
   private volatile long inputSuspectUntilNanos;
   private volatile long leaseSuspectUntilNanos;
+  private volatile boolean areLeasesDisabled;
 
   public PauseDetector(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -49,18 +51,38 @@ public final class PauseDetector {
     clockOffsetMillis = readClockOffsetMillis();
     lastCheckNanos = scheduler.nanoTime();
     scheduler.scheduleRepeating(CHECK_INTERVAL_NANOS, this::checkClocks);
-    scheduler.scheduleRepeating(LEAD_RETENTION_NANOS, leadMillisByOrigin::clear);
+    scheduler.scheduleRepeating(LEAD_RETENTION_NANOS, this::removeIdleSenders);
   }
 
-  /** Compares the wall-clock time at which the machine {@code origin} sent a request with ours. */
-  public void recordSendTime(Object origin, long sendMillis) {
-    long leadMillis = sendMillis - NANOSECONDS.toMillis(scheduler.nanoTime()) - clockOffsetMillis;
-    if (sendMillis > 0
-        && leadMillis > MAX_CLOCK_LEAD_MILLIS
-        && leadMillis - leadMillisByOrigin.getOrDefault(origin, 0L) > MAX_CLOCK_LEAD_MILLIS) {
-      leaseSuspectUntilNanos = scheduler.nanoTime() + RECOVERY_NANOS;
-      leadMillisByOrigin.put(origin, leadMillis);
+  /**
+   * Compares the wall-clock time at which the machine {@code origin} sent a request with ours, and
+   * returns whether that rules out a hidden pause, so that a lease may answer the request.
+   *
+   * @param sendMillis 0 if the request has no time
+   */
+  public boolean recordSendTime(Object origin, long sendMillis) {
+    if (sendMillis <= 0) {
+      return false;
     }
+    long nowNanos = scheduler.nanoTime();
+    long leadMillis = sendMillis - NANOSECONDS.toMillis(nowNanos) - clockOffsetMillis;
+    return !clocksByOrigin
+        .computeIfAbsent(origin, _ -> new SenderClock(leadMillis, nowNanos))
+        .recordLead(leadMillis, nowNanos);
+  }
+
+  /** Assumes from now on that any pause may be hidden, so that the node uses no lease. */
+  public void disableLeases() {
+    areLeasesDisabled = true;
+  }
+
+  /**
+   * Returns whether the wall clock has gained on the monotonic one since they showed {@code
+   * startMillis} and {@code startNanos}, as it does when it is corrected after a hidden pause.
+   */
+  public boolean hasWallClockGained(long startMillis, long startNanos) {
+    return readClockOffsetMillis() - (startMillis - NANOSECONDS.toMillis(startNanos))
+        > MAX_CLOCK_LEAD_MILLIS;
   }
 
   /** Notes that an event loop of the node has read no input for {@code durationNanos}. */
@@ -72,7 +94,7 @@ public final class PauseDetector {
 
   /** Returns whether a lease may have expired although the monotonic clock says that it has not. */
   public boolean mayHaveHiddenPause() {
-    return scheduler.nanoTime() < leaseSuspectUntilNanos;
+    return areLeasesDisabled || scheduler.nanoTime() < leaseSuspectUntilNanos;
   }
 
   /** Returns whether input that is read now may have waited so long that its sender timed out. */
@@ -81,13 +103,18 @@ public final class PauseDetector {
     return nowNanos - lastCheckNanos > MIN_PAUSE_NANOS || nowNanos < inputSuspectUntilNanos;
   }
 
+  private void removeIdleSenders() {
+    long minStartNanos = scheduler.nanoTime() - LEAD_RETENTION_NANOS;
+    clocksByOrigin.values().removeIf(clock -> clock.getWindowStartNanos() < minStartNanos);
+  }
+
   private void checkClocks() {
     long nowNanos = scheduler.nanoTime();
     long offsetMillis = readClockOffsetMillis();
     long hiddenMillis = offsetMillis - clockOffsetMillis;
     if (hiddenMillis > MAX_CLOCK_LEAD_MILLIS) {
       leaseSuspectUntilNanos = nowNanos + RECOVERY_NANOS;
-      leadMillisByOrigin.clear();
+      clocksByOrigin.clear();
     }
     recordStall(nowNanos - lastCheckNanos);
     clockOffsetMillis = offsetMillis;

@@ -1,6 +1,7 @@
 package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -259,11 +260,12 @@ public final class Rpc implements Transport.Listener {
     boolean isForeign =
         clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
     if (!envelope.isReply()) {
-      var request = new RemoteRequest(connection, envelope);
+      boolean mayUseLease =
+          !isForeign && pauseDetector.recordSendTime(connection.getOrigin(), envelope.sendMillis());
+      var request = new RemoteRequest(connection, envelope, mayUseLease);
       if (isForeign) {
         request.reply(new RedirectReply(0, null));
       } else {
-        pauseDetector.recordSendTime(connection.getOrigin(), envelope.sendMillis());
         handleRequest(request);
       }
       return;
@@ -288,7 +290,18 @@ public final class Rpc implements Transport.Listener {
       }
       peer.isDisconnected = false;
       lastRejection = null;
+      recordReplyTime(peer, envelope);
       completeCall(peer, envelope.requestId(), envelope.message());
+    }
+  }
+
+  private void recordReplyTime(PeerState peer, Envelope reply) {
+    Call call = localAddress == null ? null : peer.calls.get(reply.requestId());
+    if (call != null && reply.sendMillis() > 0) {
+      peer.clock.recordReply(
+          reply.sendMillis() - scheduler.currentTimeMillis(),
+          NANOSECONDS.toMillis(peer.lastReceiveNanos - call.startNanos()),
+          peer.lastReceiveNanos);
     }
   }
 
@@ -408,10 +421,17 @@ public final class Rpc implements Transport.Listener {
   private final class RemoteRequest implements Request {
     private final Connection connection;
     private final Envelope envelope;
+    private final boolean mayUseLease;
 
-    RemoteRequest(Connection connection, Envelope envelope) {
+    RemoteRequest(Connection connection, Envelope envelope, boolean mayUseLease) {
       this.connection = connection;
       this.envelope = envelope;
+      this.mayUseLease = mayUseLease;
+    }
+
+    @Override
+    public boolean mayUseLease() {
+      return mayUseLease;
     }
 
     @Override
@@ -432,7 +452,14 @@ public final class Rpc implements Transport.Listener {
     @Override
     public void reply(Message reply) {
       if (envelope.requestId() != 0) {
-        connection.send(new Envelope(envelope.requestId(), true, clusterId, getLocalLoad(), reply));
+        connection.send(
+            new Envelope(
+                envelope.requestId(),
+                true,
+                clusterId,
+                getLocalLoad(),
+                scheduler.currentTimeMillis(),
+                reply));
       }
     }
   }

@@ -235,12 +235,12 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       return;
     }
     String sendTime = newHead.headers().get(SEND_TIME_HEADER);
-    if (sendTime != null
-        && requireNonNull(route).getRequiredRole() != null
-        && SEND_TIME.matcher(sendTime).matches()
-        && context.channel().remoteAddress() instanceof InetSocketAddress sender) {
-      node.recordSendTime(sender.getAddress(), Long.parseLong(sendTime));
-    }
+    boolean mayUseLease =
+        sendTime != null
+            && requireNonNull(route).getRequiredRole() != null
+            && SEND_TIME.matcher(sendTime).matches()
+            && context.channel().remoteAddress() instanceof InetSocketAddress sender
+            && node.recordSendTime(sender.getAddress(), Long.parseLong(sendTime));
     request =
         new Request(
             requireNonNull(route),
@@ -248,6 +248,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             newHead,
             context.alloc(),
             new MemoryReservation(budget, limits));
+    request.setMayUseLease(mayUseLease);
     setState(State.READING_BODY, limits.progressTimeout());
     bodyDeadlineNanos = System.nanoTime() + limits.transferTimeout().toNanos();
     if (HttpUtil.is100ContinueExpected(newHead)) {

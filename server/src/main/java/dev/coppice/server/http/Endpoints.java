@@ -142,7 +142,7 @@ final class Endpoints {
         .thenCompose(
             cluster -> {
               search.checkArguments(cluster.getDimension());
-              return cluster.search(search);
+              return cluster.search(search.restrictLeases(request));
             })
         .thenApplyAsync(
             result -> Response.createJson(JsonResponses.encodeResult(result)), executor);
@@ -156,7 +156,10 @@ final class Endpoints {
             cluster -> {
               checkSearches(searches, cluster.getDimension());
               return SearchBatch.runSearches(
-                  cluster, searches, request::isCancelled, System::nanoTime);
+                  cluster,
+                  searches.stream().map(search -> search.restrictLeases(request)).toList(),
+                  request::isCancelled,
+                  System::nanoTime);
             })
         .thenApplyAsync(
             outcomes ->

@@ -32,7 +32,7 @@ public interface NodeAccess {
   boolean mayHaveDelayedInput();
 
   /** See {@link PauseDetector#recordSendTime}. */
-  void recordSendTime(Object origin, long sendMillis);
+  boolean recordSendTime(Object origin, long sendMillis);
 
   /** Returns the time on the node's monotonic clock, or null if the node is not ready. */
   @Nullable ClockReply readClock();

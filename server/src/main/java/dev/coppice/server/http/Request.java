@@ -29,6 +29,7 @@ final class Request {
   private final CompositeByteBuf body;
   private final AtomicBoolean isBodyReleased = new AtomicBoolean();
   private volatile boolean isCancelled;
+  private volatile boolean mayUseLease;
   private volatile boolean isDelayed;
   private volatile boolean isInputClosed;
   private volatile long readNanos;
@@ -55,6 +56,15 @@ final class Request {
 
   String getParameter() {
     return parameter;
+  }
+
+  /** Returns whether the request has a send time that rules out a hidden pause of the node. */
+  boolean mayUseLease() {
+    return mayUseLease;
+  }
+
+  void setMayUseLease(boolean mayUseLease) {
+    this.mayUseLease = mayUseLease;
   }
 
   boolean isBinary() {

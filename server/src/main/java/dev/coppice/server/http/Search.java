@@ -12,15 +12,31 @@ record Search(
     int k,
     boolean allowPartial,
     @Nullable Duration timeout,
-    double maxDistance) {
+    double maxDistance,
+    boolean isLeaseForbidden) {
   static final int DEFAULT_K = 20;
+
+  Search(
+      float @Nullable [] vector,
+      long id,
+      int k,
+      boolean allowPartial,
+      @Nullable Duration timeout,
+      double maxDistance) {
+    this(vector, id, k, allowPartial, timeout, maxDistance, false);
+  }
+
+  /** Returns this search, without leases unless the send time of {@code request} permits them. */
+  Search restrictLeases(Request request) {
+    return new Search(vector, id, k, allowPartial, timeout, maxDistance, !request.mayUseLease());
+  }
 
   int getComponentCount() {
     return vector == null ? 0 : vector.length;
   }
 
   Query createQuery(float[] queryVector) {
-    return new Query(queryVector, k, allowPartial, timeout, maxDistance);
+    return new Query(queryVector, k, allowPartial, timeout, maxDistance, isLeaseForbidden);
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless the search is valid for {@code dimension}. */

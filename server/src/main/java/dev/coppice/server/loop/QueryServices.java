@@ -86,8 +86,9 @@ final class QueryServices {
     return owner.validator().test(message, role)
         && switch (message) {
           case SearchRequest search ->
-              scanner.canScan(context.map().getTree().findLeaf(search.vector()).owner());
-          case ScanRequest scan -> scanner.canScan(scan.labels());
+              !search.isLeaseForbidden()
+                  && scanner.canScan(context.map().getTree().findLeaf(search.vector()).owner());
+          case ScanRequest scan -> !scan.isLeaseForbidden() && scanner.canScan(scan.labels());
           default -> false;
         };
   }
@@ -95,7 +96,8 @@ final class QueryServices {
   private void dispatchRequest(Request request) {
     switch (request.getMessage()) {
       case SearchRequest search -> coordinator.search(search, request);
-      case ScanRequest scan -> scanner.startScan(scan, request::reply);
+      case ScanRequest scan ->
+          scanner.startScan(request.mayUseLease() ? scan : scan.withoutLeases(), request::reply);
       default -> callOwner(request.getMessage(), request::reply);
     }
   }

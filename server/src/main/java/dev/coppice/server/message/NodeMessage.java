@@ -126,6 +126,7 @@ public sealed interface NodeMessage extends Message {
    * @param costClass selects the queue; 0 is that of the cheapest queries
    * @param demandCount the queries that this one represents, including those waiting at its client
    * @param isRetry the sender has no better replica, so a scan waits for one that lags
+   * @param isLeaseForbidden each cell must be read by ReadIndex
    */
   record ScanRequest(
       long[] labels,
@@ -137,8 +138,24 @@ public sealed interface NodeMessage extends Message {
       long timeoutNanos,
       int costClass,
       int demandCount,
-      boolean isRetry)
-      implements NodeMessage {}
+      boolean isRetry,
+      @Added boolean isLeaseForbidden)
+      implements NodeMessage {
+    public ScanRequest withoutLeases() {
+      return new ScanRequest(
+          labels,
+          lowerBounds,
+          query,
+          k,
+          squaredRadius,
+          lookbackNanos,
+          timeoutNanos,
+          costClass,
+          demandCount,
+          isRetry,
+          true);
+    }
+  }
 
   /**
    * The linearizable read of one whole cell, or the redirect or error that prevented it.

@@ -77,7 +77,8 @@ public final class PublishedScanner implements LocalScanner {
   public Runnable startScan(ScanRequest message, Consumer<Message> onReply) {
     // The reads take effect now, so the leases need not outlast the scans.
     long nowNanos = context.nanoTime();
-    PublishedCell[] cells = findCheapCells(message.labels(), nowNanos);
+    PublishedCell[] cells =
+        message.isLeaseForbidden() ? null : findCheapCells(message.labels(), nowNanos);
     if (cells == null) {
       ownerScanner.accept(message, onReply);
       return () -> {};

@@ -1,6 +1,7 @@
 package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -12,6 +13,7 @@ import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.PeerState;
 import dev.coppice.raft.ClockDrift;
 import dev.coppice.server.message.NodeMessage.ScanReply;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
@@ -81,6 +83,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final SearchRequest message;
   private final Listener listener;
   private final long startNanos;
+  private final long startMillis;
   private final long startBallChangeCount;
   private final long deadlineNanos;
   private final long slackNanos;
@@ -127,6 +130,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
     this.listener = listener;
     isPartialPossible = message.allowPartial();
     startNanos = nowNanos;
+    startMillis =
+        context.scheduler().currentTimeMillis()
+            - NANOSECONDS.toMillis(context.nanoTime() - nowNanos);
     startBallChangeCount = context.map().getTree().getBallChangeCount();
     neighbors = new NeighborMerger(message.k(), computeSquaredRadius(message.maxDistance()));
     coverage = new LeafCoverage(context.map(), message.vector());
@@ -207,7 +213,8 @@ final class QueryExecution implements ScanDispatcher.Owner {
         deadlineNanos - nowNanos,
         costClass,
         isRetry ? 0 : demandCount,
-        isRetry);
+        isRetry,
+        message.isLeaseForbidden());
   }
 
   @Override
@@ -225,7 +232,11 @@ final class QueryExecution implements ScanDispatcher.Owner {
   }
 
   @Override
-  public void checkDepartures(ScanReply reply, long nowNanos) {
+  public void checkDepartures(ScanReply reply, PeerState peer, long nowNanos) {
+    // After a hidden pause, nowNanos - startNanos is less than the age of the query.
+    hasDepartureGap |=
+        peer.hasClockGainedSince(startNanos)
+            || context.rpc().getPauseDetector().hasWallClockGained(startMillis, startNanos);
     hasDepartureGap |= ClockDrift.computeMaxNanos(nowNanos - startNanos) > reply.coveredNanos();
   }
 

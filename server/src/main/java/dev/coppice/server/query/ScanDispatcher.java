@@ -39,7 +39,7 @@ final class ScanDispatcher {
     void mergeReply(ScanReply reply, long nowNanos);
 
     /** Checks that the departures of a reply that covers a cell reach back to the query's start. */
-    void checkDepartures(ScanReply reply, long nowNanos);
+    void checkDepartures(ScanReply reply, PeerState peer, long nowNanos);
 
     /** Continues after reads may have ended. */
     void advanceQuery();
@@ -218,7 +218,7 @@ final class ScanDispatcher {
     openAttempts.add(attempt);
     ScanRequest request = owner.createRequest(labels, lowerBounds, isRetry, nowNanos);
     attempt.costClass = request.costClass();
-    if (!assignment.isLeased) {
+    if (!assignment.isLeased || request.isLeaseForbidden()) {
       setTimer(
           attempt,
           caller.getHedgePolicy().getDelayNanos()
@@ -331,7 +331,7 @@ final class ScanDispatcher {
       if (failure == null) {
         // Without an outcome, the reply's neighbors have excluded the cell.
         if (outcome != null) {
-          owner.checkDepartures((ScanReply) reply, nowNanos);
+          owner.checkDepartures((ScanReply) reply, attempt.assignment.peer, nowNanos);
           read.leafIds = outcome.leafIds();
           read.scanNumber = read.inFlightScanNumber;
         }

@@ -61,7 +61,7 @@ public final class ScanService implements LocalScanner {
 
   /** Serves another node's request. */
   public void handleScanRequest(ScanRequest message, Request request) {
-    startScan(message, request::reply);
+    startScan(request.mayUseLease() ? message : message.withoutLeases(), request::reply);
   }
 
   @Override
@@ -103,7 +103,7 @@ public final class ScanService implements LocalScanner {
       getCell(replica).getLoad().recordOfferedScans(message.demandCount());
       if (isRefused) {
         deferFailure(scan, cellIndex, createRefusal(label));
-      } else if (replica.tryReadUnderLease()) {
+      } else if (!message.isLeaseForbidden() && replica.tryReadUnderLease()) {
         enqueueScan(replica, scan, cellIndex);
       } else {
         blockedIndexes.add(cellIndex);

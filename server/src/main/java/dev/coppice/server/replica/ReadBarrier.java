@@ -37,14 +37,6 @@ final class ReadBarrier {
     this.scheduleFlush = scheduleFlush;
   }
 
-  void await(Consumer<Boolean> onDone) {
-    if (tryReadUnderLease()) {
-      onDone.accept(true);
-    } else {
-      awaitReadIndex(onDone);
-    }
-  }
-
   boolean tryReadUnderLease() {
     boolean hasLease = requestLease();
     if (hasLease) {

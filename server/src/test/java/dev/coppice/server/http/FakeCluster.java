@@ -91,8 +91,9 @@ final class FakeCluster implements Cluster, NodeAccess {
   }
 
   @Override
-  public void recordSendTime(Object origin, long sendMillis) {
+  public boolean recordSendTime(Object origin, long sendMillis) {
     lastSendMillis = sendMillis;
+    return true;
   }
 
   @Override

@@ -237,10 +237,14 @@ class HttpApiTest {
     assertThat(call("POST /v1/search", "{'id':1,'allow_partial':true,'timeout_ms':70}").getText())
         .contains("\"partial\":true,\"missing_cells\":[\"12\"],\"exact_within_distance\":0.5");
     call("POST /v1/search", "{'id':2,'k':5,'timeout_ms':null}");
+    call("POST /v1/search/batch", "{'searches':[{'id':3}]}");
+    call("POST /v1/search", "{'id':4}", "Coppice-Time: 1234");
     assertThat(searches)
         .containsExactly(
-            new Search(null, 1, 20, true, Duration.ofMillis(70), Double.POSITIVE_INFINITY),
-            new Search(null, 2, 5, false, null, Double.POSITIVE_INFINITY));
+            new Search(null, 1, 20, true, Duration.ofMillis(70), Double.POSITIVE_INFINITY, true),
+            new Search(null, 2, 5, false, null, Double.POSITIVE_INFINITY, true),
+            new Search(null, 3, 20, false, null, Double.POSITIVE_INFINITY, true),
+            new Search(null, 4, 20, false, null, Double.POSITIVE_INFINITY, false));
   }
 
   @Test
@@ -393,8 +397,8 @@ class HttpApiTest {
   }
 
   /** Sends {@code body} with its single quotes replaced by double quotes. */
-  private Reply call(String target, String body) throws IOException {
-    return connection.call(target, body.replace('\'', '"'));
+  private Reply call(String target, String body, String... headers) throws IOException {
+    return connection.call(target, body.replace('\'', '"'), headers);
   }
 
   private static void assertBody(Reply reply, String expected) {

@@ -19,6 +19,7 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.message.NodeMessage.ScanRequest;
 import dev.coppice.server.query.ScriptedCluster.ScriptedNode;
 import dev.coppice.server.runtime.Counters;
+import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.NodeTuning;
 import java.lang.management.ManagementFactory;
@@ -233,6 +234,17 @@ class QueryExecutionTest {
             });
   }
 
+  /** The departures of the second reply reach back to the start only by the paused clock. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2000})
+  void restartsAfterAHiddenPauseBetweenItsScans(long pauseMillis) {
+    cluster.scheduler.advanceMillis(1000);
+    cluster.scanSquaredDistance = 9;
+    cluster.nodes.subList(3, 12).forEach(node -> node.clockLeadMillis = pauseMillis);
+    assertThat(runQuery(false, false)).isInstanceOf(SearchReply.class);
+    assertThat(context.counters().get(Counter.QUERY_RESTARTS) > 0).isEqualTo(pauseMillis > 0);
+  }
+
   private void replaceCluster(int cellCount) {
     cluster = new ScriptedCluster(cellCount);
     context = createContext();
@@ -261,7 +273,7 @@ class QueryExecutionTest {
     var reply = new CompletableFuture<Message>();
     var request =
         new SearchRequest(
-            new float[1], 1, allowPartial, timeoutMillis, isWide, 1, false, maxDistance, 0);
+            new float[1], 1, allowPartial, timeoutMillis, isWide, 1, false, maxDistance, 0, false);
     var listener =
         new QueryExecution.Listener() {
           @Override

@@ -129,6 +129,7 @@ final class ScriptedCluster implements Transport {
 
   final class ScriptedNode implements Connection {
     int latencyMillis = 1;
+    long clockLeadMillis;
     int loadMicros = 100;
     boolean isOverloaded;
     boolean isReplicaUnready;
@@ -151,7 +152,13 @@ final class ScriptedCluster implements Transport {
         openNanos = scheduler.nanoTime() + MILLISECONDS.toNanos(CONNECT_MILLIS);
       }
       var reply =
-          new Envelope(envelope.requestId(), true, 0, loadMicros, answer(envelope.message()));
+          new Envelope(
+              envelope.requestId(),
+              true,
+              0,
+              loadMicros,
+              scheduler.currentTimeMillis() + clockLeadMillis,
+              answer(envelope.message()));
       boolean isIgnored =
           (ignoresSearches && envelope.message() instanceof SearchRequest)
               || (ignoresScans && envelope.message() instanceof ScanRequest);

@@ -1,0 +1,73 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ClockLeadTest {
+  private SenderClock clock = new SenderClock(0, 0);
+  private long nowMillis;
+
+  @ParameterizedTest
+  @ValueSource(longs = {-30_000, -500, 0, 500, 30_000})
+  void senderWithAConstantLeadRevealsEveryPause(long leadMillis) {
+    clock = new SenderClock(leadMillis, 0);
+    for (long pausedMillis = 0; pausedMillis < 2000; pausedMillis += 500) {
+      assertThat(sendRequests(leadMillis + pausedMillis, 4000)).isFalse();
+      assertThat(sendRequests(leadMillis + pausedMillis + 500, 10)).isTrue();
+      assertThat(sendRequests(leadMillis + pausedMillis + 500, 1000)).isTrue();
+    }
+  }
+
+  @Test
+  void detectsASecondPauseAfterASlew() {
+    for (long leadMillis = 1500; leadMillis > 0; leadMillis -= 4) {
+      sendRequests(leadMillis, 100);
+    }
+    assertThat(sendRequests(1000, 10)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 500, 1500, 3000, 60_000})
+  void futureSendTimeHidesNoPause(long idleMillis) {
+    sendRequests(60_000, 10);
+    nowMillis += idleMillis;
+    assertThat(sendRequests(1000, 10)).isTrue();
+  }
+
+  @Test
+  void queuedRequestsKeepTheirLeases() {
+    sendRequests(0, 3000);
+    assertThat(sendRequests(-300, 500)).isFalse();
+    assertThat(sendRequests(0, 10)).isFalse();
+  }
+
+  @Test
+  void firstRequestOfALaggingSenderUsesNoLease() {
+    assertThat(sendRequests(-4000, 10)).isTrue();
+  }
+
+  @Test
+  void replyRevealsAGainButNotADelay() {
+    var replies = new ReplyClock();
+    replies.recordReply(-30_900, 901, 1);
+    replies.recordReply(-30_000, 1, 2);
+    assertThat(replies.hasGainedSince(0)).isFalse();
+    replies.recordReply(-29_800, 1, 3);
+    replies.recordReply(-29_800, 1, 4);
+    assertThat(replies.hasGainedSince(3)).isTrue();
+    assertThat(replies.hasGainedSince(4)).isFalse();
+  }
+
+  /** Sends a request every 10 ms, and returns whether the last one is suspect. */
+  private boolean sendRequests(long leadMillis, long durationMillis) {
+    boolean isSuspect = false;
+    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 10) {
+      isSuspect = clock.recordLead(leadMillis, MILLISECONDS.toNanos(nowMillis));
+    }
+    return isSuspect;
+  }
+}
