@@ -56,7 +56,8 @@ final class Ballot {
     return Quorum.isReached(replica, id -> withErasedVoter(id, findGrantedState(id)))
         && replica.mayLead(
             Arrays.stream(replica.getQuorumVoters())
-                .noneMatch(id -> findGrantedState(id) == RecoveryState.RECOVERED));
+                .noneMatch(id -> findGrantedState(id) == RecoveryState.RECOVERED))
+        && !replica.lacksEarlierCommit();
   }
 
   /** Returns the {@linkplain RaftHost#isErased erased} voters if the quorum depends on them. */
@@ -70,8 +71,10 @@ final class Ballot {
 
   /** See {@link RaftNode#getAwaitedVoters}. */
   long[] getAwaitedVoters(long nowNanos) {
-    if (Quorum.isReached(replica, id -> withErasedVoter(id, findPresentState(id, nowNanos)))
-        || !Quorum.isReached(replica, id -> withErasedVoter(id, findTrustedState(id, nowNanos)))) {
+    if (Quorum.isReached(replica, id -> withErasedVoter(id, findPresentState(id, nowNanos)))) {
+      return replica.lacksEarlierCommit() ? new long[] {replica.memberId} : new long[0];
+    }
+    if (!Quorum.isReached(replica, id -> withErasedVoter(id, findTrustedState(id, nowNanos)))) {
       return new long[0];
     }
     return Arrays.stream(replica.getQuorumVoters())

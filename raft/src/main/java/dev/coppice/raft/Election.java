@@ -120,11 +120,10 @@ final class Election {
 
   void onVoteRequest(long candidateId, VoteRequest request, long nowNanos) {
     ballot.recordContact(candidateId, request.status(), nowNanos);
-    long lastTerm = replica.log.getLastTerm();
+    var last = new LogPosition(replica.log.getLastTerm(), replica.log.getLastIndex());
     boolean isLogLonger =
-        lastTerm != request.lastTerm()
-            ? lastTerm > request.lastTerm()
-            : replica.log.getLastIndex() > request.lastIndex();
+        last.isAfter(request.lastTerm(), request.lastIndex())
+            || replica.earlierCommit.isAfter(request.lastTerm(), request.lastIndex());
     if (request.isPreVote()) {
       onPreVoteRequest(candidateId, request, isLogLonger, nowNanos);
     } else if (!isLogLonger && replica.getVotedFor() == 0) {

@@ -179,9 +179,37 @@ public final class RaftNode {
    * has, committed entries can be lost. A member that started empty keeps recovering.
    */
   public void trustDisk() {
+    replica.earlierCommit = LogPosition.NONE;
     if (getRecoveryState() == RecoveryState.RECOVERING) {
       replica.endRecovery();
     }
+  }
+
+  /**
+   * Passes the last {@link #getCommitPosition} of an earlier run, which the host has kept outside
+   * the disk. Call it before any input. Until {@link #trustDisk}, this member then supports no
+   * leader that lacks that entry. Only a loss of committed entries could elect such a leader.
+   */
+  public void restoreCommitPosition(LogPosition position) {
+    replica.earlierCommit = position;
+    if (position.term() > getTerm()) {
+      roles.observeTerm(position.term());
+      replica.leaseHorizon.onHistoryLost(host.nanoTime());
+    }
+  }
+
+  /** Returns the last entry that this or an earlier run has known to be committed. */
+  public LogPosition getCommitPosition() {
+    long index = getCommitIndex();
+    long term = replica.log.getTerm(index);
+    return replica.earlierCommit.isAfter(term, index)
+        ? replica.earlierCommit
+        : new LogPosition(term, index);
+  }
+
+  /** Returns whether the log ends before the position of {@link #restoreCommitPosition}. */
+  public boolean lacksEarlierCommit() {
+    return replica.lacksEarlierCommit();
   }
 
   /**
@@ -207,7 +235,8 @@ public final class RaftNode {
 
   /**
    * Returns the absent or empty voters if the group has no leader, and the others would be a quorum
-   * only after {@link #trustDisk}. Otherwise the result is empty.
+   * only after {@link #trustDisk}. If a quorum is present, it returns this member if that {@link
+   * #lacksEarlierCommit}. Otherwise the result is empty.
    */
   public long[] getAwaitedVoters() {
     return getLeaderId() == 0 && roles.isActive()

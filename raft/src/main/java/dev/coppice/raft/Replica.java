@@ -25,6 +25,9 @@ final class Replica {
 
   long appliedIndex;
 
+  /** See {@link RaftNode#restoreCommitPosition}. */
+  LogPosition earlierCommit = LogPosition.NONE;
+
   /** The earliest timer that the components registered during the latest pass of a flush. */
   long nextDeadlineNanos = NO_DEADLINE;
 
@@ -78,6 +81,11 @@ final class Replica {
 
   boolean isRecovering() {
     return status.state() != RecoveryState.RECOVERED;
+  }
+
+  /** Returns whether the log lacks an entry that an earlier run knew to be committed. */
+  boolean lacksEarlierCommit() {
+    return earlierCommit.isAfter(log.getLastTerm(), log.getLastIndex());
   }
 
   void endRecovery() {

@@ -61,6 +61,30 @@ final class RecoveryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void twoOldDisksWithCommitPositionsElectNoLeader(long seed) {
+    var group = new SimulatedGroup(seed, RaftOptions.createDefault(), 3, 0);
+    group.scheduler.runFor(3 * Scheduler.SECOND);
+    SimulatedMember leader = group.findLeader().orElseThrow();
+    SimulatedMember lagging = group.getMember(leader.memberId % 3 + 1);
+    SimulatedMember follower = group.getMember(lagging.memberId % 3 + 1);
+    lagging.crash();
+    int leaderWriteCount = leader.disk.getDurableWriteCount();
+    int followerWriteCount = follower.disk.getDurableWriteCount();
+    group.writeUntilReported(leader.memberId);
+
+    leader.keepsCommitPosition = true;
+    leader.rollBack(leaderWriteCount);
+    follower.rollBack(followerWriteCount);
+    group.getMembers().forEach(SimulatedMember::restart);
+    group.getMembers().forEach(member -> member.submit(RaftNode::probeLeader));
+    group.scheduler.runFor(5 * Scheduler.SECOND);
+
+    assertThat(group.findLeader()).isEmpty();
+    assertThat(leader.node.getAwaitedVoters()).containsExactly(leader.memberId);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void keepsInvariants(RecoveryScript script) {
     for (long seed = 0; seed < 50; seed++) {

@@ -33,6 +33,11 @@ final class SimulatedMember implements RaftHost {
   /** The other members' hosts know that this member's disk is gone. */
   boolean isErased;
 
+  /** The commit position survives a crash, as it does if the machine is not rebooted. */
+  boolean keepsCommitPosition;
+
+  private LogPosition commitPosition = LogPosition.NONE;
+
   private final SimulatedGroup group;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -95,6 +100,7 @@ final class SimulatedMember implements RaftHost {
       isPaused = false;
       deferredInputs.clear();
       pendingReads.clear();
+      commitPosition = keepsCommitPosition ? node.getCommitPosition() : LogPosition.NONE;
       disk.crash();
       group.addCounts(node.getCounters());
     }
@@ -106,6 +112,9 @@ final class SimulatedMember implements RaftHost {
       stateMachineIndex = state.snapshot().index();
       tickDeadlineNanos = Long.MAX_VALUE;
       node = new RaftNode(memberId, state, group.options, this, random);
+      if (!state.hardState().isEmpty()) {
+        node.restoreCommitPosition(commitPosition);
+      }
       isRunning = true;
       submit(_ -> {});
     }

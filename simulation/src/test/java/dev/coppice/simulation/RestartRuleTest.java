@@ -107,6 +107,46 @@ final class RestartRuleTest {
     assertThat(readAndGetFailure()).isNotNull();
   }
 
+  /** The third node lags and keeps running, so no disk has the last writes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void twoOldDisksStopTheirGroupsUntilTheyAreTrusted(int seed) {
+    startCluster(Scenario.LOST_DISK, seed);
+    simulation.faults.injectFault(Fault.ISOLATION, other, SECONDS.toNanos(3));
+    InMemoryDisk targetDisk = target.getDisk().copy();
+    InMemoryDisk absentDisk = absent.getDisk().copy();
+    writePoints();
+    restoreWithoutReboot(target, targetDisk);
+    restoreWithoutReboot(absent, absentDisk);
+    simulation.events.runFor(SECONDS.toNanos(20));
+    assertThat(readAndGetFailure()).isNotNull();
+    assertThat(fetchOutages(target)).isNotEmpty();
+
+    for (SimulatedMachine machine : List.of(target, absent)) {
+      machine.getProcess().execute(() -> machine.getReplicas().forEach(Replica::trustDisk));
+    }
+    simulation.events.runFor(SECONDS.toNanos(10));
+    writePoints();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneOldDiskWithoutARebootServesAfterAllRestart(int seed) {
+    startCluster(Scenario.LOST_DISK, seed);
+    InMemoryDisk oldDisk = target.getDisk().copy();
+    writePoints();
+    restoreWithoutReboot(target, oldDisk);
+    List.of(absent, other).forEach(machine -> machine.crash(DOWNTIME_NANOS, false));
+    simulation.events.runFor(SECONDS.toNanos(3));
+    checkService();
+  }
+
+  private void restoreWithoutReboot(SimulatedMachine machine, InMemoryDisk oldDisk) {
+    oldDisk.adoptCommitPositions(machine.getDisk());
+    machine.crash(DOWNTIME_NANOS, false);
+    machine.replaceDisk(oldDisk);
+  }
+
   /** The price of trusting disks: nothing tells the snapshot from a restart. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})

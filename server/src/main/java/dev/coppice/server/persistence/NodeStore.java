@@ -17,6 +17,7 @@ import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.persistence.WalRecord.ReplicaRemoval;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.runtime.Workers;
+import dev.coppice.server.storage.CommitPositions;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import dev.coppice.server.storage.WriteAheadLog;
@@ -47,6 +48,7 @@ public final class NodeStore {
   private final DiskSegmentStorage segments;
   private final CheckpointTracker checkpoints;
   private final SpaceReserve reserve;
+  private final CommitPositions commitPositions;
   private final RecoveredState state = new RecoveredState();
   private final boolean isFirstRun;
 
@@ -74,6 +76,7 @@ public final class NodeStore {
     disk.list().stream()
         .filter(name -> name.startsWith(OBSOLETE_MARKER_PREFIX))
         .forEach(disk::delete);
+    commitPositions = disk.getCommitPositions();
     segments = new DiskSegmentStorage(disk);
     reserve = new SpaceReserve(disk, 2 * tuning.walFileBytes());
     wal.setReserve(reserve);
@@ -111,6 +114,10 @@ public final class NodeStore {
 
   public @Nullable ClusterMap getMap() {
     return state.map;
+  }
+
+  public CommitPositions getCommitPositions() {
+    return commitPositions;
   }
 
   public WriteAheadLog getWal() {

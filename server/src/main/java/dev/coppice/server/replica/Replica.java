@@ -75,6 +75,9 @@ public final class Replica {
       raft.trustDisk();
       raft.randomizeTerms();
     }
+    if (!state.hardState().isEmpty()) {
+      raft.restoreCommitPosition(owner.store.getCommitPositions().findPosition(groupId, memberId));
+    }
     readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
     proposals = new ProposalQueue(context.scheduler(), raft);
     leadership = new Leadership(owner, this, proposals, readBarrier);
@@ -124,9 +127,9 @@ public final class Replica {
     updateRaft(node -> node.step(node.getMemberId(), new RaftMessage.HaltNotice(node.getTerm())));
   }
 
-  /** See {@link RaftNode#isRecovering}. */
+  /** See {@link RaftNode#isRecovering}. A trusted disk that is known to be old also counts. */
   public boolean isRecovering() {
-    return raft.isRecovering();
+    return raft.isRecovering() || raft.lacksEarlierCommit();
   }
 
   /** Returns whether the replica started without state, and has not recovered since. */
@@ -192,10 +195,10 @@ public final class Replica {
 
   /**
    * Passes true to {@code onDone} once the state machine reflects every write that was acknowledged
-   * before this call, possibly at once; or false if the group seems to lack a majority.
+   * before this call, without relying on a lease; or false if the group seems to lack a majority.
    */
   public void read(Consumer<Boolean> onDone) {
-    readBarrier.await(onDone);
+    readBarrier.awaitReadIndex(onDone);
   }
 
   /** Returns true if a lease lets a read take effect now. Otherwise call {@link #read}. */
@@ -371,6 +374,11 @@ public final class Replica {
       dropAsCorrupt(corruption);
       return;
     }
+    // This precedes the acknowledgment of the committed writes.
+    owner
+        .store
+        .getCommitPositions()
+        .storePosition(groupId, raft.getMemberId(), raft.getCommitPosition());
     owner.onReplicaChanged(this);
     reportHalt();
     leadership.updateRole();

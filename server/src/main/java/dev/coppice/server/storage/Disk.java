@@ -47,6 +47,9 @@ public interface Disk {
     void close();
   }
 
+  /** Returns the positions that the machine keeps for this disk. A power loss erases them. */
+  CommitPositions getCommitPositions();
+
   /** Returns the names of the files in ascending order. */
   List<String> list();
 

@@ -50,6 +50,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Path dataDirectory;
   private final Path storeDirectory;
   private final FileChannel lockFile;
+  private final CommitPositionFile commitPositionFile;
 
   /**
    * Opens {@code dataDirectory}, creating it if necessary.
@@ -61,6 +62,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     storeDirectory = this.dataDirectory.resolve("store");
     createDirectoryDurably(storeDirectory);
     lockFile = acquireLock(this.dataDirectory);
+    commitPositionFile =
+        new CommitPositionFile(CommitPositionFile.DEFAULT_DIRECTORY, this.dataDirectory);
+  }
+
+  @Override
+  public CommitPositions getCommitPositions() {
+    return commitPositionFile.getPositions();
   }
 
   /** Creates an empty file on the disk of a node that may be running. */
@@ -223,6 +231,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** Releases the lock. */
   @Override
   public void close() {
+    commitPositionFile.close();
     run("unlock", dataDirectory, lockFile::close);
   }
 

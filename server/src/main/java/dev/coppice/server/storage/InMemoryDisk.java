@@ -77,6 +77,21 @@ public final class InMemoryDisk implements Disk {
   private long pageFaultCount;
   private long capacityBytes = Long.MAX_VALUE;
   private Runnable operationListener = () -> {};
+  private CommitPositions commitPositions = createEmptyPositions();
+
+  private static CommitPositions createEmptyPositions() {
+    return new CommitPositions(List.of(), _ -> {});
+  }
+
+  @Override
+  public synchronized CommitPositions getCommitPositions() {
+    return commitPositions;
+  }
+
+  /** Puts this disk in the place of {@code replaced} without a reboot, which a copy implies. */
+  public synchronized void adoptCommitPositions(Disk replaced) {
+    commitPositions = replaced.getCommitPositions();
+  }
 
   /** Sets the total size of the files beyond which an append fails. */
   public synchronized void setCapacityBytes(long capacityBytes) {
@@ -96,6 +111,7 @@ public final class InMemoryDisk implements Disk {
    * before it no longer affect the disk.
    */
   public synchronized long crash(RandomGenerator random) {
+    commitPositions = createEmptyPositions();
     for (DirectoryChange change : unsyncedChanges) {
       if (random.nextBoolean()) {
         change.apply(syncedFiles);
