@@ -6,13 +6,16 @@ sender with an exact clock.
 **Cause.** The detector kept each sender's highest lead for 10 minutes, and ignored leads below it and below zero.
 
 **Fix.** `SenderClock` compares each request with the sender's highest lead in the previous second. A rise of 50 ms denies that
-sender leases for at least 1.1 s. A lead from longer ago counts only if it is negative, so a sender that lags now reveals pauses too.
+sender leases for at least 1.1 s. A negative lead counts once it has been steady for three such windows, so a sender that lags now reveals pauses too.
 
 | Option | Finding |
 |---|---|
 | Let the highest lead decay by 5% | It misses [one future time](future-send-time-disables-pause-detection.md) |
 | Keep suspending all of the node's leases, with a short memory | One delayed message of any rarely heard peer would suspend them |
-| No lease for any request that is over 50 ms old | Overload would add ReadIndex rounds |
+| No lease for a late request of an unknown sender, and any negative lead as the reference | Tried. Queues look the same, and the ReadIndex rounds kept `HotspotScaleOutTest` overloaded: 7,181 failed queries in its last second instead of 0. |
+
+**What remains.** Until its lag is known, a sender that lags by more than the pause less 50 ms looks like a queue, and can get a stale
+read. No script shows that. Synchronized clocks or `--no-leases` prevent it.
 
 **Tests.** `ClockLeadTest`, `PauseTest.leadThatHasEndedHidesNoPause` and `senderWithAWrongClockRevealsAHiddenPause`.
 

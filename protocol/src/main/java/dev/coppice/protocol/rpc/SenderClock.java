@@ -1,5 +1,6 @@
 package dev.coppice.protocol.rpc;
 
+import static dev.coppice.protocol.rpc.PauseDetector.MAX_CLOCK_LEAD_MILLIS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
@@ -11,12 +12,20 @@ final class SenderClock {
   /** Long enough to contain a request that was not queued, and too short for a slew to matter. */
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);
 
-  /** The highest lead of the previous window, or at most 0 if that had no request. */
+  // A clock that lags gives successive windows the same highest lead, which a queue does not.
+  private static final long MAX_STEADY_CHANGE_MILLIS = 5;
+  private static final int MIN_STEADY_COUNT = 2;
+
+  /** The lead of a clock that is known to lag, or 0. */
+  private long lagLeadMillis;
+
+  /** The highest lead of the previous window if that is recent, but at least the lag's. */
   private long expectedLeadMillis;
 
-  private boolean isExpectedLeadRecent;
   private long windowStartNanos;
   private long windowMaxLeadMillis;
+  private long previousMaxLeadMillis;
+  private int steadyCount;
   private long suspectUntilNanos = Long.MIN_VALUE;
 
   SenderClock(long leadMillis, long nowNanos) {
@@ -27,25 +36,34 @@ final class SenderClock {
   /** Records a request, and returns whether a hidden pause may have preceded it. */
   synchronized boolean recordLead(long leadMillis, long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      isExpectedLeadRecent = nowNanos - windowStartNanos < 2 * WINDOW_NANOS;
-      expectedLeadMillis =
-          isExpectedLeadRecent ? windowMaxLeadMillis : Math.min(windowMaxLeadMillis, 0);
+      endWindow(nowNanos - windowStartNanos < 2 * WINDOW_NANOS);
       windowStartNanos = nowNanos;
       windowMaxLeadMillis = leadMillis;
     }
     windowMaxLeadMillis = Math.max(windowMaxLeadMillis, leadMillis);
-    if (leadMillis - expectedLeadMillis > PauseDetector.MAX_CLOCK_LEAD_MILLIS) {
+    if (leadMillis - expectedLeadMillis > MAX_CLOCK_LEAD_MILLIS) {
       suspectUntilNanos = nowNanos + PauseDetector.RECOVERY_NANOS;
     }
-    // A lower lead is taken for a queue only if expectedLeadMillis is recent and not ahead.
+    // A clock that was ahead and is set back could conceal a pause.
     boolean mayBeSetBack =
-        expectedLeadMillis - leadMillis > PauseDetector.MAX_CLOCK_LEAD_MILLIS
-            && (!isExpectedLeadRecent || expectedLeadMillis > PauseDetector.MAX_CLOCK_LEAD_MILLIS);
+        expectedLeadMillis > MAX_CLOCK_LEAD_MILLIS
+            && expectedLeadMillis - leadMillis > MAX_CLOCK_LEAD_MILLIS;
     return mayBeSetBack || nowNanos < suspectUntilNanos;
   }
 
   /** Returns a time that precedes the last request by less than one window. */
   synchronized long getWindowStartNanos() {
     return windowStartNanos;
+  }
+
+  private void endWindow(boolean isRecent) {
+    boolean isSteady =
+        Math.abs(windowMaxLeadMillis - previousMaxLeadMillis) <= MAX_STEADY_CHANGE_MILLIS;
+    steadyCount = isSteady ? Math.min(steadyCount + 1, MIN_STEADY_COUNT) : 0;
+    previousMaxLeadMillis = windowMaxLeadMillis;
+    if (steadyCount == MIN_STEADY_COUNT || windowMaxLeadMillis > lagLeadMillis) {
+      lagLeadMillis = Math.min(windowMaxLeadMillis, 0);
+    }
+    expectedLeadMillis = isRecent ? Math.max(windowMaxLeadMillis, lagLeadMillis) : lagLeadMillis;
   }
 }

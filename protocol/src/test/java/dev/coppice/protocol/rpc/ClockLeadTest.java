@@ -41,13 +41,10 @@ final class ClockLeadTest {
   @Test
   void queuedRequestsKeepTheirLeases() {
     sendRequests(0, 3000);
-    assertThat(sendRequests(-300, 500)).isFalse();
+    for (long delayMillis = 100; delayMillis < 900; delayMillis += 20) {
+      assertThat(sendRequests(-delayMillis, 200)).isFalse();
+    }
     assertThat(sendRequests(0, 10)).isFalse();
-  }
-
-  @Test
-  void firstRequestOfALaggingSenderUsesNoLease() {
-    assertThat(sendRequests(-4000, 10)).isTrue();
   }
 
   @Test
