@@ -40,9 +40,6 @@ final class ShardRebuild {
   private final RecoveryCaller caller;
   private final int[] shardIndexes;
 
-  /** The highest version per shard that a row or a watermark of any cell has. */
-  private final long[] maxVersions;
-
   /** The versions of each id that has several. */
   private final Map<Long, NavigableSet<Row>> conflictsById = new TreeMap<>();
 
@@ -51,7 +48,6 @@ final class ShardRebuild {
   ShardRebuild(RecoveryCaller caller, long[] groupIds) {
     this.caller = caller;
     shardIndexes = Arrays.stream(groupIds).mapToInt(Ids::getShardIndex).sorted().toArray();
-    maxVersions = new long[caller.context.getSettings().shardCount()];
   }
 
   /** Yields the number of rows that were copied. The new shards must exist. */
@@ -73,12 +69,10 @@ final class ShardRebuild {
   }
 
   private CompletableFuture<?> copyPage(RowPage page) {
-    page.watermarks().forEach(mark -> recordVersion(mark.shardIndex(), mark.version()));
     rowCount += page.rows().size();
     var rowsByShard = new TreeMap<Integer, List<Insertion>>();
     for (Insertion row : page.rows()) {
       int shardIndex = findShardIndex(row.id());
-      recordVersion(shardIndex, row.version());
       rowsByShard.computeIfAbsent(shardIndex, _ -> new ArrayList<>()).add(row);
     }
     return caller.forEach(
@@ -86,10 +80,6 @@ final class ShardRebuild {
         entry ->
             refillShard(entry.getKey(), new PointChanges(entry.getValue(), List.of()), 0)
                 .thenAccept(storedRows -> recordConflicts(storedRows, entry.getValue())));
-  }
-
-  private void recordVersion(int shardIndex, long version) {
-    maxVersions[shardIndex] = Math.max(maxVersions[shardIndex], version);
   }
 
   private void recordConflicts(List<Row> storedRows, List<Insertion> sentRows) {
@@ -120,8 +110,8 @@ final class ShardRebuild {
   private CompletableFuture<?> finishRefill(int shardIndex) {
     Placement placement =
         requireNonNull(caller.context.map().getPlacement(Ids.getShardGroupId(shardIndex)));
-    recordVersion(shardIndex, ShardRecovery.createFirstVersion(placement.version()));
-    return refillShard(shardIndex, new PointChanges(List.of(), List.of()), maxVersions[shardIndex]);
+    long maxVersion = ShardRecovery.createFirstVersion(placement.version());
+    return refillShard(shardIndex, new PointChanges(List.of(), List.of()), maxVersion);
   }
 
   private CompletableFuture<List<Row>> refillShard(
@@ -137,6 +127,6 @@ final class ShardRebuild {
   }
 
   private int findShardIndex(long id) {
-    return Ids.findShardIndex(id, maxVersions.length);
+    return Ids.findShardIndex(id, caller.context.getSettings().shardCount());
   }
 }
