@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes envelopes. Thread-safe. The tag of a message does not depend on the other roots, so a
@@ -18,6 +19,8 @@ import java.util.List;
 public final class MessageCodec {
   /** Bounds the heap that one message can take, since a one-byte element decodes to an object. */
   private static final int MAX_LIST_ELEMENT_COUNT = 1 << 21;
+
+  private static final int TAG_OFFSET = 3 * Long.BYTES + 1 + Integer.BYTES;
 
   private final UnionCodec messages = new UnionCodec("message");
 
@@ -71,6 +74,18 @@ public final class MessageCodec {
     Message message = readMessage(input);
     frame.skipBytes(frame.readableBytes());
     return new Envelope(requestId, isReply, clusterId, load, sendMillis, message);
+  }
+
+  /** Returns the class of the message in {@code frame}, or null if it has no known one. */
+  public @Nullable Class<?> peekMessageType(ByteBuf frame) {
+    return frame.readableBytes() < TAG_OFFSET + Integer.BYTES
+        ? null
+        : messages.findType(frame.getIntLE(frame.readerIndex() + TAG_OFFSET));
+  }
+
+  /** Returns the request id of a {@code frame} that has a message type. */
+  public static long peekRequestId(ByteBuf frame) {
+    return frame.getLongLE(frame.readerIndex());
   }
 
   private Message readMessage(Input input) {

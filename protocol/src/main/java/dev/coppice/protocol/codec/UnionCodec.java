@@ -2,6 +2,7 @@ package dev.coppice.protocol.codec;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Sealed interfaces: the tag of the record's simple name, then the record. */
 final class UnionCodec implements ValueCodec {
@@ -27,6 +28,10 @@ final class UnionCodec implements ValueCodec {
     if (alternativesByType.putIfAbsent(type, alternative) == null) {
       alternativesByTag.add(type.getSimpleName(), alternative);
     }
+  }
+
+  @Nullable Class<?> findType(int tag) {
+    return alternativesByTag.contains(tag) ? alternativesByTag.get(tag).type() : null;
   }
 
   @Override

@@ -1,25 +1,44 @@
 package dev.coppice.protocol.net;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.net.DescriptorBudget.Purpose;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.InputPacer;
 import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Scheduler.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslHandler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** A connection that a peer has opened. The listener learns of it only after authentication. */
 final class InboundSession extends Session implements Connection, InputPacer.Source {
+  /** A write that a node leaves unanswered, or that is malformed, is charged for this long. */
+  private static final long WRITE_CHARGE_TIMEOUT_NANOS =
+      MILLISECONDS.toNanos(2L * Limits.MAX_TIMEOUT_MILLIS);
+
+  private record WriteCharge(int frameBytes, Timer timer) {}
+
+  /** The unanswered writes by request id. They outlast the session, as their requests do. */
+  private final Long2ObjectMap<WriteCharge> writeCharges = new Long2ObjectOpenHashMap<>(2);
+
   private final String peerAddress;
   private final Object origin;
   private Role role = Role.READ_ONLY;
@@ -39,6 +58,7 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
 
   @Override
   public void send(Envelope envelope) {
+    releaseWrite(envelope.requestId());
     enqueueEnvelope(envelope);
   }
 
@@ -61,7 +81,13 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
   void onHandshakeFrame(ByteBuf frame) {
     Handshake.readPreamble(frame);
     role = authenticate(frame.toString(StandardCharsets.UTF_8));
+    if (role != Role.NODE && !transport.getBudgets().descriptors().hasRoom(Purpose.CLIENT)) {
+      throw new CoppiceException(
+          ErrorCode.OVERLOADED,
+          "the node has as many connections as its limit of open files allows");
+    }
     writeVerdict(new OkReply());
+    limitOutput(transport.getBudgets().getOutputBudget(role));
     open(role);
     transport.endHandshake(this);
   }
@@ -92,6 +118,34 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
       return tls.engine().getSession().getPeerCertificates().length > 0;
     } catch (SSLPeerUnverifiedException _) {
       return false;
+    }
+  }
+
+  @Override
+  boolean admitFrame(ByteBuf frame) {
+    Class<?> type = transport.getCodec().peekMessageType(frame);
+    boolean isRelayed = RelayedWrite.class.equals(type);
+    if (!isRelayed && !WriteRequest.class.equals(type)) {
+      return true;
+    }
+    long requestId = MessageCodec.peekRequestId(frame);
+    releaseWrite(requestId);
+    int frameBytes = frame.readableBytes();
+    ErrorReply refusal = transport.getBudgets().writes().chargeRequest(frameBytes, isRelayed);
+    if (refusal == null) {
+      Timer timer = loop.schedule(WRITE_CHARGE_TIMEOUT_NANOS, () -> releaseWrite(requestId));
+      writeCharges.put(requestId, new WriteCharge(frameBytes, timer));
+    } else if (requestId != 0) {
+      enqueueEnvelope(new Envelope(requestId, true, 0, 0, refusal));
+    }
+    return refusal == null;
+  }
+
+  private void releaseWrite(long requestId) {
+    WriteCharge charge = writeCharges.remove(requestId);
+    if (charge != null) {
+      charge.timer().cancel();
+      transport.getBudgets().writes().releaseRequest(charge.frameBytes());
     }
   }
 

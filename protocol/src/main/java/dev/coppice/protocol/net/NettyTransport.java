@@ -2,10 +2,10 @@ package dev.coppice.protocol.net;
 
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.net.DescriptorBudget.Purpose;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.InputPacer;
-import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -50,8 +50,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final TransportSecurity security;
   private final TransportLimits limits;
   private final InputPacer inputPacer;
-  private final MemoryBudget nodeFrameBudget;
-  private final MemoryBudget clientFrameBudget;
+  private final TransportBudgets budgets;
   private final Map<String, OutboundConnection> outboundConnections = new HashMap<>();
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final SequencedSet<InboundSession> unauthenticatedSessions = new LinkedHashSet<>();
@@ -71,24 +70,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
         codec,
         security,
         limits,
-        new MemoryBudget(limits.partialFrameBytes()),
-        new MemoryBudget(limits.partialFrameBytes()));
+        TransportBudgets.create(
+            limits, Runtime.getRuntime().maxMemory(), DescriptorBudget.PROCESS));
   }
 
-  private NettyTransport(
+  NettyTransport(
       EventLoop loop,
       MessageCodec codec,
       TransportSecurity security,
       TransportLimits limits,
-      MemoryBudget nodeFrameBudget,
-      MemoryBudget clientFrameBudget) {
+      TransportBudgets budgets) {
     this.loop = loop;
     this.codec = codec;
     this.security = security;
     this.limits = limits;
+    this.budgets = budgets;
     inputPacer = new InputPacer(loop, loop::executeInNextTurn);
-    this.nodeFrameBudget = nodeFrameBudget;
-    this.clientFrameBudget = clientFrameBudget;
   }
 
   /**
@@ -101,12 +98,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             .map(
                 other ->
                     new NettyTransport(
-                        other,
-                        codec,
-                        security,
-                        limits.divideHandshakes(loops.size()),
-                        nodeFrameBudget,
-                        clientFrameBudget))
+                        other, codec, security, limits.divideHandshakes(loops.size()), budgets))
             .toList();
     return siblings;
   }
@@ -180,16 +172,26 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator()
                     .maxMessagesPerRead(MAX_ACCEPT_COUNT_PER_TURN))
+            .handler(createListenerInitializer())
             .childHandler(createInitializer());
-    if (!siblings.isEmpty()) {
-      bootstrap.handler(new ConnectionDistributor(loop, siblings));
-    }
     ChannelFuture binding = bootstrap.bind(address);
     loop.awaitOperation(binding);
     if (binding.isSuccess()) {
       serverChannels.add(binding.channel());
     }
     return binding;
+  }
+
+  private ChannelInitializer<Channel> createListenerInitializer() {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.pipeline().addLast(budgets.descriptors().createAcceptFilter(Purpose.INBOUND));
+        if (!siblings.isEmpty()) {
+          channel.pipeline().addLast(new ConnectionDistributor(loop, siblings));
+        }
+      }
+    };
   }
 
   private static UncheckedIOException createListenFailure(String address, Throwable cause) {
@@ -269,9 +271,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     unauthenticatedSessions.remove(session);
   }
 
-  /** Clients and nodes have separate budgets, so that clients cannot stop replication. */
-  MemoryBudget getFrameBudget(Role peerRole) {
-    return peerRole == Role.NODE ? nodeFrameBudget : clientFrameBudget;
+  TransportBudgets getBudgets() {
+    return budgets;
   }
 
   InputPacer getInputPacer() {

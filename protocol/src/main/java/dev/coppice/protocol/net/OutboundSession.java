@@ -2,6 +2,7 @@ package dev.coppice.protocol.net;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.net.DescriptorBudget.Purpose;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Role;
@@ -115,6 +116,11 @@ final class OutboundSession extends Session {
     if (isEnded()) {
       return;
     }
+    DescriptorBudget descriptors = transport.getBudgets().descriptors();
+    if (!descriptors.hasRoom(Purpose.OUTBOUND)) {
+      rejectPeer(ErrorCode.UNAVAILABLE, "this process is near its limit of open files");
+      return;
+    }
     Channel channel;
     try {
       channel = Sockets.createChannel();
@@ -125,6 +131,7 @@ final class OutboundSession extends Session {
     }
     attachChannel(channel);
     loop.awaitOperation(loop.getIoLoop().register(channel));
+    descriptors.addSocket(channel);
     var _ =
         channel
             .connect(address)

@@ -19,6 +19,7 @@ import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,12 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   /** The frames of this turn or, during the handshake, all frames so far. */
   private @Nullable ByteBuf output;
 
+  /** Holds the capacity of {@code output} and of the buffers that the socket has not taken. */
+  private OutputBudget.@Nullable Account outputAccount;
+
+  /** The part of {@code outputAccount} that belongs to {@code output}. */
+  private int chargedOutputBytes;
+
   private @Nullable Timer stallTimer;
   private long progressBytes;
 
@@ -77,6 +84,11 @@ abstract class Session extends ChannelInboundHandlerAdapter {
 
   /** Ends the session because the peer has violated the protocol or a limit. */
   abstract void onViolation(ErrorReply error);
+
+  /** Returns false if {@code frame} has been refused, and must not be decoded. */
+  boolean admitFrame(ByteBuf frame) {
+    return true;
+  }
 
   abstract void onEnvelope(Envelope envelope);
 
@@ -105,14 +117,41 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   final void open(Role peerRole) {
     state = State.OPEN;
     handshakeTimer.cancel();
-    decoder.setLimits(transport.getLimits().maxFrameBytes(), transport.getFrameBudget(peerRole));
+    decoder.setLimits(
+        transport.getLimits().maxFrameBytes(), transport.getBudgets().getFrameBudget(peerRole));
     loop.flushLater(flushTask);
+  }
+
+  /** Charges all further output to {@code budget}. */
+  final void limitOutput(OutputBudget budget) {
+    outputAccount = budget.openAccount(this::scheduleEviction);
+  }
+
+  private void scheduleEviction() {
+    try {
+      loop.execute(this::evictSession);
+    } catch (RejectedExecutionException _) {
+      LOGGER.debug("The event loop has closed the connection with {}", getConnection());
+    }
+  }
+
+  private void evictSession() {
+    LOGGER.warn(
+        "Closing the connection with {}, which reads its replies too slowly", getConnection());
+    endSession("it has the most unsent replies");
+    // This bypasses TLS, which would keep the buffers while it tries to send them.
+    ChannelHandlerContext first = getChannel().pipeline().firstContext();
+    if (first != null) {
+      var _ = first.close();
+    }
   }
 
   /** Encodes {@code envelope} into the output of this turn. */
   final void enqueueEnvelope(Envelope envelope) {
     loop.checkOwnerThread();
-    if (isEnded() || getQueuedBytes() >= transport.getLimits().maxQueuedBytes()) {
+    if (isEnded()
+        || (outputAccount != null && outputAccount.isClosed())
+        || getQueuedBytes() >= transport.getLimits().maxQueuedBytes()) {
       return;
     }
     if (output == null) {
@@ -126,6 +165,10 @@ abstract class Session extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException failure) {
       output.writerIndex(start);
       throw failure;
+    }
+    if (outputAccount != null && output.capacity() > chargedOutputBytes) {
+      outputAccount.addBytes(output.capacity() - chargedOutputBytes);
+      chargedOutputBytes = output.capacity();
     }
     int length = output.writerIndex() - start - FrameDecoder.LENGTH_BYTES;
     output.setIntLE(start, length);
@@ -161,8 +204,27 @@ abstract class Session extends ChannelInboundHandlerAdapter {
     if (output != null && isOpen()) {
       ByteBuf frames = output;
       output = null;
-      write(frames);
+      if (outputAccount == null) {
+        write(frames);
+      } else {
+        int chargedBytes = chargedOutputBytes;
+        chargedOutputBytes = 0;
+        writeCharged(frames, outputAccount, chargedBytes);
+      }
     }
+  }
+
+  private void writeCharged(ByteBuf frames, OutputBudget.Account account, int chargedBytes) {
+    var _ =
+        getChannel()
+            .writeAndFlush(frames)
+            .addListener(
+                write -> {
+                  account.addBytes(-chargedBytes);
+                  if (!write.isSuccess()) {
+                    close(String.valueOf(write.cause()));
+                  }
+                });
   }
 
   /** Sends one frame at once, ahead of any queued envelopes. */
@@ -205,6 +267,9 @@ abstract class Session extends ChannelInboundHandlerAdapter {
       output.release();
       output = null;
     }
+    if (outputAccount != null) {
+      outputAccount.close();
+    }
     transport.removeSession(this);
     onEnd(wasOpen);
   }
@@ -216,10 +281,10 @@ abstract class Session extends ChannelInboundHandlerAdapter {
     try {
       for (ByteBuf frame; !isEnded() && (frame = decoder.readFrame(input)) != null; ) {
         progressBytes = MIN_PROGRESS_BYTES;
-        if (isOpen()) {
-          dispatchEnvelope(transport.getCodec().read(frame));
-        } else {
+        if (!isOpen()) {
           onHandshakeFrame(frame);
+        } else if (admitFrame(frame)) {
+          dispatchEnvelope(transport.getCodec().read(frame));
         }
       }
     } catch (MalformedDataException violation) {

@@ -1,22 +1,33 @@
 package dev.coppice.server.http;
 
+import dev.coppice.protocol.net.DescriptorBudget;
+import dev.coppice.protocol.net.DescriptorBudget.Purpose;
 import io.netty.channel.Channel;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Bounds the connections. At the limit a new one replaces the longest idle one. Thread-safe. */
+/**
+ * Bounds the connections. At the limit, or when file descriptors are scarce, a new one replaces the
+ * longest idle one. Thread-safe.
+ */
 final class ConnectionTable {
   private final int maxConnectionCount;
+  private final DescriptorBudget descriptors;
   private final Map<Channel, ConnectionHandler> handlers = new HashMap<>();
 
-  ConnectionTable(int maxConnectionCount) {
+  ConnectionTable(int maxConnectionCount, DescriptorBudget descriptors) {
+    this.descriptors = descriptors;
     this.maxConnectionCount = maxConnectionCount;
   }
 
   /** Returns false if the table is full and every connection has a request in progress. */
   synchronized boolean tryAdd(Channel channel, ConnectionHandler handler) {
-    if (handlers.size() >= maxConnectionCount && !tryEvictIdleConnection()) {
-      return false;
+    boolean isFull = handlers.size() >= maxConnectionCount;
+    if (isFull || !descriptors.hasRoom(Purpose.IDLE_HTTP)) {
+      boolean isEvicted = tryEvictIdleConnection();
+      if (isFull && !isEvicted) {
+        return false;
+      }
     }
     handlers.put(channel, handler);
     var _ = channel.closeFuture().addListener(_ -> remove(channel));

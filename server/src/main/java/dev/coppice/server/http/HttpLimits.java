@@ -1,5 +1,6 @@
 package dev.coppice.server.http;
 
+import dev.coppice.protocol.net.DescriptorBudget;
 import java.time.Duration;
 
 /**
@@ -17,7 +18,8 @@ record HttpLimits(
     int maxBodyBytes,
     int maxConnectionCount,
     Duration progressTimeout,
-    Duration transferTimeout) {
+    Duration transferTimeout,
+    DescriptorBudget descriptors) {
   static final int PROGRESS_BYTES = 64 << 10;
 
   /** A request up to this size is parsed on the I/O thread and may use the budget's reserve. */
@@ -41,6 +43,7 @@ record HttpLimits(
         (int) Math.min(256 << 20, budgetBytes - budgetBytes / RESERVE_DIVISOR),
         4096,
         Duration.ofSeconds(5),
-        Duration.ofSeconds(120));
+        Duration.ofSeconds(120),
+        DescriptorBudget.PROCESS);
   }
 }

@@ -1,6 +1,7 @@
 package dev.coppice.server.http;
 
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.protocol.net.DescriptorBudget.Purpose;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.protocol.net.MemoryBudget;
 import dev.coppice.protocol.net.TransportSecurity;
@@ -73,7 +74,7 @@ public final class HttpServer implements AutoCloseable {
     this.security = security;
     this.limits = limits;
     this.node = node;
-    connectionTable = new ConnectionTable(limits.maxConnectionCount());
+    connectionTable = new ConnectionTable(limits.maxConnectionCount(), limits.descriptors());
     filter = new RequestFilter(address.getHostString(), security, node, limits.maxBodyBytes());
     budget = new MemoryBudget(limits.memoryBudgetBytes());
     metrics = new Metrics(budget, node);
@@ -83,6 +84,7 @@ public final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(ioThreads)
             .channel(NioServerSocketChannel.class)
+            .handler(limits.descriptors().createAcceptFilter(Purpose.HTTP))
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(new ConnectionInitializer())
             .bind(address)

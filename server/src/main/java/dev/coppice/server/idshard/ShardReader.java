@@ -38,6 +38,9 @@ public final class ShardReader {
   /** Each page gets a new cursor id, so a request whose reply was lost cannot skip a page. */
   private final Long2ObjectMap<Export> exports = new Long2ObjectLinkedOpenHashMap<>();
 
+  /** The pages that are queued for a worker or being read. Their cursors are not in the map. */
+  private int openPageCount;
+
   public ShardReader(NodeContext context, ReplicaSet replicas) {
     this.context = context;
     this.replicas = replicas;
@@ -64,18 +67,25 @@ public final class ShardReader {
       } else {
         readPage(export.snapshot(), export.cursor(), request);
       }
-    } else if (exports.size() >= MAX_CURSOR_COUNT) {
-      request.replyError(
-          ErrorCode.OVERLOADED, "the node already serves %d exports".formatted(exports.size()));
     } else {
-      readShard(
-          message.shardIndex(),
-          request,
-          rows -> {
-            Snapshot snapshot = rows.acquireSnapshot();
-            readPage(snapshot, snapshot.openCursor(), request);
-          });
+      readShard(message.shardIndex(), request, rows -> startExport(rows, request));
     }
+  }
+
+  private void startExport(PointStore rows, Request request) {
+    int exportCount = exports.size() + openPageCount;
+    if (exportCount >= MAX_CURSOR_COUNT
+        || (long) openPageCount * getPageBytes() > context.tuning().writeMemoryBytes() / 2) {
+      request.replyError(
+          ErrorCode.OVERLOADED, "the node already serves %d exports".formatted(exportCount));
+    } else {
+      Snapshot snapshot = rows.acquireSnapshot();
+      readPage(snapshot, snapshot.openCursor(), request);
+    }
+  }
+
+  private int getPageBytes() {
+    return 4 * context.tuning().chunkBytes();
   }
 
   public void expireCursors() {
@@ -112,8 +122,9 @@ public final class ShardReader {
 
   private void readPage(Snapshot snapshot, RowCursor cursor, Request request) {
     int dimension = context.getSettings().dimension();
-    int maxCount = PointChanges.getMaxCount(4 * context.tuning().chunkBytes(), dimension);
+    int maxCount = PointChanges.getMaxCount(getPageBytes(), dimension);
     long nextCursorId = context.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
+    openPageCount++;
     context
         .workers()
         .<Runnable>submit(
@@ -129,7 +140,10 @@ public final class ShardReader {
                 };
               }
             },
-            Runnable::run);
+            onRead -> {
+              openPageCount--;
+              onRead.run();
+            });
   }
 
   private static ExportReply copyRows(

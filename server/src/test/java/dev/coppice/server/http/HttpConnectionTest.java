@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.net.DescriptorBudget;
 import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.server.http.TestConnection.Reply;
 import java.io.IOException;
@@ -319,6 +320,29 @@ class HttpConnectionTest {
   }
 
   @Test
+  void replacesIdleConnectionsWhenFileDescriptorsAreScarce() throws Exception {
+    // This limit leaves 40 descriptors to idle connections.
+    var descriptors = new DescriptorBudget(() -> 8 * 96 + 40);
+    var limits =
+        new HttpLimits(1 << 20, MAX_BODY_BYTES, 4096, LONG_TIMEOUT, LONG_TIMEOUT, descriptors);
+    List<TestConnection> connections = new ArrayList<>();
+    try (var server =
+        HttpServer.start(
+            "127.0.0.1:0", TransportSecurity.createPlaintext(), cluster, () -> cluster, limits)) {
+      while (connections.size() < 50) {
+        connections.add(new TestConnection(server));
+        assertThat(connections.getLast().call("GET /healthz", "").status()).isEqualTo(200);
+      }
+      assertThat(connections.getFirst().isClosedByServer()).isTrue();
+      assertThat(connections.get(20).call("GET /healthz", "").status()).isEqualTo(200);
+    } finally {
+      for (TestConnection connection : connections) {
+        connection.close();
+      }
+    }
+  }
+
+  @Test
   void namesAddressThatIsInUse() {
     try (var server = startServer(LONG_TIMEOUT)) {
       String address = "127.0.0.1:" + server.getPort();
@@ -336,7 +360,12 @@ class HttpConnectionTest {
       String address, Duration progressTimeout, Supplier<Cluster> connect) {
     var limits =
         new HttpLimits(
-            1 << 20, MAX_BODY_BYTES, MAX_CONNECTION_COUNT, progressTimeout, LONG_TIMEOUT);
+            1 << 20,
+            MAX_BODY_BYTES,
+            MAX_CONNECTION_COUNT,
+            progressTimeout,
+            LONG_TIMEOUT,
+            DescriptorBudget.PROCESS);
     return HttpServer.start(address, TransportSecurity.createPlaintext(), cluster, connect, limits);
   }
 
