@@ -26,6 +26,7 @@ import dev.coppice.server.membership.AddressProbe;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.membership.NodeConflictException;
 import dev.coppice.server.message.NodeMessage;
+import dev.coppice.server.runtime.FatalErrorLog;
 import dev.coppice.server.runtime.HeapTrimmer;
 import dev.coppice.server.runtime.Linux;
 import dev.coppice.server.runtime.MachineId;
@@ -138,7 +139,7 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private Run startRun() {
-    var loop = new EventLoop("coppice-node", NodeProcess::halt, Linux::readBootTimeNanos);
+    var loop = new EventLoop("coppice-node", this::halt, Linux::readBootTimeNanos);
     var workers = new ThreadWorkers(loop);
     var transport =
         new NettyTransport(
@@ -230,13 +231,17 @@ public final class NodeProcess implements AutoCloseable {
     stopped.workers().close();
   }
 
-  private static void halt(Throwable failure) {
+  private void halt(Throwable failure) {
     if (failure instanceof NodeConflictException) {
       LOGGER.error("The node stops: {}", failure.getMessage());
       Runtime.getRuntime().halt(2);
     }
-    LOGGER.error("The node stops after a fatal error", failure);
-    Runtime.getRuntime().halt(1);
+    try {
+      LOGGER.error("The node stops after a fatal error", failure);
+      FatalErrorLog.writeTrace(options.dataDirectory(), failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
   }
 
   private final class Access implements NodeAccess {

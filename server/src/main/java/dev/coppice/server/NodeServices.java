@@ -42,6 +42,7 @@ import dev.coppice.server.health.StatusSurvey;
 import dev.coppice.server.idshard.CellWriter;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.idshard.ShardLeader;
+import dev.coppice.server.idshard.ShardMemory;
 import dev.coppice.server.idshard.ShardReader;
 import dev.coppice.server.loop.OwnerServices;
 import dev.coppice.server.loop.QueryLoops;
@@ -80,6 +81,7 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.replica.SnapshotServer;
 import dev.coppice.server.replica.StateMachine;
+import dev.coppice.server.replica.WriteAdmission;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.Disk;
 import java.util.List;
@@ -102,6 +104,7 @@ final class NodeServices implements GroupFactory {
   private final List<String> seeds;
   private final Runnable onEvicted;
   private final CellWriter cellWriter;
+  private final ShardMemory shardMemory;
   private final Admission admission;
   private final ScanService scanService;
   private final QueryCoordinator coordinator;
@@ -131,6 +134,9 @@ final class NodeServices implements GroupFactory {
     health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
     statusSurvey = new StatusSurvey(context);
     cellWriter = new CellWriter(context, replicas.getContacts());
+    WriteAdmission writeAdmission = replicas.getWriteAdmission();
+    shardMemory =
+        new ShardMemory(context, writeAdmission::isMemoryFull, writeAdmission::countShardReplicas);
     var scanScheduler = new ScanScheduler(context, replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);
@@ -213,7 +219,7 @@ final class NodeServices implements GroupFactory {
       return new CellLeader(replica, new HandoffLeader(context, replica, reporter::scheduleReport));
     }
     return Ids.isShard(replica.getGroupId())
-        ? new ShardLeader(context, replica, cellWriter)
+        ? new ShardLeader(context, replica, cellWriter, shardMemory)
         : new DirectoryLeader(context, replica, plannerOptions);
   }
 

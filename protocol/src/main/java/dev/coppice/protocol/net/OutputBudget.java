@@ -28,7 +28,8 @@ final class OutputBudget {
   /** An account stays if the others hold little, so that a reply of any size can be sent. */
   private synchronized void evictExcess() {
     while (usedBytes.get() > limitBytes) {
-      Account largest = accounts.stream().max(Comparator.comparing(Account::getBytes)).orElse(null);
+      Account largest =
+          accounts.stream().max(Comparator.comparingLong(Account::getBytes)).orElse(null);
       if (largest == null || usedBytes.get() - largest.getBytes() < limitBytes / 8) {
         return;
       }

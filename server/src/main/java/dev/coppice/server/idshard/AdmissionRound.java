@@ -74,6 +74,10 @@ final class AdmissionRound {
             context.tuning().chunkBytes() / 2, context.getSettings().dimension()));
   }
 
+  int getRowCount() {
+    return rowCount;
+  }
+
   boolean isFull() {
     return rowCount >= maxRowCount;
   }
@@ -100,6 +104,7 @@ final class AdmissionRound {
     }
     return write.resolveEarlierAttempts()
         || write.refuseUnknownClient()
+        || write.refuseSessionGrowth()
         || admitRows(write, isPartialAdmissionDue);
   }
 

@@ -17,6 +17,10 @@ record Intent(
   /** The record, its entries in two maps, and the leader's task. */
   private static final int OVERHEAD_BYTES = 200;
 
+  static long getMaxHeapBytes(int dimension) {
+    return OVERHEAD_BYTES + 2L * Float.BYTES * dimension;
+  }
+
   long estimateHeapBytes() {
     long componentCount =
         (newVector == null ? 0L : newVector.length) + (oldVector == null ? 0L : oldVector.length);

@@ -9,6 +9,7 @@ import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.Watermark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ final class IntentTask {
   final Intent intent;
   final long startNanos;
 
-  private final List<Runnable> listeners = new ArrayList<>(1);
+  private final List<LongConsumer> listeners = new ArrayList<>(1);
 
   /** The leaf of the vector that the current step concerns; null if it must be routed again. */
   @Nullable TreeNode leaf;
@@ -57,16 +58,20 @@ final class IntentTask {
     isInsertionDue = intent.newVector() != null;
   }
 
-  /** Runs {@code listener} when the cells have applied the intent. */
-  void whenDone(Runnable listener) {
+  /** Passes the id to {@code listener} when the cells have applied the intent. */
+  void addListener(LongConsumer listener) {
     listeners.add(listener);
+  }
+
+  void removeListener(LongConsumer listener) {
+    listeners.remove(listener);
   }
 
   /** Ends the task after its last step. */
   void complete() {
     if (!owner.isClosed()) {
       owner.onTaskDone(this);
-      listeners.forEach(Runnable::run);
+      listeners.forEach(listener -> listener.accept(intent.id()));
     }
   }
 

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,9 @@ final class PendingWrite {
    */
   private final @Nullable TreeNode[] newLeaves;
 
+  /** One instance, so that it can be removed. */
+  private final LongConsumer taskListener = this::onTaskDone;
+
   private final NodeContext context;
   private final ShardView view;
   private final Request request;
@@ -97,7 +101,7 @@ final class PendingWrite {
   private boolean hasStaleRow;
   private boolean isDeferred;
 
-  /** A cell that a row needs has not answered since the rows were last examined. */
+  /** A cell that a row needs has not answered, or memory was full, when the rows were last due. */
   private boolean isWaitingForCell;
 
   /**
@@ -146,6 +150,11 @@ final class PendingWrite {
   /** Returns whether the write is queued, and needs no cell that has failed to answer. */
   boolean isWaitingForWrites() {
     return !isAnswered && !isAdmissionFinished && !isWaitingForCell;
+  }
+
+  /** Records that the write waits for something other than earlier writes of its ids. */
+  void markBlocked() {
+    isWaitingForCell = true;
   }
 
   boolean isAdmitted(int row) {
@@ -314,20 +323,34 @@ final class PendingWrite {
     return reason != null;
   }
 
+  /** Refuses a write that would enlarge the shard's sessions beyond their memory. */
+  boolean refuseSessionGrowth() {
+    SessionTable sessions = view.getShard().getSessions();
+    if (sessions.hasRoom(
+        message.clientId(), message.sequence(), reliesOnSequence(), view.getSessionLimitBytes())) {
+      return false;
+    }
+    refusalReason =
+        "ID shard %d holds %d bytes for the clients of the last 30 minutes; reuse clients, or raise the heap size"
+            .formatted(message.shardIndex(), sessions.getHeapBytes());
+    finishAdmission();
+    return true;
+  }
+
   /** Records that the row is committed. The reply waits for the id's open task, if any. */
   void markAdmitted(int row) {
     admittedRows.set(row);
     long id = message.ids()[row];
     view.getReservations().releaseId(id, this);
     IntentTask openTask = view.getOpenTask(id);
-    if (openTask != null) {
-      openIds.add(id);
-      openTask.whenDone(
-          () -> {
-            openIds.remove(id);
-            replyIfDone();
-          });
+    if (openTask != null && !isAnswered && openIds.add(id)) {
+      openTask.addListener(taskListener);
     }
+  }
+
+  private void onTaskDone(long id) {
+    openIds.remove(id);
+    replyIfDone();
   }
 
   /** Refuses the remaining rows. The reply follows when the cells have applied the others. */
@@ -340,6 +363,13 @@ final class PendingWrite {
     if (!isAnswered) {
       isAnswered = true;
       timer.cancel();
+      // A task lasts as long as its cell's outage, and would keep each attempt's vectors.
+      for (long id : openIds.toLongArray()) {
+        IntentTask openTask = view.getOpenTask(id);
+        if (openTask != null) {
+          openTask.removeListener(taskListener);
+        }
+      }
       request.reply(reply);
     }
   }

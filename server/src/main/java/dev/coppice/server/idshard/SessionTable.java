@@ -1,19 +1,17 @@
 package dev.coppice.server.idshard;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.Limits;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,37 +57,29 @@ final class SessionTable {
       @Added long[] contentHashes,
       @Added boolean reliesOnSequence) {}
 
-  private record AdmittedRequest(long[] refusedIds, long contentHash) {}
-
-  private static final class Session {
-    final NavigableMap<Long, AdmittedRequest> requestsBySequence = new TreeMap<>();
-    long minOpenSequence;
-    long lastUseMillis;
-    boolean reliesOnSequence;
-  }
-
   /** The sessions that may expire early, because fences order their writes. Least recent first. */
-  private final LinkedHashMap<String, Session> fencedSessions = new LinkedHashMap<>();
+  private final Object2ObjectLinkedOpenHashMap<String, ClientSession> fencedSessions =
+      new Object2ObjectLinkedOpenHashMap<>();
 
   /** The sessions that always last for {@link #RETENTION_MILLIS}. Least recently used first. */
-  private final LinkedHashMap<String, Session> retainedSessions = new LinkedHashMap<>();
+  private final Object2ObjectLinkedOpenHashMap<String, ClientSession> retainedSessions =
+      new Object2ObjectLinkedOpenHashMap<>();
 
   private long clockMillis;
+  private long heapBytes;
 
   void load(Image image) {
     clockMillis = image.clockMillis();
     for (SessionImage saved : image.sessions()) {
-      var session = new Session();
+      var session = new ClientSession();
       session.minOpenSequence = saved.minOpenSequence();
       session.lastUseMillis = saved.lastUseMillis();
       session.reliesOnSequence = saved.reliesOnSequence();
       for (int index = 0; index < saved.sequences().length; index++) {
         long contentHash = saved.contentHashes().length == 0 ? 0 : saved.contentHashes()[index];
-        session.requestsBySequence.put(
-            saved.sequences()[index],
-            new AdmittedRequest(saved.refusedIds().get(index), contentHash));
+        session.putRequest(saved.sequences()[index], contentHash, saved.refusedIds().get(index));
       }
-      putSession(saved.clientId(), session);
+      putSession(saved.clientId(), session, /* isNew= */ true);
     }
   }
 
@@ -104,19 +94,22 @@ final class SessionTable {
    * Returns the ids that an admitted request has not applied, or null if the request is not known.
    */
   long @Nullable [] getRefusedIds(String clientId, long sequence) {
-    AdmittedRequest request = findRequest(clientId, sequence);
-    return request == null ? null : request.refusedIds();
+    ClientSession session = findSession(clientId);
+    int index = session == null ? -1 : session.findRequest(sequence);
+    return session == null || index < 0 ? null : session.getRefusedIds(index);
   }
 
   /** Returns false if the admitted request is known to have had another {@code contentHash}. */
   boolean hasContent(String clientId, long sequence, long contentHash) {
-    AdmittedRequest request = findRequest(clientId, sequence);
-    return request == null || request.contentHash() == 0 || request.contentHash() == contentHash;
+    ClientSession session = findSession(clientId);
+    int index = session == null ? -1 : session.findRequest(sequence);
+    long knownHash = session == null || index < 0 ? 0 : session.getContentHash(index);
+    return knownHash == 0 || knownHash == contentHash;
   }
 
   /** Returns whether the client has moved past {@code sequence}, which must then change nothing. */
   boolean isAbandoned(String clientId, long sequence) {
-    Session session = findSession(clientId);
+    ClientSession session = findSession(clientId);
     return session != null && sequence < session.minOpenSequence;
   }
 
@@ -146,76 +139,103 @@ final class SessionTable {
         || retainedSessions.size() >= MAX_SESSION_COUNT;
   }
 
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /**
+   * Returns whether a request may be recorded. New clients are refused first, and established ones,
+   * whose next request replaces an old one, last.
+   */
+  boolean hasRoom(String clientId, long sequence, boolean reliesOnSequence, long limitBytes) {
+    ClientSession session = findSession(clientId);
+    int allowedEighths;
+    if (session == null) {
+      allowedEighths = reliesOnSequence ? 8 : 9;
+    } else if (session.findRequest(sequence) >= 0) {
+      return true;
+    } else {
+      allowedEighths = session.getRequestCount() <= CLOSED_REQUEST_COUNT ? 10 : 11;
+    }
+    return 8 * heapBytes < allowedEighths * limitBytes;
+  }
+
   /** Records that the shard replaces one whose sessions are lost. */
   void recordRebuild() {
-    renewSession(REBUILD_CLIENT_ID, /* reliesOnSequence= */ false);
+    renewSession(REBUILD_CLIENT_ID, _ -> {});
   }
 
   void recordAdmission(ShardBatch.Admission admission) {
-    Session session = renewSession(admission.clientId(), admission.reliesOnSequence());
-    session.minOpenSequence = Math.max(session.minOpenSequence, admission.minOpenSequence());
-    session.requestsBySequence.put(
-        admission.sequence(), new AdmittedRequest(admission.refusedIds(), admission.contentHash()));
-    NavigableMap<Long, AdmittedRequest> closed =
-        session.requestsBySequence.headMap(session.minOpenSequence, false);
-    for (int surplus = closed.size() - CLOSED_REQUEST_COUNT; surplus > 0; surplus--) {
-      closed.pollFirstEntry();
-    }
+    renewSession(
+        admission.clientId(),
+        session -> {
+          session.reliesOnSequence |= admission.reliesOnSequence();
+          session.minOpenSequence = Math.max(session.minOpenSequence, admission.minOpenSequence());
+          session.putRequest(admission.sequence(), admission.contentHash(), admission.refusedIds());
+          session.removeClosedRequests(CLOSED_REQUEST_COUNT);
+        });
   }
 
   void advanceClock(long elapsedMillis) {
     clockMillis += elapsedMillis;
     while (isOldestExpired(retainedSessions, RETENTION_MILLIS)) {
-      retainedSessions.pollFirstEntry();
+      removeSession(retainedSessions.firstKey());
     }
     while (isOldestExpired(
         fencedSessions,
         fencedSessions.size() + retainedSessions.size() > MAX_SESSION_COUNT
             ? MIN_RETENTION_MILLIS
             : RETENTION_MILLIS)) {
-      fencedSessions.pollFirstEntry();
+      removeSession(fencedSessions.firstKey());
     }
   }
 
-  private boolean isOldestExpired(SequencedMap<String, Session> sessions, long retentionMillis) {
+  private boolean isOldestExpired(SortedMap<String, ClientSession> sessions, long retentionMillis) {
     return !sessions.isEmpty()
-        && clockMillis - sessions.firstEntry().getValue().lastUseMillis > retentionMillis;
+        && clockMillis - requireNonNull(sessions.get(sessions.firstKey())).lastUseMillis
+            > retentionMillis;
   }
 
-  private @Nullable Session findSession(String clientId) {
-    Session session = fencedSessions.get(clientId);
+  private @Nullable ClientSession findSession(String clientId) {
+    ClientSession session = fencedSessions.get(clientId);
     return session == null ? retainedSessions.get(clientId) : session;
   }
 
-  private @Nullable AdmittedRequest findRequest(String clientId, long sequence) {
-    Session session = findSession(clientId);
-    return session == null ? null : session.requestsBySequence.get(sequence);
+  private void renewSession(String clientId, Consumer<ClientSession> update) {
+    ClientSession known = removeSession(clientId);
+    ClientSession session = known == null ? new ClientSession() : known;
+    session.lastUseMillis = clockMillis;
+    update.accept(session);
+    putSession(clientId, session, /* isNew= */ known == null);
   }
 
-  private Session renewSession(String clientId, boolean reliesOnSequence) {
-    Session session = Objects.requireNonNullElseGet(findSession(clientId), Session::new);
-    fencedSessions.remove(clientId);
-    retainedSessions.remove(clientId);
-    session.lastUseMillis = clockMillis;
-    session.reliesOnSequence |= reliesOnSequence;
-    putSession(clientId, session);
+  private @Nullable ClientSession removeSession(String clientId) {
+    ClientSession session = findSession(clientId);
+    if (session != null) {
+      fencedSessions.remove(clientId);
+      retainedSessions.remove(clientId);
+      heapBytes -= session.estimateHeapBytes(clientId);
+    }
     return session;
   }
 
-  private void putSession(String clientId, Session session) {
+  @SuppressWarnings("ReferenceEquality") // It tells whether another table holds the string.
+  private void putSession(String clientId, ClientSession session, boolean isNew) {
+    String sharedId = clientId.intern();
+    session.ownsClientId |= isNew && sharedId == clientId;
     boolean isRetained = session.reliesOnSequence || clientId.equals(REBUILD_CLIENT_ID);
-    (isRetained ? retainedSessions : fencedSessions).put(clientId, session);
+    (isRetained ? retainedSessions : fencedSessions).put(sharedId, session);
+    heapBytes += session.estimateHeapBytes(clientId);
   }
 
-  private static SessionImage saveSession(String clientId, Session session) {
-    Collection<AdmittedRequest> requests = session.requestsBySequence.values();
-    long[] contentHashes = requests.stream().mapToLong(AdmittedRequest::contentHash).toArray();
+  private static SessionImage saveSession(String clientId, ClientSession session) {
+    long[] contentHashes = session.streamIndexes().mapToLong(session::getContentHash).toArray();
     return new SessionImage(
         clientId,
         session.lastUseMillis,
         session.minOpenSequence,
-        session.requestsBySequence.keySet().stream().mapToLong(Long::longValue).toArray(),
-        requests.stream().map(AdmittedRequest::refusedIds).toList(),
+        session.streamIndexes().mapToLong(session::getSequence).toArray(),
+        session.streamIndexes().mapToObj(session::getRefusedIds).toList(),
         Arrays.stream(contentHashes).allMatch(hash -> hash == 0) ? new long[0] : contentHashes,
         session.reliesOnSequence);
   }

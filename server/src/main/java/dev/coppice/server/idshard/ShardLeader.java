@@ -52,6 +52,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private final Replica replica;
   private final IdShard shard;
   private final CellWriter cellWriter;
+  private final ShardMemory memory;
   private final IdReservations reservations;
   private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>();
 
@@ -72,7 +73,9 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private boolean canExtendAdmissions;
   private boolean isClosed;
 
-  public ShardLeader(NodeContext context, Replica replica, CellWriter cellWriter) {
+  public ShardLeader(
+      NodeContext context, Replica replica, CellWriter cellWriter, ShardMemory memory) {
+    this.memory = memory;
     this.context = context;
     this.replica = replica;
     this.shard = (IdShard) replica.getMachine();
@@ -102,8 +105,9 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     canExtendAdmissions =
         canExtendAdmissions
             || FeatureLevel.getClusterLevel(context.map().getNodes()) >= EXTENDED_ADMISSION_LEVEL;
-    if (shard.getSessions().mayRefuseClients()
-        && context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS) {
+    SessionTable sessions = shard.getSessions();
+    if (context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS
+        && (sessions.mayRefuseClients() || sessions.getHeapBytes() >= getSessionLimitBytes())) {
       isCompletionDue = true;
       scheduleAdmission();
     }
@@ -144,6 +148,11 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public IdReservations getReservations() {
     return reservations;
+  }
+
+  @Override
+  public long getSessionLimitBytes() {
+    return memory.getSessionLimitBytes(shard.getSessions().getHeapBytes());
   }
 
   @Override
@@ -201,7 +210,8 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     // The completions of a large batch do not wait, because every replica holds their vectors.
     isCompletionDue |=
         openTasks.isEmpty()
-            && 2 * completedVersions.size() >= AdmissionRound.getMaxRowCount(context);
+            && (memory.hasWaitingShards()
+                || 2 * completedVersions.size() >= AdmissionRound.getMaxRowCount(context));
     if (isCompletionDue || !waitingWrites.isEmpty()) {
       scheduleAdmission();
     }
@@ -258,7 +268,13 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     }
     var round = new AdmissionRound(context, this);
     try {
-      offerWaitingWrites(round);
+      if (waitingWrites.isEmpty() || memory.checkRoom(admissionTrigger)) {
+        offerWaitingWrites(round);
+      } else {
+        waitingWrites.removeIf(PendingWrite::isAnswered);
+        waitingWrites.forEach(PendingWrite::markBlocked);
+        isCompletionDue |= openTasks.isEmpty() && !completedVersions.isEmpty();
+      }
     } catch (CorruptSegmentException corruption) {
       replica.dropAsCorrupt(corruption);
       return;
@@ -292,10 +308,12 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
       completionTimer.cancel();
     }
     roundInFlight = round;
+    memory.chargeProposal(round.getRowCount());
     replica.propose(
         command,
         _ -> {
           roundInFlight = null;
+          memory.releaseProposal(round.getRowCount());
           if (!isClosed) {
             for (int index = 0; index < round.admittedRows.size(); index++) {
               AdmissionRound.AdmittedRows admitted = round.admittedRows.get(index);

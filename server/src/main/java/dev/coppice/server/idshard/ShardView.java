@@ -10,6 +10,9 @@ interface ShardView {
 
   IdReservations getReservations();
 
+  /** See {@link ShardMemory#getSessionLimitBytes}. */
+  long getSessionLimitBytes();
+
   /** Returns whether every node can read the components of an admission that 0.5.0 lacks. */
   boolean canExtendAdmissions();
 

@@ -91,6 +91,17 @@ public final class WriteAdmission {
     this.queryDelayMicros = queryDelayMicros;
   }
 
+  /** See {@link MemoryUsage#isFull}. */
+  public boolean isMemoryFull() {
+    return memory.isFull();
+  }
+
+  /** Returns the number of ID shards that have a replica on this node. */
+  public int countShardReplicas() {
+    return (int)
+        memory.getReplicas().stream().filter(replica -> Ids.isShard(replica.getGroupId())).count();
+  }
+
   /** Passes {@code request} to the handler when it may start, or refuses it. */
   void addClientWrite(WriteRequest message, Request request) {
     boolean isSmall = message.ids().length <= MAX_SMALL_ROW_COUNT;

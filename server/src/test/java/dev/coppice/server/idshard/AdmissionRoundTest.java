@@ -81,6 +81,11 @@ final class AdmissionRoundTest implements ShardView {
   }
 
   @Override
+  public long getSessionLimitBytes() {
+    return 1 << 20;
+  }
+
+  @Override
   public boolean canExtendAdmissions() {
     return true;
   }

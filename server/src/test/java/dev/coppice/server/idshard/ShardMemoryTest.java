@@ -1,0 +1,176 @@
+package dev.coppice.server.idshard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.server.cell.CellFixture;
+import dev.coppice.server.idshard.CellMonitor.Health;
+import dev.coppice.server.message.Watermark;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What the writes of an ID shard leave on the heap. */
+final class ShardMemoryTest implements ShardView, IntentTask.Owner {
+  private static final long STUCK_ID = 7;
+  private static final int SESSION_LIMIT_BYTES = 100_000;
+
+  private final CellFixture fixture = new CellFixture();
+  private final IdShard shard = new IdShard(fixture.context, 0, new byte[0], List.of());
+  private final IdReservations reservations = new IdReservations(fixture.scheduler, () -> {});
+  private final IntentTask stuckTask =
+      new IntentTask(this, new Intent(STUCK_ID, 1, new float[1], 0, null), 0);
+  private final List<Message> replies = new ArrayList<>();
+
+  @Test
+  void openIntentDoesNotKeepAnAnsweredWrite() {
+    WeakReference<PendingWrite> write = waitForStuckIntent();
+    fixture.scheduler.advanceMillis(10_000);
+    assertThat(((WriteReply) replies.getFirst()).unknownIds()).containsExactly(STUCK_ID);
+
+    System.gc();
+    assertThat(write.get()).isNull();
+  }
+
+  @Test
+  void newClientsAreRefusedAtTheSessionLimitUntilSessionsExpire() {
+    for (int sequence = 1; sequence <= 10; sequence++) {
+      assertThat(tryWrite("established", sequence)).isTrue();
+    }
+    int clientCount = 0;
+    while (clientCount < 5000 && tryWrite("client-" + clientCount, 1)) {
+      clientCount++;
+    }
+    assertThat(clientCount).isBetween(500, 1200);
+    assertThat(((WriteReply) replies.getLast()).reason()).contains("reuse clients");
+    assertThat(tryWrite("established", 11)).isTrue();
+
+    shard.getSessions().advanceClock(30 * 60_000);
+    assertThat(shard.getSessions().getRefusedIds("client-0", 1)).isEmpty();
+    shard.getSessions().advanceClock(1);
+    assertThat(shard.getSessions().getHeapBytes()).isZero();
+    assertThat(tryWrite("new", 1)).isTrue();
+  }
+
+  @Test
+  void sessionMatchesASortedMap() {
+    var random = new Random(1);
+    var session = new ClientSession();
+    var expected = new TreeMap<Long, long[]>();
+    for (int step = 0; step < 2000; step++) {
+      long sequence = step / 2L + random.nextInt(12);
+      long[] refusedIds = random.longs(random.nextInt(10) == 0 ? 2 : 0).toArray();
+      session.minOpenSequence = step / 2L;
+      session.putRequest(sequence, -sequence, refusedIds);
+      session.removeClosedRequests(3);
+      expected.put(sequence, refusedIds);
+      while (expected.headMap(session.minOpenSequence).size() > 3) {
+        expected.pollFirstEntry();
+      }
+      assertThat(session.streamIndexes().mapToObj(session::getSequence))
+          .containsExactlyElementsOf(expected.keySet());
+      expected.forEach(
+          (key, ids) -> {
+            assertThat(session.getContentHash(session.findRequest(key))).isEqualTo(-key);
+            assertThat(session.getRefusedIds(session.findRequest(key))).isEqualTo(ids);
+          });
+    }
+  }
+
+  private WeakReference<PendingWrite> waitForStuckIntent() {
+    PendingWrite write = createWrite("client", 1, STUCK_ID);
+    write.markAdmitted(0);
+    write.finishAdmission();
+    return new WeakReference<>(write);
+  }
+
+  private boolean tryWrite(String clientId, long sequence) {
+    var round = new AdmissionRound(fixture.context, this);
+    assertThat(round.offerWrite(createWrite(clientId, sequence, 1))).isTrue();
+    round.admissions.forEach(shard.getSessions()::recordAdmission);
+    return !round.admissions.isEmpty();
+  }
+
+  private PendingWrite createWrite(String clientId, long sequence, long id) {
+    var message =
+        new WriteRequest(0, clientId, sequence, sequence, new long[] {id}, new float[1], 10_000);
+    return new PendingWrite(
+        fixture.context, this, message, new RecordingRequest(message, replies), _ -> new long[0]);
+  }
+
+  @Override
+  public IdShard getShard() {
+    return shard;
+  }
+
+  @Override
+  public IdReservations getReservations() {
+    return reservations;
+  }
+
+  @Override
+  public long getSessionLimitBytes() {
+    return SESSION_LIMIT_BYTES;
+  }
+
+  @Override
+  public boolean canExtendAdmissions() {
+    return true;
+  }
+
+  @Override
+  public @Nullable IntentTask getOpenTask(long id) {
+    return id == STUCK_ID ? stuckTask : null;
+  }
+
+  @Override
+  public Health checkCellHealth(long label) {
+    return Health.AVAILABLE;
+  }
+
+  @Override
+  public void confirmQuorum(Consumer<Boolean> onDone) {
+    throw new AssertionError("no cell is unavailable");
+  }
+
+  @Override
+  public boolean isClosed() {
+    return false;
+  }
+
+  @Override
+  public Watermark createWatermark(long version) {
+    return shard.createWatermark(version);
+  }
+
+  @Override
+  public void onTaskDone(IntentTask task) {
+    throw new AssertionError("the task is stuck");
+  }
+
+  private record RecordingRequest(Message getMessage, List<Message> replies) implements Request {
+    @Override
+    public Role getRole() {
+      return Role.READ_WRITE;
+    }
+
+    @Override
+    public boolean isLocal() {
+      return false;
+    }
+
+    @Override
+    public void reply(Message reply) {
+      replies.add(reply);
+    }
+  }
+}
