@@ -11,7 +11,7 @@
 | Sessions | 2*W*; 11/8 of that for established clients | Writes are refused |
 | Unflushed rows; retained log entries | *W* each | Writes wait; logs are trimmed |
 | Unsent replies (direct) | *H*/8; once for nodes, once for clients | The largest queue's connection is closed |
-| Export pages being read | *W*/2 for new exports; 64 cursors | `OVERLOADED` |
+| Export pages | A third of the above for new exports; 64 cursors | `OVERLOADED` |
 | HTTP bodies, results and responses | *H*/2, at most 512 MiB | 429 or 413 |
 | Sockets | 15/16 of the descriptor limit | Idle HTTP connections are replaced, others refused |
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
@@ -30,14 +31,17 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** A connection that a peer has opened. The listener learns of it only after authentication. */
 final class InboundSession extends Session implements Connection, InputPacer.Source {
-  /** A write that a node leaves unanswered, or that is malformed, is charged for this long. */
-  private static final long WRITE_CHARGE_TIMEOUT_NANOS =
+  /** A request that a node leaves unanswered, or that is malformed, is charged for this long. */
+  private static final long CHARGE_TIMEOUT_NANOS =
       MILLISECONDS.toNanos(2L * Limits.MAX_TIMEOUT_MILLIS);
 
-  private record WriteCharge(int frameBytes, Timer timer) {}
+  /** What is reserved for the first page of an export. */
+  private static final int EXPORT_PAGE_BYTES = 2 << 20;
 
-  /** The unanswered writes by request id. They outlast the session, as their requests do. */
-  private final Long2ObjectMap<WriteCharge> writeCharges = new Long2ObjectOpenHashMap<>(2);
+  private record Charge(Runnable release, Timer timer) {}
+
+  /** The charges of unanswered requests by id. They outlast the session, as the requests do. */
+  private final Long2ObjectMap<Charge> charges = new Long2ObjectOpenHashMap<>(2);
 
   private final String peerAddress;
   private final Object origin;
@@ -58,7 +62,7 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
 
   @Override
   public void send(Envelope envelope) {
-    releaseWrite(envelope.requestId());
+    releaseCharge(envelope.requestId());
     enqueueEnvelope(envelope);
   }
 
@@ -129,29 +133,53 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
       return true;
     }
     long requestId = MessageCodec.peekRequestId(frame);
-    releaseWrite(requestId);
     int frameBytes = frame.readableBytes();
-    ErrorReply refusal = transport.getBudgets().writes().chargeRequest(frameBytes, isRelayed);
+    WriteBudget writes = transport.getBudgets().writes();
+    ErrorReply refusal = writes.chargeRequest(frameBytes, isRelayed);
     if (refusal == null) {
-      Timer timer = loop.schedule(WRITE_CHARGE_TIMEOUT_NANOS, () -> releaseWrite(requestId));
-      writeCharges.put(requestId, new WriteCharge(frameBytes, timer));
-    } else if (requestId != 0) {
-      enqueueEnvelope(new Envelope(requestId, true, 0, 0, refusal));
+      addCharge(requestId, () -> writes.releaseRequest(frameBytes));
+    } else {
+      refuseRequest(requestId, refusal);
     }
     return refusal == null;
   }
 
-  private void releaseWrite(long requestId) {
-    WriteCharge charge = writeCharges.remove(requestId);
-    if (charge != null) {
-      charge.timer().cancel();
-      transport.getBudgets().writes().releaseRequest(charge.frameBytes());
+  @Override
+  void onEnvelope(Envelope envelope) {
+    // Clients retry a first page, so exports slow down before a connection must be closed.
+    if (envelope.message() instanceof ExportRequest export && export.cursorId() == 0) {
+      OutputBudget.Account account = getOutputAccount();
+      if (!account.hasAmpleRoom()) {
+        refuseRequest(
+            envelope.requestId(),
+            new ErrorReply(
+                ErrorCode.OVERLOADED, "the node's replies are read too slowly for another export"));
+        return;
+      }
+      account.addBytes(EXPORT_PAGE_BYTES);
+      addCharge(envelope.requestId(), () -> account.addBytes(-EXPORT_PAGE_BYTES));
+    }
+    transport.deliverEnvelope(this, envelope);
+  }
+
+  private void refuseRequest(long requestId, ErrorReply refusal) {
+    if (requestId != 0) {
+      enqueueEnvelope(new Envelope(requestId, true, 0, 0, refusal));
     }
   }
 
-  @Override
-  void onEnvelope(Envelope envelope) {
-    transport.deliverEnvelope(this, envelope);
+  private void addCharge(long requestId, Runnable release) {
+    releaseCharge(requestId);
+    Timer timer = loop.schedule(CHARGE_TIMEOUT_NANOS, () -> releaseCharge(requestId));
+    charges.put(requestId, new Charge(release, timer));
+  }
+
+  private void releaseCharge(long requestId) {
+    Charge charge = charges.remove(requestId);
+    if (charge != null) {
+      charge.timer().cancel();
+      charge.release().run();
+    }
   }
 
   @Override

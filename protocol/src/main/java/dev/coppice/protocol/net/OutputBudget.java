@@ -52,6 +52,11 @@ final class OutputBudget {
       return isClosed;
     }
 
+    /** Returns whether the budget has room for work that can wait, even if its buffers double. */
+    boolean hasAmpleRoom() {
+      return usedBytes.get() < limitBytes / 3;
+    }
+
     /** Charges {@code byteCount}, or releases it if it is negative. */
     void addBytes(long byteCount) {
       synchronized (this) {

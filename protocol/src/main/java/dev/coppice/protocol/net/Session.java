@@ -127,6 +127,10 @@ abstract class Session extends ChannelInboundHandlerAdapter {
     outputAccount = budget.openAccount(this::scheduleEviction);
   }
 
+  final OutputBudget.Account getOutputAccount() {
+    return Objects.requireNonNull(outputAccount);
+  }
+
   private void scheduleEviction() {
     try {
       loop.execute(this::evictSession);

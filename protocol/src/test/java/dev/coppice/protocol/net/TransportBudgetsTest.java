@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.GetReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
@@ -97,6 +98,20 @@ final class TransportBudgetsTest {
     loop.execute(() -> sendReply(relayed, new OkReply()));
     assertThat(readMessage(socket)).isEqualTo(new OkReply());
     deliverRequest(socket, createWrite(7 << 20));
+  }
+
+  @Test
+  void startsNoExportWhileEarlierPagesAreUnsent() throws Exception {
+    Socket socket = connect();
+    Delivery first = deliverRequest(socket, new ExportRequest(0, 0));
+    deliverRequest(socket, new ExportRequest(1, 0));
+    deliverRequest(socket, new ExportRequest(2, 0));
+    assertRefused(socket, new ExportRequest(3, 0), ErrorCode.OVERLOADED);
+    deliverRequest(socket, new ExportRequest(4, /* cursorId= */ 9));
+
+    loop.execute(() -> sendReply(first, new OkReply()));
+    assertThat(readMessage(socket)).isEqualTo(new OkReply());
+    deliverRequest(socket, new ExportRequest(3, 0));
   }
 
   @Test

@@ -74,18 +74,13 @@ public final class ShardReader {
 
   private void startExport(PointStore rows, Request request) {
     int exportCount = exports.size() + openPageCount;
-    if (exportCount >= MAX_CURSOR_COUNT
-        || (long) openPageCount * getPageBytes() > context.tuning().writeMemoryBytes() / 2) {
+    if (exportCount >= MAX_CURSOR_COUNT) {
       request.replyError(
           ErrorCode.OVERLOADED, "the node already serves %d exports".formatted(exportCount));
     } else {
       Snapshot snapshot = rows.acquireSnapshot();
       readPage(snapshot, snapshot.openCursor(), request);
     }
-  }
-
-  private int getPageBytes() {
-    return 4 * context.tuning().chunkBytes();
   }
 
   public void expireCursors() {
@@ -122,7 +117,7 @@ public final class ShardReader {
 
   private void readPage(Snapshot snapshot, RowCursor cursor, Request request) {
     int dimension = context.getSettings().dimension();
-    int maxCount = PointChanges.getMaxCount(getPageBytes(), dimension);
+    int maxCount = PointChanges.getMaxCount(4 * context.tuning().chunkBytes(), dimension);
     long nextCursorId = context.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
     openPageCount++;
     context
