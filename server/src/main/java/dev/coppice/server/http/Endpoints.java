@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What each route does. Nothing here blocks, and nothing heavy runs on the I/O thread. */
 final class Endpoints {
-  /** The memory for one neighbor of a result: its object, and its JSON text in two buffers. */
+  /** The memory for one neighbor of a result: its object of 36 bytes, and up to 64 of JSON text. */
   private static final int BYTES_PER_NEIGHBOR = 128;
 
   /** A growing list of float32 values exists twice while it is resized, and is then copied. */
@@ -183,7 +183,7 @@ final class Endpoints {
 
   /** A client that reads slowly keeps the response in memory. */
   private static Response reserveResponse(Request request, Response response) {
-    request.reserveMemory(response.body().length);
+    request.reserveMemory(response.body().readableBytes());
     return response;
   }
 

@@ -1,6 +1,11 @@
 package dev.coppice.server.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -40,10 +45,33 @@ final class Json {
   /** Returns the UTF-8 text that {@code writer} generates. */
   static byte[] encode(Consumer<JsonGenerator> writer) {
     var output = new ByteArrayBuilder(2048);
+    writeText(writer, output);
+    return output.toByteArray();
+  }
+
+  /** Like {@link #encode}, for a large text: it is held once, in the generator's small chunks. */
+  static ByteBuf encodeInChunks(Consumer<JsonGenerator> writer) {
+    var chunks = new ArrayList<byte[]>();
+    writeText(
+        writer,
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            chunks.add(new byte[] {(byte) value});
+          }
+
+          @Override
+          public void write(byte[] bytes, int offset, int length) {
+            chunks.add(Arrays.copyOfRange(bytes, offset, offset + length));
+          }
+        });
+    return Unpooled.wrappedBuffer(chunks.toArray(byte[][]::new));
+  }
+
+  private static void writeText(Consumer<JsonGenerator> writer, OutputStream output) {
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
       writer.accept(json);
     }
-    return output.toByteArray();
   }
 
   static <T> void writeArray(

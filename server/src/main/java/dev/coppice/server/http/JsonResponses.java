@@ -1,6 +1,7 @@
 package dev.coppice.server.http;
 
 import dev.coppice.client.SearchResult;
+import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
@@ -55,8 +56,8 @@ public final class JsonResponses {
     return Json.encode(json -> writeResult(json, result));
   }
 
-  static byte[] encodeBatch(List<SearchOutcome> outcomes) {
-    return Json.encode(
+  static ByteBuf encodeBatch(List<SearchOutcome> outcomes) {
+    return Json.encodeInChunks(
         json -> {
           json.writeStartObject();
           Json.writeArray(json, "results", outcomes, outcome -> writeOutcome(json, outcome));

@@ -1,5 +1,6 @@
 package dev.coppice.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -10,8 +11,11 @@ import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A complete response. {@code headers} holds only the headers that are specific to it. */
-record Response(int status, String contentType, byte[] body, Map<AsciiString, String> headers) {
+/**
+ * A complete response. {@code headers} holds only the headers that are specific to it. {@code body}
+ * wraps arrays, so it needs no release.
+ */
+record Response(int status, String contentType, ByteBuf body, Map<AsciiString, String> headers) {
   static final String JSON_MEDIA_TYPE = "application/json";
 
   private static final AsciiString CONTENT_TYPE_OPTIONS = new AsciiString("x-content-type-options");
@@ -19,11 +23,15 @@ record Response(int status, String contentType, byte[] body, Map<AsciiString, St
       new AsciiString("cross-origin-resource-policy");
 
   static Response create(String contentType, byte[] body) {
-    return new Response(200, contentType, body, Map.of());
+    return new Response(200, contentType, Unpooled.wrappedBuffer(body), Map.of());
   }
 
   static Response createJson(byte[] body) {
     return create(JSON_MEDIA_TYPE, body);
+  }
+
+  static Response createJson(ByteBuf body) {
+    return new Response(200, JSON_MEDIA_TYPE, body, Map.of());
   }
 
   static Response createError(ApiError error) {
@@ -37,7 +45,7 @@ record Response(int status, String contentType, byte[] body, Map<AsciiString, St
           case 429, 503 -> Map.of(HttpHeaderNames.RETRY_AFTER, "1");
           default -> Map.of();
         };
-    return new Response(error.status(), JSON_MEDIA_TYPE, body, headers);
+    return new Response(error.status(), JSON_MEDIA_TYPE, Unpooled.wrappedBuffer(body), headers);
   }
 
   Response withHeader(AsciiString name, String value) {
@@ -52,11 +60,11 @@ record Response(int status, String contentType, byte[] body, Map<AsciiString, St
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(status),
-            includeBody ? Unpooled.wrappedBuffer(body) : Unpooled.EMPTY_BUFFER);
+            includeBody ? body.retainedDuplicate() : Unpooled.EMPTY_BUFFER);
     message
         .headers()
         .add(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes())
         .add(HttpHeaderNames.CACHE_CONTROL, "no-store")
         // These two keep a page of another origin from embedding the response.
         .add(CONTENT_TYPE_OPTIONS, "nosniff")
