@@ -322,7 +322,7 @@ public final class Cell implements StateMachine {
     return new CellWriteReply(unownedLeafIds.toLongArray(), fencedIds.toLongArray());
   }
 
-  private boolean isWritable(long leafId) {
+  boolean isWritable(long leafId) {
     return regions.ownsLeaf(leafId) && !handoffs.isReadOnly(leafId);
   }
 

@@ -5,9 +5,19 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.CellCommand.Write;
 import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.NodeMessage.CellWriteReply;
 import dev.coppice.server.message.NodeMessage.QuerySampleUpdate;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.PointChanges.Insertion;
+import dev.coppice.server.message.PointChanges.Removal;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The leader role of a cell. It takes the writes, and delegates changes of the cell's leaves. */
 public final class CellLeader implements LeaderRole {
@@ -38,7 +48,7 @@ public final class CellLeader implements LeaderRole {
   @Override
   public void handleRequest(Request request) {
     switch (request.getMessage()) {
-      case CellWrite write -> proposeWrite(new Write(write.watermarks(), write.changes()), request);
+      case CellWrite write -> proposeWrite(write, request);
       case QuerySampleUpdate update -> {
         cell.getLoad().completeSample(update.queries());
         request.reply(new OkReply());
@@ -57,13 +67,46 @@ public final class CellLeader implements LeaderRole {
     operations.close();
   }
 
-  private void proposeWrite(Write write, Request request) {
+  private void proposeWrite(CellWrite write, Request request) {
     if (replica.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES) {
       request.replyError(
           ErrorCode.OVERLOADED,
           "cell %d has too many writes in progress".formatted(cell.getLabel()));
-    } else {
-      replica.propose(write.encode(), request::reply);
+      return;
     }
+    // A frozen handoff rejects each retry, which must not reach the logs.
+    var rejectedLeafIds = new LongLinkedOpenHashSet();
+    var changes =
+        new PointChanges(
+            selectWritable(write.changes().insertions(), Insertion::leafId, rejectedLeafIds),
+            selectWritable(write.changes().removals(), Removal::leafId, rejectedLeafIds));
+    if (changes.getCount() == 0 && !rejectedLeafIds.isEmpty()) {
+      request.reply(new CellWriteReply(rejectedLeafIds.toLongArray(), new long[0]));
+      return;
+    }
+    replica.propose(
+        new Write(write.watermarks(), changes).encode(),
+        reply -> {
+          if (reply instanceof CellWriteReply applied) {
+            rejectedLeafIds.addAll(LongList.of(applied.unownedLeafIds()));
+            request.reply(new CellWriteReply(rejectedLeafIds.toLongArray(), applied.fencedIds()));
+          } else {
+            request.reply(reply);
+          }
+        });
+  }
+
+  private <T> List<T> selectWritable(
+      List<T> changes, ToLongFunction<T> getLeafId, LongSet rejectedLeafIds) {
+    var writable = new ArrayList<T>(changes.size());
+    for (T change : changes) {
+      long leafId = getLeafId.applyAsLong(change);
+      if (cell.isWritable(leafId)) {
+        writable.add(change);
+      } else {
+        rejectedLeafIds.add(leafId);
+      }
+    }
+    return writable;
   }
 }

@@ -177,7 +177,7 @@ final class AdmissionRound {
     if (message.vectors().length > 0) {
       TreeNode leaf = write.findNewLeaf(row);
       newLeaves.put(id, leaf);
-      Health health = write.requireCell(leaf.owner());
+      Health health = write.requireLeaf(leaf);
       if (health != Health.AVAILABLE) {
         return health;
       }
@@ -185,13 +185,15 @@ final class AdmissionRound {
     Row old = view.getShard().getRows().find(id);
     return old == null
         ? Health.AVAILABLE
-        : write.requireCell(context.map().getTree().findLeaf(old.vector()).owner());
+        : write.requireLeaf(context.map().getTree().findLeaf(old.vector()));
   }
 
   /** A row waits for the id's open intent, however slow, unless that one needs a lost cell. */
   private Health checkOpenTask(PendingWrite write, IntentTask task) {
     boolean isDelayed = context.nanoTime() - task.startNanos > CellMonitor.AVAILABLE_NANOS;
-    return isDelayed && write.checkCell(task.label) == Health.UNAVAILABLE
+    return isDelayed
+            && (write.checkCell(task.getLastLeaf().owner()) == Health.UNAVAILABLE
+                || write.checkLeaf(task.getLastLeaf()) == Health.UNAVAILABLE)
         ? Health.UNAVAILABLE
         : Health.UNDECIDED;
   }

@@ -1,9 +1,10 @@
 package dev.coppice.server.idshard;
 
+import static dev.coppice.server.idshard.RejectedLeaves.MIN_RETRY_DELAY_NANOS;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.rpc.GroupCaller;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CellWriter {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
-  private static final long REROUTE_DELAY_NANOS = MILLISECONDS.toNanos(3);
 
   /**
    * A batch that is not full waits while this many calls are in flight, as in Nagle's algorithm. A
@@ -53,18 +54,24 @@ public final class CellWriter {
 
   private final NodeContext context;
   private final CellMonitor monitor;
+  private final RejectedLeaves rejectedLeaves;
   private final int maxChangeCount;
   private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>();
 
   public CellWriter(NodeContext context, PeerContacts contacts) {
     this.context = context;
     monitor = new CellMonitor(context.scheduler(), new LeaderProber(contacts));
+    rejectedLeaves = new RejectedLeaves(context.scheduler());
     maxChangeCount =
         PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
   }
 
   CellMonitor getMonitor() {
     return monitor;
+  }
+
+  RejectedLeaves getRejectedLeaves() {
+    return rejectedLeaves;
   }
 
   /** Queues the task's current step. */
@@ -132,16 +139,21 @@ public final class CellWriter {
   }
 
   private void handleOutcome(long label, List<IntentTask> tasks, GroupCaller.Outcome outcome) {
-    List<IntentTask> failedTasks = tasks;
+    var failedTasksByDelay = new TreeMap<Long, List<IntentTask>>();
     if (outcome.reply() instanceof CellWriteReply reply) {
       monitor.recordWriteAnswered(label);
       var unownedLeafIds = new LongOpenHashSet(reply.unownedLeafIds());
       var fencedIds = new LongOpenHashSet(reply.fencedIds());
-      failedTasks = new ArrayList<>();
       for (IntentTask task : tasks) {
-        if (unownedLeafIds.contains(requireNonNull(task.leaf).id())) {
-          failedTasks.add(task);
-        } else if (fencedIds.contains(task.intent.id())) {
+        TreeNode leaf = requireNonNull(task.leaf);
+        if (unownedLeafIds.contains(leaf.id())) {
+          failedTasksByDelay
+              .computeIfAbsent(rejectedLeaves.recordRejection(leaf), _ -> new ArrayList<>())
+              .add(task);
+          continue;
+        }
+        rejectedLeaves.recordAcceptance(leaf);
+        if (fencedIds.contains(task.intent.id())) {
           task.owner.onInsertionFenced(task);
         } else if (task.runNextStep()) {
           submitTask(task);
@@ -149,22 +161,24 @@ public final class CellWriter {
           task.complete();
         }
       }
+    } else {
+      failedTasksByDelay.put(MIN_RETRY_DELAY_NANOS, tasks);
     }
-    if (!failedTasks.isEmpty()) {
-      context.counters().increment(Counter.WRITE_STALE_ROUTES);
-      List<IntentTask> retriedTasks = failedTasks;
-      retriedTasks.forEach(task -> task.leaf = null);
-      repairMap(outcome.address(), () -> retriedTasks.forEach(this::submitTask));
-    }
+    failedTasksByDelay.forEach(
+        (delayNanos, failedTasks) -> {
+          context.counters().increment(Counter.WRITE_STALE_ROUTES);
+          failedTasks.forEach(task -> task.leaf = null);
+          repairMap(outcome.address(), delayNanos, () -> failedTasks.forEach(this::submitTask));
+        });
   }
 
   /** Learns where the leaves went. The delay gives a recipient time to activate them. */
-  private void repairMap(@Nullable String address, Runnable onDone) {
+  private void repairMap(@Nullable String address, long delayNanos, Runnable onDone) {
     context
         .synchronizer()
         .sync(
             address == null ? context.synchronizer().chooseAnyAddress() : address,
-            () -> context.scheduler().schedule(REROUTE_DELAY_NANOS, onDone));
+            () -> context.scheduler().schedule(delayNanos, onDone));
   }
 
   private final class LeaderProber implements CellMonitor.Prober {
@@ -186,7 +200,10 @@ public final class CellWriter {
                 switch (outcome.reply()) {
                   case OkReply _ -> onDone.accept(ProbeResult.CONFIRMED);
                   case RedirectReply _ ->
-                      repairMap(outcome.address(), () -> onDone.accept(ProbeResult.RETIRED));
+                      repairMap(
+                          outcome.address(),
+                          MIN_RETRY_DELAY_NANOS,
+                          () -> onDone.accept(ProbeResult.RETIRED));
                   default -> onDone.accept(ProbeResult.TIMED_OUT);
                 }
               });

@@ -40,8 +40,8 @@ final class IntentTask {
   /** The leaf of the vector that the current step concerns; null if it must be routed again. */
   @Nullable TreeNode leaf;
 
-  /** The cell to which the current step was last routed. */
-  long label;
+  /** The leaf to which the current step was last routed, which outlasts {@code leaf}. */
+  private @Nullable TreeNode lastLeaf;
 
   /** The leaf that took the new vector, once the insertion is done. */
   long newLeafId;
@@ -82,8 +82,12 @@ final class IntentTask {
     }
     float[] oldVector = intent.oldVector();
     isCombined = isInsertionDue && oldVector != null && tree.findLeaf(oldVector).id() == leaf.id();
-    label = leaf.owner();
-    return label;
+    lastLeaf = leaf;
+    return leaf.owner();
+  }
+
+  TreeNode getLastLeaf() {
+    return requireNonNull(lastLeaf);
   }
 
   boolean isRemovalDue() {

@@ -223,11 +223,23 @@ final class PendingWrite {
     return leaf;
   }
 
-  /** Returns the health of a cell that a row needs. While it is undecided, the request waits. */
-  Health requireCell(long label) {
-    Health health = checkCellOnce(label);
+  /** Returns the health of a leaf that a row needs. While it is undecided, the request waits. */
+  Health requireLeaf(TreeNode leaf) {
+    Health health = checkCellOnce(leaf.owner());
     if (health == Health.UNDECIDED) {
-      probedLabels.add(label);
+      probedLabels.add(leaf.owner());
+    }
+    return health == Health.AVAILABLE ? checkLeaf(leaf) : health;
+  }
+
+  /** Returns whether the leaf's cell, which may have its majority, takes writes for it. */
+  Health checkLeaf(TreeNode leaf) {
+    Health health = view.checkLeafHealth(leaf);
+    isWaitingForCell |= health != Health.AVAILABLE;
+    if (health == Health.UNAVAILABLE && refusalReason.isEmpty()) {
+      refusalReason =
+          "a region of cell %d is read-only until its handoff ends, which needs a majority of both cells"
+              .formatted(leaf.owner());
     }
     return health;
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -168,6 +169,11 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public Health checkCellHealth(long label) {
     return cellWriter.getMonitor().checkHealth(label, admissionTrigger);
+  }
+
+  @Override
+  public Health checkLeafHealth(TreeNode leaf) {
+    return cellWriter.getRejectedLeaves().checkHealth(leaf);
   }
 
   @Override

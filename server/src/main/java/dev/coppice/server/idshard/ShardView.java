@@ -1,5 +1,6 @@
 package dev.coppice.server.idshard;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.server.idshard.CellMonitor.Health;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ interface ShardView {
 
   /** See {@link CellMonitor#checkHealth}. A new round follows the end of a probe. */
   Health checkCellHealth(long label);
+
+  /** See {@link RejectedLeaves#checkHealth}. */
+  Health checkLeafHealth(TreeNode leaf);
 
   /** Passes to {@code onDone} whether the shard has its quorum, and then starts a new round. */
   void confirmQuorum(Consumer<Boolean> onDone);

@@ -2,6 +2,7 @@ package dev.coppice.server.idshard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
@@ -104,6 +105,11 @@ final class AdmissionRoundTest implements ShardView {
 
   @Override
   public Health checkCellHealth(long label) {
+    return Health.AVAILABLE;
+  }
+
+  @Override
+  public Health checkLeafHealth(TreeNode leaf) {
     return Health.AVAILABLE;
   }
 

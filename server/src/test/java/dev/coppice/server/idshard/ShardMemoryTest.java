@@ -2,6 +2,7 @@ package dev.coppice.server.idshard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
@@ -138,6 +139,11 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
   }
 
   @Override
+  public Health checkLeafHealth(TreeNode leaf) {
+    return Health.AVAILABLE;
+  }
+
+  @Override
   public void confirmQuorum(Consumer<Boolean> onDone) {
     throw new AssertionError("no cell is unavailable");
   }
@@ -154,6 +160,11 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
 
   @Override
   public void onTaskDone(IntentTask task) {
+    throw new AssertionError("the task is stuck");
+  }
+
+  @Override
+  public void onInsertionFenced(IntentTask task) {
     throw new AssertionError("the task is stuck");
   }
 

@@ -1,0 +1,103 @@
+package dev.coppice.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.Operation.Split;
+import dev.coppice.server.message.Operation.SplitCause;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A split whose recipient is unreachable between the freeze and the activation. */
+final class FrozenHandoffTest {
+  private static final int BATCH_SIZE = 40;
+
+  private final Simulation simulation = startCluster();
+  private long sequence;
+  private int raftBatchCount;
+
+  @Test
+  void writesToFrozenLeavesAreRefusedAndStayOutOfTheLogs() {
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("before the split");
+    simulation.faults.addRule(
+        (_, _, type) -> {
+          raftBatchCount += type.equals("RaftBatch") ? 1 : 0;
+          return type.equals("HandoffActivate") ? Rule.DROP : 0;
+        },
+        SECONDS.toNanos(40));
+    freezeDonor();
+    float[] vectors = simulation.workload.createVectors(BATCH_SIZE);
+    long[] frozenIds = upsertPoints(1_000_000, vectors).unknownIds();
+    assertThat(frozenIds.length).isBetween(1, BATCH_SIZE - 1);
+    simulation.events.runFor(SECONDS.toNanos(10));
+
+    raftBatchCount = 0;
+    simulation.events.runFor(SECONDS.toNanos(2));
+    assertThat(raftBatchCount).isLessThan(200);
+
+    WriteReply reply = upsertPoints(2_000_000, vectors);
+    assertThat(reply.unknownIds()).isEmpty();
+    assertThat(reply.refusedIds()).hasSameSizeAs(frozenIds);
+    assertThat(reply.reason()).contains("read-only");
+
+    simulation.events.runFor(SECONDS.toNanos(40));
+    reply = upsertPoints(1_000_000, simulation.workload.createVectors(BATCH_SIZE));
+    assertThat(reply.refusedIds()).isEmpty();
+    assertThat(reply.unknownIds()).isEmpty();
+  }
+
+  private void freezeDonor() {
+    SimulatedMachine leader = requireNonNull(simulation.cluster.findLeader(Ids.FIRST_LABEL));
+    Cell donor = (Cell) leader.findReplica(Ids.FIRST_LABEL).getMachine();
+    // A fault rule drops no message within a node.
+    long[] voters =
+        simulation.cluster.getMachines().stream()
+            .filter(machine -> machine != leader)
+            .limit(3)
+            .mapToLong(SimulatedMachine::getNodeId)
+            .toArray();
+    var split = new Split(Ids.FIRST_LABEL, SplitCause.SIZE, 1 << 20, voters, new long[0]);
+    simulation.operator.call(leader.getAddress(), new OperationOrder(split), _ -> {});
+    assertThat(
+            simulation.events.runUntil(
+                () -> donor.getOutgoing() != null && donor.getOutgoing().isFrozen(),
+                SECONDS.toNanos(10)))
+        .isTrue();
+  }
+
+  private WriteReply upsertPoints(long firstId, float[] vectors) {
+    long[] ids = LongStream.range(firstId, firstId + BATCH_SIZE).toArray();
+    sequence++;
+    List<Message> replies = new ArrayList<>();
+    simulation.operator.call(
+        requireNonNull(simulation.cluster.findLeader(Ids.getShardGroupId(0))).getAddress(),
+        new WriteRequest(0, "test", sequence, sequence, ids, vectors, 3000),
+        replies::add);
+    simulation.events.runUntil(() -> !replies.isEmpty(), SECONDS.toNanos(10));
+    return (WriteReply) replies.getFirst();
+  }
+
+  /** Uses the first seed with one ID shard and one cell. */
+  private static Simulation startCluster() {
+    for (long seed = 0; ; seed++) {
+      var candidate = new Simulation(Scenario.SPLIT_BURST, seed, _ -> {});
+      RunParameters parameters = candidate.environment.parameters();
+      if (parameters.settings().shardCount() == 1
+          && parameters.settings().maxCellSize() >= parameters.idCount()) {
+        candidate.convergence.waitUntilConverged();
+        return candidate;
+      }
+    }
+  }
+}
