@@ -94,8 +94,11 @@ final class LateWriteTest {
   @ValueSource(booleans = {false, true})
   void gatewayThatWasCutOffDoesNotOverwriteALaterWrite(boolean killsLeader) {
     cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    long healNanos = cluster.events.getNowNanos() + SECONDS.toNanos(5);
     cluster.network.addRule(
-        (source, _, _) -> source.equals("client0") ? Rule.DROP : 0, SECONDS.toNanos(5));
+        (source, _, _) ->
+            source.equals("client0") ? Math.max(0, healNanos - cluster.events.getNowNanos()) : 0,
+        SECONDS.toNanos(5));
     CompletableFuture<Void> late = startRemoteUpsert(1);
     cluster.runSeconds(2);
     cluster.await(() -> second.upsert(IDS, new float[] {2}, null));
@@ -105,7 +108,9 @@ final class LateWriteTest {
     cluster.waitUntil(late::isDone);
 
     assertThat(getPoint().orElseThrow()).containsExactly(2);
-    assertThat(late).isCompletedExceptionally();
+    assertThat(late.exceptionNow())
+        .isInstanceOfSatisfying(
+            WriteException.class, failure -> assertThat(failure.isStale()).isTrue());
   }
 
   /** The new leader learns of the previous write's commit only after this write has started. */
