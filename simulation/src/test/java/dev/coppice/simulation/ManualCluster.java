@@ -25,7 +25,10 @@ import java.util.function.Supplier;
 
 /** Simulated nodes whose addresses, seeds and disks a test chooses at each start. */
 final class ManualCluster {
-  private static final ClusterSettings SETTINGS = new ClusterSettings(1, 1, 1000, true, true);
+  /** The settings and the tuning of the nodes that start from now on. */
+  ClusterSettings settings = new ClusterSettings(1, 1, 1000, true, true);
+
+  NodeTuning tuning = NodeTuning.createDefault();
 
   final EventQueue events;
   final SimulatedNetwork network;
@@ -39,6 +42,7 @@ final class ManualCluster {
     final String address;
     final InMemoryDisk disk;
     final SimulatedProcess process = new SimulatedProcess(environment);
+    final SimulatedWorkers workers = new SimulatedWorkers(environment, process);
     Node node;
     boolean isEvicted;
 
@@ -114,8 +118,8 @@ final class ManualCluster {
             "",
             "",
             seeds,
-            SETTINGS,
-            NodeTuning.createDefault(),
+            settings,
+            tuning,
             PlannerOptions.createDefault(),
             1,
             machineId,
@@ -123,7 +127,7 @@ final class ManualCluster {
     Transport sockets = network.createTransport(address, server.process, Role.NODE);
     QueryLoops queryLoops = environment.startQueryLoops(address, server.process, sockets);
     Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();
-    var workers = new SimulatedWorkers(environment, server.process);
+    SimulatedWorkers workers = server.workers;
     server.process.execute(
         () ->
             server.node =

@@ -50,6 +50,7 @@ public final class ReplicaSet {
   final NodeStore store;
   final GroupFactory factory;
   final RaftOutbox outbox;
+  final SnapshotBudget snapshotBudget;
   final LeaderMonitor leaderMonitor;
   final DemotedVoterCheck demotedVoterCheck;
   private final StoreMaintainer maintainer;
@@ -90,6 +91,11 @@ public final class ReplicaSet {
                 getContacts()
                     .sendBatch(
                         nodeId, new RaftBatch(packets, getErasureRule().getLocalSocketId())));
+    snapshotBudget =
+        new SnapshotBudget(
+            context.scheduler(),
+            context.tuning().writeMemoryBytes(),
+            context.tuning().chunkBytes());
     backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
     stalledNodes = new StalledNodes(context.scheduler());

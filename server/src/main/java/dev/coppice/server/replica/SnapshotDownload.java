@@ -1,8 +1,10 @@
 package dev.coppice.server.replica;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.message.NodeMessage.ChunkReply;
 import dev.coppice.server.message.NodeMessage.ChunkRequest;
@@ -29,11 +31,17 @@ import org.slf4j.LoggerFactory;
 final class SnapshotDownload {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
 
-  /** The download fails if no chunk arrives for this long, however slowly they arrived before. */
+  /** The download fails if its source sends no chunk, of any download, for this long. */
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(4);
+
+  /** A write that takes longer has hung, and no longer keeps the source's files pinned. */
+  private static final long MAX_WRITE_NANOS = MINUTES.toNanos(5);
 
   /** Lets a call wait for a source that is overloaded and answers late. */
   static final int ASSUMED_FAILURE_COUNT = 4;
+
+  /** On a slow link, nothing else arrives from the source during the transfer of a chunk. */
+  private static final int CHUNK_FAILURE_COUNT = 6;
 
   /** The chunks that are requested or received, and not yet passed to the disk. */
   private static final int MAX_PENDING_CHUNK_COUNT = 24;
@@ -68,6 +76,7 @@ final class SnapshotDownload {
 
   private final NodeContext context;
   private final DiskSegmentStorage segments;
+  private final SnapshotBudget budget;
   private final String source;
   private final SnapshotOffer offer;
   private final boolean isPaced;
@@ -83,15 +92,18 @@ final class SnapshotDownload {
   private int nextFileIndex;
   private long nextOffset;
   private boolean hasProgressed = true;
+  private long checkedArrivalCount;
+  private long writeStartNanos;
   private Scheduler.@Nullable Timer stallTimer;
   private boolean isPausing;
   private boolean isWriting;
-  private boolean hasFailed;
+  private @Nullable String failure;
   private boolean isEnded;
 
   SnapshotDownload(
       NodeContext context,
       DiskSegmentStorage segments,
+      SnapshotBudget budget,
       String source,
       SnapshotOffer offer,
       boolean isPaced,
@@ -99,6 +111,7 @@ final class SnapshotDownload {
       Listener listener) {
     this.context = context;
     this.segments = segments;
+    this.budget = budget;
     this.source = source;
     this.offer = offer;
     this.isPaced = isPaced;
@@ -109,11 +122,39 @@ final class SnapshotDownload {
 
   void start() {
     checkProgress();
+    scheduleRenewal();
+  }
+
+  /**
+   * Keeps the source's session open while the disk or the link delays the next request. A request
+   * for the end of a file does that, and transfers no bytes.
+   */
+  private void scheduleRenewal() {
+    if (isEnded) {
+      return;
+    }
+    context
+        .scheduler()
+        .schedule(
+            SnapshotServer.IDLE_TIMEOUT_NANOS / 4,
+            () -> {
+              boolean isHung = isWriting && context.nanoTime() - writeStartNanos > MAX_WRITE_NANOS;
+              if (!isEnded && failure == null && !isHung) {
+                var renewal =
+                    new ChunkRequest(offer.sessionId(), sourceFileIds[0], offer.fileSizes()[0]);
+                context.rpc().send(source, renewal);
+              }
+              scheduleRenewal();
+            });
   }
 
   private void checkProgress() {
-    hasFailed |= !hasProgressed && !isWriting;
+    long arrivalCount = budget.getArrivalCount(source);
+    if (!hasProgressed && !isWriting && arrivalCount == checkedArrivalCount) {
+      failure = "no chunk has arrived for %d ms".formatted(STALL_TIMEOUT_NANOS / 1_000_000);
+    }
     hasProgressed = false;
+    checkedArrivalCount = arrivalCount;
     advanceDownload();
     if (!isEnded) {
       stallTimer = context.scheduler().schedule(STALL_TIMEOUT_NANOS, this::checkProgress);
@@ -122,24 +163,37 @@ final class SnapshotDownload {
 
   /** Starts every request and write that is possible now, or ends the download. */
   private void advanceDownload() {
-    hasFailed |= isCancelled.getAsBoolean();
-    if (!hasFailed) {
+    if (isEnded) {
+      return;
+    }
+    if (isCancelled.getAsBoolean()) {
+      failure = "the replica was removed";
+    }
+    if (failure == null) {
       writeReceivedChunks();
       while (!isPausing
           && pendingChunks.size() < MAX_PENDING_CHUNK_COUNT
-          && nextFileIndex < sourceFileIds.length) {
+          && nextFileIndex < sourceFileIds.length
+          && (pendingChunks.isEmpty() || budget.canRequestAhead())) {
         requestNextChunk();
       }
     }
-    if (!isEnded
-        && !isWriting
-        && (hasFailed || (pendingChunks.isEmpty() && nextFileIndex == sourceFileIds.length))) {
+    if (!isWriting
+        && (failure != null
+            || (pendingChunks.isEmpty() && nextFileIndex == sourceFileIds.length))) {
       isEnded = true;
       if (stallTimer != null) {
         stallTimer.cancel();
       }
       files.forEach(DiskSegmentStorage.Incoming::abort); // A finished file is not affected.
-      listener.onEnd(localFileIds, !hasFailed);
+      budget.releaseChunks(
+          pendingChunks.size(),
+          (int) pendingChunks.stream().filter(chunk -> chunk.bytes == null).count());
+      pendingChunks.clear();
+      if (failure != null) {
+        LOGGER.info("A snapshot download from {} has failed: {}", source, failure);
+      }
+      listener.onEnd(localFileIds, failure == null);
     }
   }
 
@@ -153,20 +207,25 @@ final class SnapshotDownload {
         new Chunk(files.getLast(), sourceFileIds[nextFileIndex], byteCount == remainingBytes);
     long offset = nextOffset;
     pendingChunks.add(chunk);
+    budget.recordRequest();
     context
         .rpc()
         .call(
             source,
             new ChunkRequest(offer.sessionId(), chunk.sourceFileId, offset),
             MAX_PENDING_CHUNK_COUNT * STALL_TIMEOUT_NANOS,
-            ASSUMED_FAILURE_COUNT,
+            CHUNK_FAILURE_COUNT,
             reply -> {
+              if (isEnded) {
+                return;
+              }
               if (reply instanceof ChunkReply(byte[] bytes) && bytes.length == byteCount) {
                 chunk.bytes = bytes;
+                budget.recordArrival(source);
                 hasProgressed = true;
                 listener.onChunk(chunk.sourceFileId, offset, bytes);
               } else {
-                hasFailed = true;
+                failure = reply instanceof ErrorReply error ? error.message() : "no valid reply";
               }
               advanceDownload();
             });
@@ -205,6 +264,7 @@ final class SnapshotDownload {
       return;
     }
     isWriting = true;
+    writeStartNanos = context.nanoTime();
     context
         .workers()
         .submit(
@@ -213,7 +273,10 @@ final class SnapshotDownload {
             isWritten -> {
               isWriting = false;
               hasProgressed = true;
-              hasFailed |= !isWritten;
+              budget.releaseChunks(chunks.size(), 0);
+              if (!isWritten) {
+                failure = "a write has failed";
+              }
               advanceDownload();
             });
   }

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Pulls one snapshot from the source that the leader names, or else from any member. The files are
  * served as they arrive; no index is rebuilt. On any failure the fetch ends, and Raft asks for
- * another.
+ * another. A fetch waits for a slot of the {@link SnapshotBudget} before it joins the leader's
+ * tree, so no running fetch waits for a queued one.
  */
 final class SnapshotFetch {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFetch.class);
@@ -44,14 +45,16 @@ final class SnapshotFetch {
   private final ReplicaSet replicas;
   private final NodeContext context;
   private final Replica replica;
-  private final long leaderNodeId;
+  private long leaderNodeId;
   private final long minIndex;
   private final long startNanos;
 
-  /** The replicas that wait for this one to get an offer; null once it has one, or has failed. */
-  private @Nullable List<Consumer<@Nullable SnapshotRelay>> relayWaiters = new ArrayList<>();
+  /** The replicas that wait for this one to get an offer; null while it asks for none. */
+  private @Nullable List<Consumer<@Nullable SnapshotRelay>> relayWaiters;
 
+  /** The relay, while this fetch holds a reference to it. */
   private @Nullable SnapshotRelay relay;
+
   private long receivedBytes;
   private boolean isPaced;
 
@@ -65,6 +68,19 @@ final class SnapshotFetch {
   }
 
   void start() {
+    replicas.snapshotBudget.acquireSlot(replica.getGroupId() == Ids.DIRECTORY, this::startInSlot);
+  }
+
+  private void startInSlot() {
+    // The group may have changed while this fetch was queued.
+    if (replica.isClosed() || replica.getRaft().getCommitIndex() >= minIndex) {
+      abandonFetch();
+      return;
+    }
+    if (replica.getLeaderNodeId() != 0) {
+      leaderNodeId = replica.getLeaderNodeId();
+    }
+    relayWaiters = new ArrayList<>();
     context
         .scheduler()
         .schedule(context.scheduler().getRandom().nextLong(MAX_JITTER_NANOS), this::requestSource);
@@ -165,21 +181,26 @@ final class SnapshotFetch {
   }
 
   private void downloadSnapshot(String source, SnapshotOffer offer) {
-    relay = SnapshotRelay.canRelay(offer) ? new SnapshotRelay(offer) : null;
+    SnapshotRelay newRelay = SnapshotRelay.tryCreate(offer, replicas.snapshotBudget.relayBytes);
+    relay = newRelay;
+    // No child can ask after this time, so a relay without children then frees its chunks.
+    context
+        .scheduler()
+        .schedule(SnapshotServer.TREE_LIFETIME_NANOS + CALL_TIMEOUT_NANOS, this::releaseRelay);
     var listener =
         new SnapshotDownload.Listener() {
           @Override
           public void onChunk(long sourceFileId, long offset, byte[] bytes) {
             receivedBytes += bytes.length;
-            if (relay != null) {
-              relay.addChunk(sourceFileId, offset, bytes);
+            if (newRelay != null) {
+              newRelay.addChunk(sourceFileId, offset, bytes);
             }
           }
 
           @Override
           public void onEnd(Long2LongMap localFileIds, boolean isComplete) {
-            if (relay != null) {
-              relay.endRelay();
+            if (newRelay != null) {
+              newRelay.endRelay();
             }
             if (isComplete) {
               installSnapshot(source, offer, localFileIds);
@@ -191,6 +212,7 @@ final class SnapshotFetch {
     new SnapshotDownload(
             context,
             replicas.store.getSegments(),
+            replicas.snapshotBudget,
             source,
             offer,
             isPaced,
@@ -213,6 +235,8 @@ final class SnapshotFetch {
               Ids.formatGroup(replica.getGroupId()),
               source,
               (context.nanoTime() - startNanos) / 1_000_000);
+          releaseRelay();
+          replicas.snapshotBudget.releaseSlot();
           replica.installSnapshot(offer.metadata(), image.metadata(), stores);
         },
         () -> handleFailure(source, offer, localFileIds, true));
@@ -225,8 +249,16 @@ final class SnapshotFetch {
     abandonFetch();
   }
 
+  private void releaseRelay() {
+    if (relay != null) {
+      relay.release();
+      relay = null;
+    }
+  }
+
   private void abandonFetch() {
-    relay = null;
+    releaseRelay();
+    replicas.snapshotBudget.releaseSlot();
     releaseRelayWaiters();
     context.scheduler().schedule(RETRY_DELAY_NANOS, replica::abandonSnapshotFetch);
   }

@@ -35,7 +35,7 @@ public final class SnapshotServer {
   /** Bounds the files that copies keep from being deleted. */
   private static final int MAX_SESSION_COUNT = 8;
 
-  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(8);
+  static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
   /** Sending costs 3 to 7 ns of CPU per byte with TLS, so copies take up to half of a core. */
   private static final double BYTES_PER_SECOND_PER_CORE = 100e6;
@@ -47,7 +47,7 @@ public final class SnapshotServer {
   private static final long STAGING_COPY_NANOS = SECONDS.toNanos(2);
 
   /** A replica that asks this long after the first of a tree starts a new one. */
-  private static final long TREE_LIFETIME_NANOS = SECONDS.toNanos(4);
+  static final long TREE_LIFETIME_NANOS = SECONDS.toNanos(4);
 
   /** One receiver's access to a snapshot, which is either pinned here or relayed. */
   private static final class Session {
@@ -168,6 +168,7 @@ public final class SnapshotServer {
       request.reply(replicas.createRedirect(message.groupId()));
       return;
     }
+    relay.retain();
     SnapshotOffer offer = relay.offer;
     context.counters().increment(Counter.SNAPSHOTS_RELAYED);
     sendOffer(
@@ -204,6 +205,15 @@ public final class SnapshotServer {
     if (session == null) {
       return;
     }
+    session.lastUseNanos = context.nanoTime();
+    long fileBytes =
+        session.relay != null
+            ? session.relay.getFileSize(message.fileId())
+            : mapFile(message.fileId()).byteSize();
+    if (message.offset() == fileBytes) {
+      sendChunk(session, new byte[0], request); // The request only renews the session.
+      return;
+    }
     if (session.relay != null) {
       session.relay.readChunk(
           message.fileId(), message.offset(), bytes -> sendChunk(session, bytes, request));
@@ -234,6 +244,9 @@ public final class SnapshotServer {
         scrubber.verifyFiles(session.fileIds);
       }
       session.pinned.close();
+    }
+    if (session != null && session.relay != null) {
+      session.relay.release();
     }
   }
 

@@ -1,0 +1,116 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.index.StoreOptions;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.server.runtime.Workers.Lane;
+import dev.coppice.simulation.ManualCluster.Server;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A node that returns after it has missed writes, and needs a snapshot of every group. */
+final class CatchUpTest {
+  private static final List<String> SEEDS = List.of("a", "b", "c");
+  private static final int POINT_COUNT = 4000;
+  private static final int CHUNK_BYTES = 256;
+
+  /** Gives a node four fetch slots. */
+  private static final int WRITE_MEMORY_BYTES = 4 * 16 * CHUNK_BYTES;
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private int offerCount;
+  private int releaseCount;
+  private int maxDownloadCount;
+  private long linkIdleNanos;
+
+  @Test
+  void downloadsOfOneNodeAreLimited() {
+    Server server = restartAfterWrites(12);
+    addRule(type -> type.equals("ChunkReply") ? MILLISECONDS.toNanos(50) : 0);
+    cluster.waitUntilRecovered(List.of(server));
+
+    assertThat(offerCount).isGreaterThan(12);
+    assertThat(maxDownloadCount).isBetween(2, 4);
+  }
+
+  @Test
+  void noDownloadRestartsBehindASlowLink() {
+    Server server = restartAfterWrites(12);
+    addRule(type -> type.equals("ChunkReply") ? transmitChunk() : 0);
+    cluster.waitUntilRecovered(List.of(server));
+
+    // One snapshot of each ID shard, of the cell, and possibly of the directory.
+    assertThat(offerCount).isBetween(13, 14);
+  }
+
+  @Test
+  void downloadOutlastsASyncThatExceedsTheIdleTimeout() {
+    Server server = restartAfterWrites(1);
+    addRule(
+        type -> {
+          if (type.equals("SnapshotOffer")) {
+            server.workers.stallLane(Lane.COPY, SECONDS.toNanos(12));
+          }
+          return 0;
+        });
+    cluster.waitUntilRecovered(List.of(server));
+
+    assertThat(offerCount).isBetween(2, 3);
+  }
+
+  /** Returns the delay of a chunk on a link that carries 20 per second, in order. */
+  private long transmitChunk() {
+    long nowNanos = cluster.events.getNowNanos();
+    linkIdleNanos = Math.max(linkIdleNanos, nowNanos) + MILLISECONDS.toNanos(50);
+    return linkIdleNanos - nowNanos;
+  }
+
+  /** Delays the messages to the returning node by type, and counts its downloads. */
+  private void addRule(ToLongFunction<String> getDelayNanos) {
+    cluster.network.addRule(
+        (source, destination, type) -> {
+          releaseCount += source.equals("c") && type.equals("SnapshotRelease") ? 1 : 0;
+          offerCount += destination.equals("c") && type.equals("SnapshotOffer") ? 1 : 0;
+          maxDownloadCount = Math.max(maxDownloadCount, offerCount - releaseCount);
+          return destination.equals("c") ? getDelayNanos.applyAsLong(type) : 0;
+        },
+        HOURS.toNanos(1));
+  }
+
+  private Server restartAfterWrites(int shardCount) {
+    NodeTuning defaults = NodeTuning.createDefault();
+    cluster.settings = new ClusterSettings(1, shardCount, 2 * POINT_COUNT, true, true);
+    cluster.tuning = createTuning(defaults, defaults.writeMemoryBytes());
+    Server absent = cluster.foundCluster(SEEDS, SEEDS.size()).getLast();
+    absent.kill();
+    ClientCore client = cluster.connect(SEEDS);
+    long[] ids = LongStream.range(0, POINT_COUNT).toArray();
+    float[] vectors = new float[POINT_COUNT];
+    for (int index = 0; index < POINT_COUNT; index++) {
+      vectors[index] = index;
+    }
+    cluster.await(() -> client.upsert(ids, vectors, null));
+    cluster.runSeconds(10);
+    cluster.tuning = createTuning(defaults, WRITE_MEMORY_BYTES);
+    return cluster.start(absent.address, SEEDS, absent.disk.copy());
+  }
+
+  private static NodeTuning createTuning(NodeTuning defaults, long writeMemoryBytes) {
+    return new NodeTuning(
+        defaults.raft().withByteLimits(1024, 4096, 256, 16384),
+        new StoreOptions(32, 4096),
+        defaults.walFileBytes(),
+        defaults.minWalBytes(),
+        CHUNK_BYTES,
+        defaults.scrubIntervalNanos(),
+        writeMemoryBytes);
+  }
+}
