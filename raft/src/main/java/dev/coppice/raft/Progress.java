@@ -1,6 +1,7 @@
 package dev.coppice.raft;
 
 import static dev.coppice.raft.Replica.NO_DEADLINE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.raft.RaftCounters.Event;
 import dev.coppice.raft.RaftMessage.AppendRejection;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * probe, which a member rejects if it lost entries and accepts if it is merely slow.
  */
 final class Progress {
+  /** The interval of the attempts while {@link RaftHost#canSendEntries} is false. */
+  private static final long SEND_RETRY_NANOS = MILLISECONDS.toNanos(2);
+
   final long memberId;
 
   private final Replica replica;
@@ -261,6 +265,7 @@ final class Progress {
             && isResponsive(nowNanos)
             && sentCommitIndex < Math.min(replica.getCommitIndex(), nextIndex - 1);
     boolean isImmediate = isSendForced || isConfirmationRequested;
+    boolean hasSent = false;
     if (isImmediate || hasEntries || hasCommit) {
       // A commit index that nothing waits for is delayed, so that the next entry can carry it. It
       // must still arrive before the member pings for it.
@@ -272,9 +277,13 @@ final class Progress {
         do {
           sendAppend(nowNanos, isCommitAwaited);
         } while (canSendEntries(nowNanos));
+        hasSent = true;
       } else {
         replica.scheduleTick(dueNanos);
       }
+    }
+    if (hasSendableEntries(nowNanos) && (hasSent || !hasEntries)) {
+      replica.scheduleTick(nowNanos + SEND_RETRY_NANOS);
     }
     replica.scheduleTick(probeDeadlineNanos);
   }
@@ -294,6 +303,10 @@ final class Progress {
   }
 
   private boolean canSendEntries(long nowNanos) {
+    return hasSendableEntries(nowNanos) && replica.canSendEntries(memberId);
+  }
+
+  private boolean hasSendableEntries(long nowNanos) {
     return nextIndex <= getSendableIndex()
         && !isSearching
         && isResponsive(nowNanos)

@@ -22,6 +22,14 @@ public interface RaftHost {
   void send(long toMemberId, RaftMessage message, boolean isDeferrable);
 
   /**
+   * Returns whether the host has the memory to send one more append with entries. While it has not,
+   * the leader sends only empty appends to the member, and asks again every few milliseconds.
+   */
+  default boolean canSendEntries(long toMemberId, boolean isVoter) {
+    return true;
+  }
+
+  /**
    * Appends a record to the write-ahead log; the host later calls {@link RaftNode#onDurable}.
    *
    * @param entries consecutive entries, possibly none, that replace the log from their first index

@@ -243,6 +243,11 @@ final class Replica {
     }
   }
 
+  /** See {@link RaftHost#canSendEntries}. */
+  boolean canSendEntries(long toMemberId) {
+    return host.canSendEntries(toMemberId, isQuorumVoter(toMemberId));
+  }
+
   void scheduleTick(long deadlineNanos) {
     nextDeadlineNanos = Math.min(nextDeadlineNanos, deadlineNanos);
   }

@@ -39,6 +39,20 @@ final class ReplicationTest {
   }
 
   @Test
+  void entriesWaitUntilTheHostCanSendThem() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 50);
+    long appliedIndex = group.getNode(53).getAppliedIndex();
+    group.getMember(1).canSendToLearners = false;
+    group.writeUntilReported(1);
+    group.scheduler.runFor(1000 * MILLISECOND);
+    assertThat(group.getNode(53).getLastIndex()).isEqualTo(appliedIndex);
+
+    group.getMember(1).canSendToLearners = true;
+    group.scheduler.runFor(50 * MILLISECOND);
+    assertThat(group.getNode(53).getAppliedIndex()).isEqualTo(appliedIndex + 1);
+  }
+
+  @Test
   void writeWithoutLeaseHoldersNeedsOneUrgentRoundTripPerFollower() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 5, 0);
     group.urgentMessageCount = 0;

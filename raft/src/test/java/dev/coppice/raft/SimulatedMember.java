@@ -21,6 +21,7 @@ final class SimulatedMember implements RaftHost {
   final long memberId;
   final SimulatedDisk disk;
   RaftNode node;
+  boolean canSendToLearners = true;
 
   /** Runs inside the host callbacks, to exercise reentrant calls. */
   Runnable callbackHook = () -> {};
@@ -181,6 +182,11 @@ final class SimulatedMember implements RaftHost {
   @Override
   public void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
     group.send(memberId, toMemberId, message, isDeferrable);
+  }
+
+  @Override
+  public boolean canSendEntries(long toMemberId, boolean isVoter) {
+    return isVoter || canSendToLearners;
   }
 
   @Override

@@ -55,6 +55,11 @@ final class OutboundConnection implements Connection {
   }
 
   @Override
+  public long getUnsentBytes() {
+    return session == null ? 0 : session.getUnsentBytes();
+  }
+
+  @Override
   public Role getRole() {
     return Role.NODE;
   }

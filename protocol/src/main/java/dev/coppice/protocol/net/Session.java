@@ -187,6 +187,12 @@ abstract class Session extends ChannelInboundHandlerAdapter {
         + (isOpen() ? getChannel().bytesBeforeWritable() : 0);
   }
 
+  /** See {@link Connection#getUnsentBytes}. */
+  public final long getUnsentBytes() {
+    return (output == null ? 0 : output.readableBytes())
+        + (isOpen() ? Sockets.getPendingBytes(getChannel()) : 0);
+  }
+
   /** Fails only the request concerned; the peer would close the connection on such a frame. */
   private void failOversized(Envelope envelope, int length) {
     String message =

@@ -45,6 +45,13 @@ final class Sockets {
     return USES_EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
+  /** Returns the bytes that were written to an open channel and that its socket has not taken. */
+  static long getPendingBytes(Channel channel) {
+    return channel.isWritable()
+        ? Math.max(0, WATER_MARK.high() - channel.bytesBeforeUnwritable())
+        : WATER_MARK.low() + channel.bytesBeforeWritable();
+  }
+
   static void configure(Channel channel) {
     ChannelConfig config = channel.config();
     config.setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS).setWriteBufferWaterMark(WATER_MARK);

@@ -178,6 +178,11 @@ public final class Rpc implements Transport.Listener {
     return dialedPeerCount;
   }
 
+  /** See {@link Connection#getUnsentBytes}. */
+  public long getUnsentBytes(String address) {
+    return isLocal(address) ? 0 : transport.getConnection(address).getUnsentBytes();
+  }
+
   /** Sends a message that has no reply. */
   public void send(String address, Message message) {
     if (isLocal(address)) {

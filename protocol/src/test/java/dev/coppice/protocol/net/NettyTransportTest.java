@@ -149,6 +149,21 @@ class NettyTransportTest {
   }
 
   @Test
+  void reportsUnsentBytesUntilTheSocketHasTakenThem() throws Exception {
+    Runnable report = () -> events.add(client.getConnection(address).getUnsentBytes());
+    var request = new Envelope(1, false, 0, 0, new GetReply(new float[1 << 18]));
+    loop.execute(
+        () -> {
+          client.getConnection(address).send(request);
+          report.run();
+        });
+    assertThat((Long) takeEvent()).isBetween(1L << 20, 2L << 20);
+    assertThat(takeEvent()).isInstanceOf(GetReply.class);
+    loop.execute(report);
+    assertThat(takeEvent()).isEqualTo(0L);
+  }
+
+  @Test
   void failsAnOversizedRequestLocally() throws Exception {
     send(new GetReply(new float[3 << 20]));
     assertThat(((ErrorReply) takeEvent()).code()).isEqualTo(ErrorCode.TOO_LARGE);

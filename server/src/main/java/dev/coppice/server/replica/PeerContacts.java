@@ -51,6 +51,12 @@ public final class PeerContacts {
     }
   }
 
+  /** Returns the size of the messages that the transport holds for the node. */
+  long getUnsentBytes(long nodeId) {
+    NodeRecord node = context.map().getNode(nodeId);
+    return node == null ? 0 : context.rpc().getUnsentBytes(node.address());
+  }
+
   /** Records what the directory may be unable to publish, because it needs the replaced node. */
   public void recordReplacement(ReplacementNotice notice) {
     successorIdsByAddress.put(notice.successor().address(), notice.successor().nodeId());

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Sends the Raft messages of one turn as one message per node, whatever their groups. A deferrable
@@ -42,6 +43,7 @@ final class RaftOutbox {
   private final Scheduler scheduler;
   private final ClockTick tick;
   private final Sender sender;
+  private final AppendBudget budget;
   private final Long2ObjectMap<List<RaftPacket>> packetsByNodeId =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -53,15 +55,32 @@ final class RaftOutbox {
 
   private boolean isTickScheduled;
 
-  RaftOutbox(Scheduler scheduler, Sender sender) {
+  /**
+   * Creates an outbox with an {@link AppendBudget} of {@code limitBytes}.
+   *
+   * @param getUnsentBytes maps a node id to the bytes that {@code sender} still holds for it
+   */
+  RaftOutbox(
+      Scheduler scheduler, Sender sender, long limitBytes, LongUnaryOperator getUnsentBytes) {
     this.scheduler = scheduler;
     tick = new ClockTick(scheduler, TICK_PERIOD_MILLIS);
     this.sender = sender;
+    budget =
+        new AppendBudget(
+            scheduler,
+            limitBytes,
+            nodeId -> getWaitingBytes(nodeId) + getUnsentBytes.applyAsLong(nodeId));
+  }
+
+  /** See {@link AppendBudget#canSend}. */
+  boolean canSendEntries(long toMemberId, boolean isVoter) {
+    return budget.canSend(Ids.getNodeId(toMemberId), isVoter);
   }
 
   void add(RaftPacket packet, boolean isDeferrable) {
     long nodeId = Ids.getNodeId(packet.toMemberId());
     packetsByNodeId.computeIfAbsent(nodeId, (long _) -> new ArrayList<>()).add(packet);
+    budget.chargeBytes(nodeId, getPayloadBytes(packet.message()));
     if (!isDeferrable) {
       markDue(nodeId);
     } else if (!isTickScheduled) {
@@ -114,6 +133,12 @@ final class RaftOutbox {
                   .filter(packetsByNodeId::containsKey)
                   .forEach(this::markDue));
     }
+  }
+
+  private long getWaitingBytes(long nodeId) {
+    return packetsByNodeId.getOrDefault(nodeId, List.of()).stream()
+        .mapToLong(packet -> getPayloadBytes(packet.message()))
+        .sum();
   }
 
   private static long getPayloadBytes(RaftMessage message) {

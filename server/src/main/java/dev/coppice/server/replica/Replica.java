@@ -447,6 +447,11 @@ public final class Replica {
     }
 
     @Override
+    public boolean canSendEntries(long toMemberId, boolean isVoter) {
+      return owner.outbox.canSendEntries(toMemberId, isVoter);
+    }
+
+    @Override
     public long persist(HardState hardState, List<Entry> entries, boolean isDeferrable) {
       if (!entries.isEmpty()) {
         machine.recordAppend(entries.getFirst().index());

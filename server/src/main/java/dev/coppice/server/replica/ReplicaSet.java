@@ -90,7 +90,9 @@ public final class ReplicaSet {
             (nodeId, packets) ->
                 getContacts()
                     .sendBatch(
-                        nodeId, new RaftBatch(packets, getErasureRule().getLocalSocketId())));
+                        nodeId, new RaftBatch(packets, getErasureRule().getLocalSocketId())),
+            context.tuning().writeMemoryBytes(),
+            nodeId -> getContacts().getUnsentBytes(nodeId));
     snapshotBudget =
         new SnapshotBudget(
             context.scheduler(),

@@ -19,7 +19,9 @@ final class RaftOutboxTest {
       new RaftOutbox(
           scheduler,
           (nodeId, packets) ->
-              sent.add(new Sent(nodeId, packets.stream().map(RaftPacket::groupId).toList())));
+              sent.add(new Sent(nodeId, packets.stream().map(RaftPacket::groupId).toList())),
+          32 << 20,
+          _ -> 0);
 
   @Test
   void deferrablePacketsLeaveInOrderWithTheNextUrgentOneOrAtTheTick() {
@@ -41,6 +43,17 @@ final class RaftOutboxTest {
     }
     scheduler.advanceMillis(0);
     assertThat(sent).containsExactly(new Sent(7, List.of(1L, 2L)), new Sent(7, List.of(3L)));
+  }
+
+  @Test
+  void appendsCountTowardTheBudgetUntilTheyLeave() {
+    int nodeId = 1;
+    while (outbox.canSendEntries(Ids.createMemberId(nodeId, 0), false)) {
+      outbox.add(createPacket(1, nodeId++, 2 << 20), false);
+    }
+    assertThat(nodeId).isEqualTo(10);
+    scheduler.advanceMillis(1);
+    assertThat(outbox.canSendEntries(Ids.createMemberId(nodeId, 0), false)).isTrue();
   }
 
   private static RaftPacket createPacket(long groupId, long nodeId, int commandBytes) {
