@@ -14,7 +14,7 @@ Upserts of dimension 1,536 into one pinned core ended in `OutOfMemoryError` afte
 | The record limit of 256 MiB protected nothing: recovery never checked it. | Removed. |
 
 The first load now completes in 55 s without a refusal, and the two broken directories open in 17 and 10 s with the default heap (one run each). The first had 1.4 GB of WAL.
-Replay still holds the log tail on the heap, so a tail near the heap's size needs a larger `-Xmx` once.
+Replay still holds the log tail on the heap, so a tail near the heap's size needs a larger `-Xmx` once; see [wal-tail-prevents-start.md](wal-tail-prevents-start.md).
 
 ## Yielding to queries
 | Option | Verdict |

@@ -25,15 +25,20 @@ public record NodeTuning(
     long scrubIntervalNanos,
     long writeMemoryBytes) {
   public static NodeTuning createDefault() {
+    return createDefault(Runtime.getRuntime().maxMemory());
+  }
+
+  /** The WAL follows the heap too, because a start holds its entries there. */
+  static NodeTuning createDefault(long heapBytes) {
     return new NodeTuning(
         RaftOptions.createDefault()
             .withElectionTimeout(MILLISECONDS.toNanos(400), MILLISECONDS.toNanos(600)),
         StoreOptions.DEFAULT,
         32 << 20,
-        96 << 20,
+        Math.min(96 << 20, heapBytes / 16 * 3),
         512 << 10,
         SECONDS.toNanos(30),
-        Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8));
+        Math.min(256 << 20, heapBytes / 8));
   }
 
   /**
