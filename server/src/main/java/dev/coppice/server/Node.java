@@ -24,6 +24,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.MapServer;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.PauseDetector;
 import dev.coppice.protocol.rpc.Request;
@@ -277,7 +278,12 @@ public final class Node {
       // A founder whose map is not yet durable has no context, and answers as one that has no
       // cluster.
       case JoinRequest join when isIdentityDurable && (context == null || join.isProbe()) ->
-          request.reply(new JoinReply(self, context == null ? null : context.map().createDelta(0)));
+          request.reply(
+              new JoinReply(
+                  self,
+                  context == null
+                      ? null
+                      : MapServer.createJoinDelta(context.map(), join.acceptsSummary())));
       case Announcement announcement when announcer != null -> {
         announcer.learnAnnouncement(announcement);
         if (services != null) {

@@ -260,7 +260,9 @@ final class NodeServices implements GroupFactory {
       case GetRequest get -> shardReader.getPoint(get, request);
       case ExportRequest export -> shardReader.exportPage(export, request);
       // It follows the eviction check, because an evicted seed's map names groups that are gone.
-      case JoinRequest _ -> request.reply(new JoinReply(self, context.map().createDelta(0)));
+      case JoinRequest join ->
+          request.reply(
+              new JoinReply(self, MapServer.createJoinDelta(context.map(), join.acceptsSummary())));
       case MapPageRequest page -> request.reply(mapServer.getPage(page));
       case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
       case StatsRequest _ -> request.reply(new StatsReply(getStats()));

@@ -60,7 +60,16 @@ public sealed interface ClientMessage extends Message {
    */
   record SyncRequest(long sinceVersion, MapCursor cursor) implements ClientMessage {}
 
-  record SyncReply(MapDelta delta, MapCursor cursor) implements ClientMessage {}
+  record SyncReply(MapDelta delta, MapCursor cursor) implements ClientMessage {
+    @Override
+    public boolean allowsFragments() {
+      return true;
+    }
+  }
+
+  /** A part of an encoded envelope that exceeds a frame. Only a node's transport sends it. */
+  @Added
+  record Fragment(int totalBytes, int offset, byte[] bytes) implements ClientMessage {}
 
   /**
    * Every fact that the directory published after the requested version up to {@code version}, and
@@ -74,7 +83,10 @@ public sealed interface ClientMessage extends Message {
       long version,
       List<Fact> facts,
       long[] publishedVersions)
-      implements ClientMessage {}
+      implements ClientMessage {
+    /** The version of a delta that omits the routing tree, which its receiver fetches in pages. */
+    public static final long SUMMARY_VERSION = -1;
+  }
 
   /**
    * Asks the node to coordinate one query.

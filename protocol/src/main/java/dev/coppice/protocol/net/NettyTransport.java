@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyTransport implements Transport, AutoCloseable {
   /**
-   * The limit on an encoded envelope. A request or reply beyond it fails with {@code TOO_LARGE}.
+   * The limit on an encoded envelope. A request or reply beyond it fails with {@code TOO_LARGE},
+   * unless it can be sent by a {@link Fragmenter}.
    */
   public static final int MAX_FRAME_BYTES = 64 << 20;
 

@@ -3,6 +3,7 @@ package dev.coppice.protocol.net;
 import dev.coppice.protocol.codec.MalformedDataException;
 import dev.coppice.protocol.codec.UnsupportedMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.Fragment;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -46,6 +47,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   final EventLoop loop;
 
   private final FrameDecoder decoder = new FrameDecoder(Handshake.MAX_FRAME_BYTES);
+  private final Fragmenter fragmenter = new Fragmenter(this);
   private final Runnable flushTask = this::flushOutput;
   private final Timer handshakeTimer;
   private State state = State.HANDSHAKING;
@@ -177,8 +179,13 @@ abstract class Session extends ChannelInboundHandlerAdapter {
     int length = output.writerIndex() - start - FrameDecoder.LENGTH_BYTES;
     output.setIntLE(start, length);
     if (length > transport.getLimits().maxFrameBytes()) {
+      boolean isQueued =
+          envelope.message().allowsFragments()
+              && fragmenter.trySend(output.slice(start + FrameDecoder.LENGTH_BYTES, length));
       output.writerIndex(start);
-      failOversized(envelope, length);
+      if (!isQueued) {
+        failOversized(envelope, length);
+      }
     }
   }
 
@@ -189,6 +196,11 @@ abstract class Session extends ChannelInboundHandlerAdapter {
 
   /** See {@link Connection#getUnsentBytes}. */
   public final long getUnsentBytes() {
+    return getBacklogBytes() + fragmenter.getUnsentBytes();
+  }
+
+  /** Returns the size of the frames that the socket has not taken. */
+  final long getBacklogBytes() {
     return (output == null ? 0 : output.readableBytes())
         + (isOpen() ? Sockets.getPendingBytes(getChannel()) : 0);
   }
@@ -273,6 +285,7 @@ abstract class Session extends ChannelInboundHandlerAdapter {
     state = State.ENDED;
     handshakeTimer.cancel();
     decoder.discardPartialFrame();
+    fragmenter.close();
     if (output != null) {
       output.release();
       output = null;
@@ -312,7 +325,12 @@ abstract class Session extends ChannelInboundHandlerAdapter {
 
   /** A message of a later release fails its own request, and leaves the connection open. */
   private void dispatchEnvelope(Envelope envelope) {
-    if (!(envelope.message() instanceof UnsupportedMessage(String reason))) {
+    if (envelope.message() instanceof Fragment fragment && getConnection().getRole() == Role.NODE) {
+      byte[] encodedEnvelope = fragmenter.addFragment(fragment);
+      if (encodedEnvelope != null) {
+        dispatchEnvelope(transport.getCodec().decode(encodedEnvelope));
+      }
+    } else if (!(envelope.message() instanceof UnsupportedMessage(String reason))) {
       onEnvelope(envelope);
     } else if (envelope.isReply()) {
       // An ErrorReply would claim that the request had no effect, so the call times out instead.

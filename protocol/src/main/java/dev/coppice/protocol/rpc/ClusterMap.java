@@ -88,10 +88,13 @@ public final class ClusterMap {
     tree.setRemovalListener(nodeId -> removeKey(new Key(Kind.REGION, nodeId)));
   }
 
-  /** Returns the map that a complete delta describes. */
+  /** Returns the map that a complete delta describes, or an incomplete one for a summary. */
   public static ClusterMap create(MapDelta delta) {
     var map = new ClusterMap(delta.clusterId(), delta.settings());
     map.merge(delta);
+    if (delta.version() == MapDelta.SUMMARY_VERSION) {
+      map.nextPageRequest = MapPageRequest.FIRST;
+    }
     return map;
   }
 

@@ -86,6 +86,18 @@ public final class MapServer {
     return isLarge(map.streamFacts(sinceVersion, 0)) ? null : map.createDelta(sinceVersion);
   }
 
+  /**
+   * Returns the whole map, or a summary if it exceeds a page and {@code acceptsSummary}. A summary
+   * lacks the routing tree; see {@link MapDownload}.
+   */
+  public static MapDelta createJoinDelta(ClusterMap map, boolean acceptsSummary) {
+    return acceptsSummary && isLarge(map.streamFacts(0, 0))
+        ? map.createDelta(
+            map.streamFacts(0, 0).filter(fact -> !(fact instanceof Region)).toList(),
+            MapDelta.SUMMARY_VERSION)
+        : map.createDelta(0);
+  }
+
   /** Returns whether {@code facts} exceed a page, and reads no more of them than that needs. */
   public static boolean isLarge(Stream<Fact> facts) {
     long[] byteCount = {0};

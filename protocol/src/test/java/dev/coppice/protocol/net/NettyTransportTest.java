@@ -3,11 +3,16 @@ package dev.coppice.protocol.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.GetReply;
+import dev.coppice.protocol.message.ClientMessage.MapCursor;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.SyncReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Connection;
@@ -21,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -161,6 +167,19 @@ class NettyTransportTest {
     assertThat(takeEvent()).isInstanceOf(GetReply.class);
     loop.execute(report);
     assertThat(takeEvent()).isEqualTo(0L);
+  }
+
+  @Test
+  void deliversAMapThatExceedsAFrameAndLetsOtherMessagesPass() throws Exception {
+    long[] versions = new Random(1).longs(400_000).toArray();
+    List<Fact> facts = Collections.nCopies(versions.length, Fact.Placement.createRetired(2));
+    var delta = new MapDelta(1, new ClusterSettings(1, 1, 1000, true, true), 1, facts, versions);
+    send(new SyncReply(delta, MapCursor.NONE));
+    send(new OkReply());
+
+    assertThat(takeEvent()).isEqualTo(new OkReply());
+    assertThat(Arrays.equals(((SyncReply) takeEvent()).delta().publishedVersions(), versions))
+        .isTrue();
   }
 
   @Test

@@ -6,14 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.codec.MessageCodec;
+import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.MapCursor;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.SyncReply;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.net.EventLoop;
+import dev.coppice.protocol.net.NettyTransport;
+import dev.coppice.protocol.net.TransportSecurity;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +56,30 @@ class MapServerTest {
 
     assertThat(pageCount).isGreaterThan(3);
     assertEqualMaps(copy, source);
+  }
+
+  @Test
+  void joiningNodeCompletesTheSummaryOfALargeMapFromASeedThatAnswers() throws Exception {
+    ClusterMap source = SyntheticMap.create("unused:1", 10, 60, 60);
+    var server = new MapServer(source, loop);
+    MapDelta summary = MapServer.createJoinDelta(source, true);
+    assertThat(summary.facts()).noneMatch(Fact.Region.class::isInstance);
+    ClusterMap copy = ClusterMap.create(summary);
+    var completion = new CompletableFuture<Boolean>();
+    var codec = MessageCodec.of(List.of(ClientMessage.class));
+    var transport = new NettyTransport(loop, codec, TransportSecurity.createPlaintext());
+    loop.execute(
+        () -> {
+          var rpc = new Rpc(loop, transport, "seed:1");
+          rpc.setRequestHandler(
+              request -> request.reply(server.getPage((MapPageRequest) request.getMessage())));
+          MapDownload.completeMap(
+              rpc, copy, List.of("localhost:invalid", "seed:1"), () -> completion.complete(true));
+        });
+
+    completion.get(30, TimeUnit.SECONDS);
+    assertEqualMaps(copy, source);
+    assertEqualMaps(ClusterMap.create(MapServer.createJoinDelta(source, false)), source);
   }
 
   @Test

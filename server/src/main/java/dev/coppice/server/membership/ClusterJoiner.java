@@ -10,6 +10,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.MapDownload;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.rpc.SeedVote;
 import dev.coppice.server.message.NodeMessage.Announcement;
@@ -255,7 +256,7 @@ public final class ClusterJoiner {
   private void finishJoin(ClusterMap map) {
     if (!isDone) {
       isDone = true;
-      onJoined.accept(map);
+      MapDownload.completeMap(rpc, map, seeds, () -> onJoined.accept(map));
     }
   }
 }

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages that only nodes may send. */
 public sealed interface NodeMessage extends Message {
+  @Override
+  default boolean allowsFragments() {
+    return true;
+  }
+
   /** A request that the leader of a group handles. */
   sealed interface LeaderRequest extends NodeMessage {
     long groupId();
@@ -34,8 +39,13 @@ public sealed interface NodeMessage extends Message {
    *
    * @param isProbe the sender needs only the identity, so the reply does not wait for the seed's
    *     eviction check
+   * @param acceptsSummary a large map may come without its routing tree; false from 0.5.0
    */
-  record JoinRequest(@Added boolean isProbe) implements NodeMessage {}
+  record JoinRequest(@Added boolean isProbe, @Added boolean acceptsSummary) implements NodeMessage {
+    public JoinRequest(boolean isProbe) {
+      this(isProbe, true);
+    }
+  }
 
   /** A member's current record, and the seeds with which it was started. It has no reply. */
   record Announcement(NodeRecord node, List<String> seeds) implements NodeMessage {}
