@@ -2,12 +2,13 @@
 
 Found by a model tester of 0.5.0. A node with a heap of 96 MiB was killed while its WAL had 100 MiB, and ran out of heap at each start.
 
-**Cause.** A start holds each replica's entries since its last checkpoint on the heap. Checkpoints fell due at 96 MiB of WAL, whatever the heap.
+**Cause.** A start holds each replica's entries since its last checkpoint on the heap. Checkpoints fell due at 96 MiB of WAL, whatever the heap,
+and were checked only every 500 ms.
 
 **Fix.** They fall due at 3/16 of the heap, at most 96 MiB, and no earlier than the end of a file of 32 MiB. Files keep their size, because the
-full-disk reserve follows it.
+full-disk reserve follows it. The check also runs after every 8 MiB of growth.
 
-**Test.** `NodeTuningTest`.
+**Tests.** `NodeTuningTest`, `WalLengthTest`.
 
 **Cost.** More checkpoints with a heap under 512 MiB.
 

@@ -13,12 +13,16 @@ import java.util.function.LongConsumer;
  */
 final class LogTruncator {
   private static final long CHECKPOINT_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
+  private static final long MAX_UNCHECKED_BYTES = 8 << 20;
 
   private final NodeContext context;
   private final NodeStore store;
   private final MemoryUsage memory;
   private final LongConsumer checkpointGroup;
   private final LongLinkedOpenHashSet dueGroupIds = new LongLinkedOpenHashSet();
+
+  /** The size of the WAL after the latest {@link #truncateLog}. */
+  private long checkedWalBytes;
 
   LogTruncator(
       NodeContext context, NodeStore store, MemoryUsage memory, LongConsumer checkpointGroup) {
@@ -33,8 +37,18 @@ final class LogTruncator {
     boolean wasIdle = dueGroupIds.isEmpty();
     store.truncateLog(
         context.tuning().minWalBytes(), memory.getTotalBufferedBytes(), dueGroupIds::add);
+    checkedWalBytes = store.getWal().getTotalBytes();
     if (wasIdle) {
       scheduleCheckpoint();
+    }
+  }
+
+  /** Keeps the entries that a start must hold from growing with the write rate between ticks. */
+  void truncateLogIfGrown() {
+    long walBytes = store.getWal().getTotalBytes();
+    if (walBytes - checkedWalBytes >= MAX_UNCHECKED_BYTES) {
+      checkedWalBytes = walBytes;
+      context.scheduler().defer(this::truncateLog);
     }
   }
 

@@ -89,8 +89,7 @@ public final class ReplicaSet {
             context.scheduler(),
             (nodeId, packets) ->
                 getContacts()
-                    .sendBatch(
-                        nodeId, new RaftBatch(packets, getErasureRule().getLocalSocketId())),
+                    .sendBatch(nodeId, new RaftBatch(packets, getErasureRule().getLocalSocketId())),
             context.tuning().writeMemoryBytes(),
             nodeId -> getContacts().getUnsentBytes(nodeId));
     snapshotBudget =
@@ -453,6 +452,7 @@ public final class ReplicaSet {
 
   void onStoresChanged(Replica replica) {
     maintainer.recordWrite(replica);
+    truncator.truncateLogIfGrown();
   }
 
   void onReplicaChanged(Replica replica) {
