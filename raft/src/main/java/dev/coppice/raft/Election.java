@@ -45,6 +45,10 @@ final class Election {
   private long lastContactNanos = Long.MIN_VALUE;
   private boolean isPingUnanswered;
   private boolean isVoteUnsynced;
+
+  /** Another member campaigns in the same term, and this one is to repeat the election first. */
+  private boolean isVoteSplit;
+
   private boolean areTermsRandom;
 
   Election(Replica replica, RandomGenerator random) {
@@ -132,6 +136,12 @@ final class Election {
       stopTimer();
       isVoteUnsynced = true;
       sendGrant(candidateId, request, nowNanos);
+    } else if (phase == Phase.VOTING && replica.getConfiguration().voters().length <= 3) {
+      // Among more voters, two candidates do not imply a split.
+      boolean isLogEqual =
+          replica.log.getLastTerm() == request.lastTerm()
+              && replica.log.getLastIndex() == request.lastIndex();
+      isVoteSplit |= isLogLonger || (isLogEqual && replica.memberId < candidateId);
     }
   }
 
@@ -190,6 +200,13 @@ final class Election {
       voteLatency.startRound(nowNanos);
       restartTimer(nowNanos);
       timeoutDeadlineNanos += voteLatency.getExtensionNanos(nowNanos);
+    }
+    if (isVoteSplit) {
+      isVoteSplit = false;
+      // The delay lets either candidate win with the votes that are under way.
+      long delayNanos =
+          replica.options.minElectionTimeoutNanos() / 4 + voteLatency.getExtensionNanos(nowNanos);
+      timeoutDeadlineNanos = Math.min(timeoutDeadlineNanos, nowNanos + delayNanos);
     }
     if (isProbing || replica.leaderId == 0) {
       pingDeadlineNanos = Math.min(pingDeadlineNanos, getEarliestPingNanos(nowNanos));
@@ -319,5 +336,6 @@ final class Election {
     pingDeadlineNanos = NO_DEADLINE;
     isPingUnanswered = false;
     isVoteUnsynced = false;
+    isVoteSplit = false;
   }
 }

@@ -53,6 +53,18 @@ final class ElectionTest {
   }
 
   @Test
+  void splitVoteIsRepeatedBeforeAnElectionTimeout() {
+    for (long seed = 0; seed < 20; seed++) {
+      SimulatedGroup group = SimulatedGroup.createIdle(seed, 3, 0);
+      group.getMember(1).crash();
+      group.scheduler.runFor(SECOND);
+      group.getMember(2).submit(RaftNode::campaign);
+      group.getMember(3).submit(RaftNode::campaign);
+      assertThat(group.writeUntilReported(2, 3)).as("seed %d", seed).isLessThan(200 * MILLISECOND);
+    }
+  }
+
+  @Test
   void leaderThatReceivesNothingIsReplacedAsSoonAsItStepsDown() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
     group.network.getLink(2, 1).isBlocked = true;
