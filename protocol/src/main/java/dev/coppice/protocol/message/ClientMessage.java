@@ -68,8 +68,8 @@ public sealed interface ClientMessage extends Message {
   }
 
   /** A part of an encoded envelope that exceeds a frame. Only a node's transport sends it. */
-  @Added
-  record Fragment(int totalBytes, int offset, byte[] bytes) implements ClientMessage {}
+  record Fragment(@Added int totalBytes, @Added int offset, @Added byte[] bytes)
+      implements ClientMessage {}
 
   /**
    * Every fact that the directory published after the requested version up to {@code version}, and
