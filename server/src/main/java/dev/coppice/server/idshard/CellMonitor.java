@@ -15,6 +15,9 @@ import java.util.function.Consumer;
 /**
  * Tracks which cells can commit, for all ID shards that this node leads.
  *
+ * <p>A cell is available to a write only if it has confirmed its quorum for a message that was sent
+ * after the write arrived, because an intent cannot be aborted.
+ *
  * <p>A slow cell is not an unavailable one: elections, lease expiries and handoffs can add up to
  * several seconds. A failed probe therefore counts as an outage only if the nodes of a majority are
  * unresponsive too, or if probes have failed for as long as a request waits by default.
@@ -40,14 +43,11 @@ final class CellMonitor {
     /** Asks the cell's leader to confirm its quorum. {@code onDone} runs in a later turn. */
     void probeCell(long label, long timeoutNanos, Consumer<ProbeResult> onDone);
 
-    /** Returns whether a majority of the voters' nodes sent Raft traffic in the interval. */
-    boolean hasActiveMajority(long label, long intervalNanos);
-
     /** Returns whether too few of the voters' nodes answer this node to form a majority. */
     boolean lacksResponsiveMajority(long label);
   }
 
-  /** How long an answer, or contact with most of its nodes, shows that a cell has a majority. */
+  /** How long an answer shows that a cell has a majority. */
   static final long AVAILABLE_NANOS = MILLISECONDS.toNanos(400);
 
   /** A probe outlasts an election, also one among nodes that this node cannot reach directly. */
@@ -67,20 +67,14 @@ final class CellMonitor {
     long lastUseNanos;
     long availableUntilNanos;
 
+    /** The latest time at which a probe or a write was sent that the cell has answered. */
+    long confirmedNanos = Long.MIN_VALUE;
+
     /** The end of the last failed probe's validity, or 0 if the cell has answered since. */
     long failedUntilNanos;
 
     /** The start of the first of the consecutive probes that have failed. */
     long failingSinceNanos;
-
-    /** The time of the first write since the cell's last answer, or 0. */
-    long awaitingSinceNanos;
-
-    /** Returns whether the last probe failed, or a write has been unanswered for too long. */
-    boolean isSuspected(long nowNanos) {
-      return failedUntilNanos != 0
-          || (awaitingSinceNanos != 0 && nowNanos - awaitingSinceNanos > AVAILABLE_NANOS);
-    }
   }
 
   private final Scheduler scheduler;
@@ -94,14 +88,14 @@ final class CellMonitor {
   }
 
   /**
-   * Returns the cell's health. Unless that is {@code AVAILABLE}, a probe is running, and {@code
-   * onProbeEnded} runs once at its end, however often it is passed.
+   * Returns the cell's health for a write that arrived at {@code arrivalNanos}. Unless that is
+   * {@code AVAILABLE}, a probe is running, and {@code onProbeEnded} runs once at its end, however
+   * often it is passed.
    */
-  Health checkHealth(long label, Runnable onProbeEnded) {
+  Health checkHealth(long label, long arrivalNanos, Runnable onProbeEnded) {
     CellState state = getState(label);
     long nowNanos = scheduler.nanoTime();
-    if (nowNanos < state.availableUntilNanos
-        || (!state.isSuspected(nowNanos) && prober.hasActiveMajority(label, AVAILABLE_NANOS))) {
+    if (nowNanos < state.availableUntilNanos && state.confirmedNanos >= arrivalNanos) {
       return Health.AVAILABLE;
     }
     if (!state.isProbing) {
@@ -116,17 +110,8 @@ final class CellMonitor {
         : Health.UNDECIDED;
   }
 
-  void recordWriteSent(long label) {
-    CellState state = getState(label);
-    if (state.awaitingSinceNanos == 0) {
-      state.awaitingSinceNanos = scheduler.nanoTime();
-    }
-  }
-
-  void recordWriteAnswered(long label) {
-    CellState state = getState(label);
-    state.awaitingSinceNanos = 0;
-    markAvailable(state);
+  void recordWriteAnswered(long label, long sentNanos) {
+    markAvailable(getState(label), sentNanos);
   }
 
   private CellState getState(long label) {
@@ -136,9 +121,9 @@ final class CellMonitor {
   }
 
   private void finishProbe(CellState state, long startNanos, ProbeResult result) {
-    boolean hasAnsweredSinceStart = state.availableUntilNanos > startNanos;
+    boolean hasAnsweredSinceStart = state.availableUntilNanos > startNanos + AVAILABLE_NANOS;
     if (result == ProbeResult.CONFIRMED) {
-      markAvailable(state);
+      markAvailable(state, startNanos);
     } else if (result == ProbeResult.TIMED_OUT && !hasAnsweredSinceStart) {
       if (startNanos >= state.failedUntilNanos) {
         state.failingSinceNanos = startNanos;
@@ -151,7 +136,8 @@ final class CellMonitor {
     listeners.forEach(Runnable::run);
   }
 
-  private void markAvailable(CellState state) {
+  private void markAvailable(CellState state, long sentNanos) {
+    state.confirmedNanos = Math.max(state.confirmedNanos, sentNanos);
     state.availableUntilNanos = scheduler.nanoTime() + AVAILABLE_NANOS;
     state.failedUntilNanos = 0;
   }

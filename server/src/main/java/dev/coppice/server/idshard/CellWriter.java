@@ -123,25 +123,26 @@ public final class CellWriter {
     maxRemovedVersions.forEach((owner, version) -> watermarks.add(owner.createWatermark(version)));
     var request = new CellWrite(label, watermarks, changes, context.map().getRecovery().version());
     destination.callCount++;
-    monitor.recordWriteSent(label);
+    long sentNanos = context.nanoTime();
     context
         .caller()
         .callLeader(
             label,
             () -> request,
-            context.nanoTime() + CALL_TIMEOUT_NANOS,
+            sentNanos + CALL_TIMEOUT_NANOS,
             outcome -> {
               destination.callCount--;
-              handleOutcome(label, tasks, outcome);
+              handleOutcome(label, sentNanos, tasks, outcome);
               scheduleSend(label, destination);
             });
     scheduleSend(label, destination);
   }
 
-  private void handleOutcome(long label, List<IntentTask> tasks, GroupCaller.Outcome outcome) {
+  private void handleOutcome(
+      long label, long sentNanos, List<IntentTask> tasks, GroupCaller.Outcome outcome) {
     var failedTasksByDelay = new TreeMap<Long, List<IntentTask>>();
     if (outcome.reply() instanceof CellWriteReply reply) {
-      monitor.recordWriteAnswered(label);
+      monitor.recordWriteAnswered(label, sentNanos);
       var unownedLeafIds = new LongOpenHashSet(reply.unownedLeafIds());
       var fencedIds = new LongOpenHashSet(reply.fencedIds());
       for (IntentTask task : tasks) {
@@ -207,11 +208,6 @@ public final class CellWriter {
                   default -> onDone.accept(ProbeResult.TIMED_OUT);
                 }
               });
-    }
-
-    @Override
-    public boolean hasActiveMajority(long label, long intervalNanos) {
-      return contacts.hasActiveMajority(label, intervalNanos);
     }
 
     @Override

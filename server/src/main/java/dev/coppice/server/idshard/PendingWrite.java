@@ -249,7 +249,7 @@ final class PendingWrite {
    * verdict also needs this shard's quorum, confirmed after the write arrived.
    */
   Health checkCell(long label) {
-    Health health = view.checkCellHealth(label);
+    Health health = view.checkCellHealth(label, arrivalNanos);
     isWaitingForCell |= health != Health.AVAILABLE;
     if (health != Health.UNAVAILABLE) {
       return health;

@@ -167,8 +167,8 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   }
 
   @Override
-  public Health checkCellHealth(long label) {
-    return cellWriter.getMonitor().checkHealth(label, admissionTrigger);
+  public Health checkCellHealth(long label, long arrivalNanos) {
+    return cellWriter.getMonitor().checkHealth(label, arrivalNanos, admissionTrigger);
   }
 
   @Override

@@ -21,7 +21,7 @@ interface ShardView {
   @Nullable IntentTask getOpenTask(long id);
 
   /** See {@link CellMonitor#checkHealth}. A new round follows the end of a probe. */
-  Health checkCellHealth(long label);
+  Health checkCellHealth(long label, long arrivalNanos);
 
   /** See {@link RejectedLeaves#checkHealth}. */
   Health checkLeafHealth(TreeNode leaf);

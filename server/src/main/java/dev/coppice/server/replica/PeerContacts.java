@@ -90,12 +90,6 @@ public final class PeerContacts {
             && context.nanoTime() - lastContactNanos.get(nodeId) < intervalNanos);
   }
 
-  /** Returns whether the nodes of a majority of the group's voters are active. */
-  public boolean hasActiveMajority(long groupId, long intervalNanos) {
-    Placement placement = context.map().getPlacement(groupId);
-    return placement != null && hasMajority(placement, nodeId -> isActive(nodeId, intervalNanos));
-  }
-
   /** Returns whether the group's voters that are active or answer requests are a minority. */
   public boolean lacksResponsiveMajority(long groupId, long intervalNanos) {
     Placement placement = context.map().getPlacement(groupId);

@@ -104,7 +104,7 @@ final class AdmissionRoundTest implements ShardView {
   }
 
   @Override
-  public Health checkCellHealth(long label) {
+  public Health checkCellHealth(long label, long arrivalNanos) {
     return Health.AVAILABLE;
   }
 

@@ -18,7 +18,7 @@ final class CellMonitorTest implements CellMonitor.Prober {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final CellMonitor monitor = new CellMonitor(scheduler, this);
   private boolean canCommit;
-  private boolean areNodesActive;
+  private long arrivalNanos = scheduler.nanoTime();
   private boolean areNodesDown;
   private int probeCount;
   private final AtomicInteger notificationCount = new AtomicInteger();
@@ -38,17 +38,31 @@ final class CellMonitorTest implements CellMonitor.Prober {
   }
 
   @Test
-  void raftTrafficReplacesTheProbeUnlessWriteIsLate() {
-    areNodesActive = true;
-    monitor.recordWriteSent(LABEL);
+  void answerCountsOnlyForWritesThatArrivedBeforeItsRequestWasSent() {
+    long sentNanos = scheduler.nanoTime();
+    scheduler.advanceMillis(1);
+    monitor.recordWriteAnswered(LABEL, sentNanos);
 
-    assertThat(pollHealth(400)).containsExactly(Health.AVAILABLE);
+    assertThat(checkHealth()).isEqualTo(Health.AVAILABLE);
     assertThat(probeCount).isZero();
-    scheduler.advanceMillis(100);
-    assertThat(checkHealth()).isEqualTo(Health.UNDECIDED);
 
-    monitor.recordWriteAnswered(LABEL);
-    assertThat(pollHealth(5000)).containsExactly(Health.AVAILABLE);
+    arrivalNanos = scheduler.nanoTime();
+    areNodesDown = true;
+    assertThat(pollHealth(2400)).containsExactly(Health.UNDECIDED);
+    scheduler.advanceMillis(200);
+    assertThat(checkHealth()).isEqualTo(Health.UNAVAILABLE);
+  }
+
+  @Test
+  void probeThatPrecedesAWriteIsRepeated() {
+    canCommit = true;
+    checkHealth();
+    arrivalNanos++;
+    scheduler.advanceMillis(10);
+
+    assertThat(checkHealth()).isEqualTo(Health.UNDECIDED);
+    scheduler.advanceMillis(10);
+    assertThat(checkHealth()).isEqualTo(Health.AVAILABLE);
   }
 
   @Test
@@ -86,7 +100,7 @@ final class CellMonitorTest implements CellMonitor.Prober {
   }
 
   private Health checkHealth() {
-    return monitor.checkHealth(LABEL, listener);
+    return monitor.checkHealth(LABEL, arrivalNanos, listener);
   }
 
   private Set<Health> pollHealth(long durationMillis) {
@@ -104,11 +118,6 @@ final class CellMonitorTest implements CellMonitor.Prober {
     ProbeResult result = canCommit ? ProbeResult.CONFIRMED : ProbeResult.TIMED_OUT;
     scheduler.schedule(
         canCommit ? MILLISECONDS.toNanos(1) : timeoutNanos, () -> onDone.accept(result));
-  }
-
-  @Override
-  public boolean hasActiveMajority(long label, long intervalNanos) {
-    return areNodesActive;
   }
 
   @Override

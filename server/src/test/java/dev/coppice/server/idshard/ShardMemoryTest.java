@@ -134,7 +134,7 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
   }
 
   @Override
-  public Health checkCellHealth(long label) {
+  public Health checkCellHealth(long label, long arrivalNanos) {
     return Health.AVAILABLE;
   }
 
