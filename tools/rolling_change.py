@@ -177,7 +177,8 @@ def run_change(cluster: Cluster, change: str, next_jar: str | None, duration_s: 
         command = [str(LAUNCHER), "chaos", "record", str(history), f"--duration={duration_s}", "--points=5000"]
         command += [f"--seeds={cluster.get_seeds()}", f"--ca-certificate={cluster.client_ca}"]
         command += [f"--token-file={cluster.token_file}", "--until-eof"]
-        recorder = subprocess.Popen(command, env=cluster.environment, stdin=subprocess.PIPE)
+        environment = cluster.environment if next_jar is None else {**cluster.environment, "COPPICE_JAR": next_jar}
+        recorder = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE)
         stack.callback(recorder.kill)
         url = f"https://{cluster.get_host(0)}:{cluster.port + 1}"
         client = coppice.Client(url, token=cluster.token_file.read_text(), ca_certificate=cluster.client_ca)
@@ -191,7 +192,8 @@ def run_change(cluster: Cluster, change: str, next_jar: str | None, duration_s: 
         if recorder.poll() is not None:
             raise RuntimeError(f"the load ended during the change, with returncode={recorder.returncode}")
         recorder.communicate(timeout=120)
-    checker = subprocess.run([LAUNCHER, "chaos", "check", history, "--json"], capture_output=True, check=False)
+    command = [str(LAUNCHER), "chaos", "check", str(history), "--json"]
+    checker = subprocess.run(command, env=environment, capture_output=True, check=False)
     return {"change": change, "change_s": change_s, **python_counts.result(), **json.loads(checker.stdout)}
 
 
@@ -206,7 +208,7 @@ def main() -> int:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--duration", type=int, default=120, help="the minimum seconds of load")
     parser.add_argument("--port", type=int, help="the binary port of every node; HTTP is on the next one")
-    parser.add_argument("--next-jar", help="the build to upgrade to")
+    parser.add_argument("--next-jar", help="the build to upgrade to, which also sends and checks the load")
     arguments = parser.parse_args()
     if (arguments.change == "upgrade") != (arguments.next_jar is not None):
         parser.error("--next-jar goes with the change 'upgrade'")
