@@ -29,6 +29,9 @@ final class PauseTest {
   private static final long POINT_ID = 7;
   private static final long PAUSE_NANOS = SECONDS.toNanos(6);
 
+  /** The node's own two clocks drift apart by under 50 ms in it, so only a sender reveals it. */
+  private static final long SHORT_PAUSE_NANOS = SECONDS.toNanos(2);
+
   private final boolean isMultiCore;
   private final ManualCluster cluster;
   private final List<Server> servers;
@@ -56,7 +59,7 @@ final class PauseTest {
   void pauseThatTheMonotonicClockMissesCausesNoStaleRead(boolean isWallClockCorrected) {
     writePoint(1);
     acquireLease();
-    checkReadAfterHiddenPause(isWallClockCorrected);
+    checkReadAfterHiddenPause(PAUSE_NANOS, isWallClockCorrected);
   }
 
   /** The client's clock leads or lags by more than the pause. */
@@ -69,7 +72,7 @@ final class PauseTest {
     long leaseReadCount = getLeaseReadCount();
     acquireLease();
     assertThat(getLeaseReadCount()).isGreaterThan(leaseReadCount);
-    checkReadAfterHiddenPause(false);
+    checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
   }
 
   @Test
@@ -83,7 +86,7 @@ final class PauseTest {
       cluster.events.runFor(MILLISECONDS.toNanos(110));
     }
     acquireLease();
-    checkReadAfterHiddenPause(false);
+    checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
   }
 
   @Test
@@ -108,15 +111,15 @@ final class PauseTest {
     }
   }
 
-  private void checkReadAfterHiddenPause(boolean isWallClockCorrected) {
+  private void checkReadAfterHiddenPause(long pauseNanos, boolean isWallClockCorrected) {
     cluster.network.addRule(
         (source, destination, _) ->
             source.startsWith("server") && destination.equals(follower.address) ? Rule.DROP : 0,
-        2 * PAUSE_NANOS);
-    follower.process.pause(PAUSE_NANOS);
-    follower.process.advanceMonotonicClock(-PAUSE_NANOS);
-    follower.process.shiftWallClock(isWallClockCorrected ? 0 : -PAUSE_NANOS);
-    long resumeNanos = cluster.events.getNowNanos() + PAUSE_NANOS;
+        2 * pauseNanos);
+    follower.process.pause(pauseNanos);
+    follower.process.advanceMonotonicClock(-pauseNanos);
+    follower.process.shiftWallClock(isWallClockCorrected ? 0 : -pauseNanos);
+    long resumeNanos = cluster.events.getNowNanos() + pauseNanos;
     writePoint(2);
     assertThat(cluster.events.getNowNanos()).isLessThan(resumeNanos);
 
