@@ -1,0 +1,131 @@
+package dev.coppice.simulation;
+
+import static dev.coppice.simulation.KnownIssue.expectFailure;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.Query;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.storage.InMemoryDisk;
+import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.MeteredCluster.Second;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The README's known issues. Each test ends with the right behavior, which is expected to fail. */
+final class KnownIssuesTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
+  private static final List<String> FIRST_SEED = ADDRESSES.subList(0, 1);
+
+  private final ManualCluster cluster = new ManualCluster(1);
+
+  @Test
+  void isolatedOldSoleVoterAnswersNothing() {
+    Server first = cluster.foundCluster(FIRST_SEED, 1).getFirst();
+    InMemoryDisk copy = first.disk.copy();
+    ADDRESSES.stream()
+        .skip(1)
+        .forEach(other -> cluster.start(other, FIRST_SEED, new InMemoryDisk()));
+    cluster.runSeconds(60);
+    assertThat(first.node.getContext().map().getActivePlacements())
+        .map(Placement::voterNodeIds)
+        .allMatch(voters -> voters.length == 3);
+    ClientCore writer = cluster.connect(ADDRESSES);
+    cluster.await(() -> writer.upsert(new long[] {1}, new float[] {1}, null));
+    first.kill();
+    cluster.network.addRule(
+        (source, destination, _) ->
+            ADDRESSES.containsAll(List.of(source, destination))
+                    && source.equals(first.address) != destination.equals(first.address)
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(60));
+    cluster.start(first.address, FIRST_SEED, copy);
+    ClientCore reader = cluster.connect(FIRST_SEED);
+
+    boolean isReportedAbsent =
+        cluster.await(() -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false));
+
+    expectFailure(() -> assertThat(isReportedAbsent).isFalse());
+  }
+
+  @Test
+  void restoredInitMarkerFoundsNoClusterWhileTheMembersAreDown() {
+    cluster.foundCluster(ADDRESSES, 1).forEach(Server::kill);
+    Server restored =
+        cluster.start(FIRST_SEED.getFirst(), FIRST_SEED, ManualCluster.createFoundingDisk());
+    cluster.runSeconds(30);
+
+    expectFailure(() -> assertThat(restored.node.isReady()).isFalse());
+  }
+
+  @Test
+  void bothActiveVotersRestartWhileTheThirdIsDemoted() {
+    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
+    servers.getLast().kill();
+    cluster.runSeconds(30);
+    servers.subList(0, 2).forEach(Server::kill);
+    List<Server> restarted =
+        servers.subList(0, 2).stream()
+            .map(old -> cluster.start(old.address, ADDRESSES, old.disk))
+            .toList();
+    cluster.runSeconds(60);
+
+    expectFailure(() -> assertThat(restarted).allMatch(server -> server.node.isRecovered()));
+  }
+
+  @Test
+  void lowerOfTwoVotersIsReplacedOnAnotherMachine() {
+    List<String> seeds = ADDRESSES.subList(0, 2);
+    cluster.foundCluster(seeds, 2).getFirst().kill();
+    Server successor = cluster.start(seeds.getFirst(), seeds, new InMemoryDisk(), "other-machine");
+    cluster.runSeconds(60);
+
+    expectFailure(() -> assertThat(successor.node.isRecovered()).isTrue());
+  }
+
+  @Test
+  void suddenHotspotFailsNoQuery() {
+    var simulation =
+        new HotspotSimulation(/* serverCount= */ 32, /* costFactor= */ 10, /* seed= */ 1);
+    simulation.startHotQueries();
+
+    int failedCount =
+        Stream.generate(simulation::runSecond).limit(10).mapToInt(Second::failedQueryCount).sum();
+
+    expectFailure(() -> assertThat(failedCount).isZero());
+  }
+
+  @Test
+  void failedSearchCountsOnce() {
+    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
+    ClientCore client = cluster.connect(ADDRESSES);
+    cluster.network.addRule(
+        (source, destination, _) ->
+            ADDRESSES.containsAll(List.of(source, destination)) && !source.equals(destination)
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(60));
+    cluster.runSeconds(10);
+    boolean isFailed =
+        cluster.await(
+            () ->
+                client
+                    .search(Query.create(new float[1], 1))
+                    .handle((_, failure) -> failure != null));
+    assertThat(isFailed).isTrue();
+
+    long count =
+        servers.stream()
+            .mapToLong(server -> server.node.getContext().counters().get(Counter.QUERIES_FAILED))
+            .sum();
+
+    assertThat(count).isPositive();
+    expectFailure(() -> assertThat(count).isOne());
+  }
+}
