@@ -9,4 +9,4 @@ A flipped bit in the second member of a gzip file dropped that member and all la
 
 **Test.** `PythonFilesTest`, the `truncated` samples; `PointReaderTest.readsGzipMembersAndRejectsADamagedLaterHeader`.
 
-**Cost.** One more library. Padding after the last gzip member is refused.
+**Cost.** One more library. It [refused zero padding](zero-padded-gzip-refused.md) at first.

@@ -197,6 +197,17 @@ class PointReaderTest {
   }
 
   @Test
+  void readsGzipThatIsPaddedWithZerosAndRejectsDataAfterThem() throws IOException {
+    Path path = compress(writeText("a.jsonl", "[1.5, -2, 0.25]\n[4, 5e-3, 6]\n"));
+    byte[] member = Files.readAllBytes(path);
+    byte[] padded = Arrays.copyOf(member, 10_240);
+    assertPoints(read(Files.write(path, padded), DEFAULTS), ROW_INDEXES, VECTORS);
+
+    System.arraycopy(member, 0, padded, 512, member.length);
+    assertRejected(Files.write(path, padded), DEFAULTS, "data follows");
+  }
+
+  @Test
   void monotonicFirstRowAboveOtherRowsCouldBeAHeader() throws IOException {
     String axis = "0.5,1.5,2.5,3.5,4.5,5.5,6.5,8.25\n";
     var options = ReadOptions.createDefault(8);
