@@ -10,5 +10,4 @@ conflicts after a delete. A matching checkpoint shows that the check has passed.
 
 **Test.** `RowIdImportIT`.
 
-**Cost.** One get per row, only without ids and into a nonempty cluster. The check precedes the writes, and the protocol has no conditional
-write, so two such imports that start together can still overwrite each other.
+**Cost.** One get per row, only without ids and into a nonempty cluster. Imports that [start together](concurrent-imports-overwrite.md) need a check in the ID shard too.

@@ -44,7 +44,7 @@ final class ImportRun {
     this.source = source;
     this.progress = progress;
     this.checkpointFile = checkpointFile;
-    importer = new BulkImporter(client, progress::stepBy);
+    importer = new BulkImporter(client, progress::stepBy, source.hasImplicitIds());
   }
 
   /** Returns the number of rows that the checkpoint let it skip. */

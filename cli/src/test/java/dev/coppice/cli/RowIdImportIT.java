@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.CoppiceClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +43,38 @@ class RowIdImportIT {
 
         cluster.run("import", second, "--row-ids").checkSuccess();
         assertThat(client.get(1000).orElseThrow()).containsExactly(5, 6);
+      }
+    } finally {
+      cluster.stop();
+    }
+  }
+
+  /** Each import checks the empty cluster before the other one writes. */
+  @Test
+  void simultaneousImportsDoNotOverwriteEachOther() throws Exception {
+    var cluster = new TestCluster(directory.resolve("cluster"));
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      cluster.create(1, "--dimension", 2, "--id-shards", 2);
+      var imports = new ArrayList<Callable<Launcher.Result>>();
+      for (int index = 0; index < 2; index++) {
+        String rows = "[%1$d, %1$d]\n".formatted(index + 1).repeat(20_000);
+        Path file = Files.writeString(directory.resolve(index + ".jsonl"), rows);
+        imports.add(() -> cluster.run("import", file));
+      }
+
+      List<Launcher.Result> results =
+          executor.invokeAll(imports).stream().map(Future::resultNow).toList();
+
+      assertThat(results).anyMatch(result -> result.exitCode() != 0);
+      try (CoppiceClient client = cluster.connect()) {
+        for (int index = 0; index < 2; index++) {
+          float expected = index + 1;
+          if (results.get(index).exitCode() == 0) {
+            client.export(batch -> assertThat(batch.vectors()).containsOnly(expected));
+          } else {
+            assertThat(results.get(index).errorOutput()).contains("id=");
+          }
+        }
       }
     } finally {
       cluster.stop();

@@ -45,6 +45,18 @@ public final class BulkImporter {
     void run() throws IOException;
   }
 
+  private record ImportCaller(boolean forbidsOverwrite) implements WriteCaller {
+    @Override
+    public long getNanosSinceWaiting() {
+      return 0;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return false;
+    }
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(BulkImporter.class);
 
   /** Planning needs up to about 14 bytes of heap for each sampled component. */
@@ -79,7 +91,16 @@ public final class BulkImporter {
    * Creates an importer that passes the row count of each durable batch to {@code onAcknowledged}.
    */
   public BulkImporter(CoppiceClient client, LongConsumer onAcknowledged) {
-    this(client, onAcknowledged, createUploader(client), BulkImporter::sleepNanos);
+    this(client, onAcknowledged, /* forbidsOverwrite= */ false);
+  }
+
+  /** With {@code forbidsOverwrite}, the import fails at an id that already has another vector. */
+  public BulkImporter(CoppiceClient client, LongConsumer onAcknowledged, boolean forbidsOverwrite) {
+    this(
+        client,
+        onAcknowledged,
+        createUploader(client, new ImportCaller(forbidsOverwrite)),
+        BulkImporter::sleepNanos);
   }
 
   BulkImporter(
@@ -182,10 +203,11 @@ public final class BulkImporter {
         });
   }
 
-  private static UploadWindow.Uploader createUploader(CoppiceClient client) {
+  private static UploadWindow.Uploader createUploader(CoppiceClient client, WriteCaller caller) {
     String clientId = UUID.randomUUID().toString();
     return (batch, sequence) ->
-        client.upsertAsync(batch.ids(), batch.vectors(), new WriteIdentity(clientId, sequence));
+        client.upsertAsync(
+            batch.ids(), batch.vectors(), new WriteIdentity(clientId, sequence), caller);
   }
 
   /** Runs {@code step}, which adds {@code newIds}. A failed step drops rows, so it is the last. */

@@ -87,7 +87,8 @@ final class ShardWrite {
             lateNanos,
             isRenewed,
             context.hasCallerIdentity(),
-            context.hasCallerIdentity() && context.caller().mayHaveBeenDelayed());
+            context.hasCallerIdentity() && context.caller().mayHaveBeenDelayed(),
+            context.caller().forbidsOverwrite());
     context
         .groupCaller()
         .callLeader(
@@ -122,7 +123,9 @@ final class ShardWrite {
     finishWrite(
         refusedIds,
         unknownIds,
-        new ErrorReply(ErrorCode.UNAVAILABLE, reply.reason()),
+        new ErrorReply(
+            reply.isConflict() ? ErrorCode.INVALID_ARGUMENT : ErrorCode.UNAVAILABLE,
+            reply.reason()),
         reply.isStale());
   }
 

@@ -133,7 +133,9 @@ final class UploadWindow {
         awaitAttempt(upload, latencyNanos);
         break;
       } catch (WriteException e) {
-        if (attempt == MAX_ATTEMPT_COUNT || e.getCode() == ErrorCode.PERMISSION_DENIED) {
+        if (attempt == MAX_ATTEMPT_COUNT
+            || e.getCode() == ErrorCode.PERMISSION_DENIED
+            || e.getCode() == ErrorCode.INVALID_ARGUMENT) {
           throw e;
         }
         size = Math.max(1, size / 2);

@@ -29,4 +29,9 @@ public interface WriteCaller {
   default boolean mayHaveBeenDelayed() {
     return false;
   }
+
+  /** Returns whether an id that has another vector is refused, with {@code INVALID_ARGUMENT}. */
+  default boolean forbidsOverwrite() {
+    return false;
+  }
 }

@@ -137,7 +137,7 @@ final class WriteSenderTest implements Transport, Connection {
     assertThat(result.join()).isNull();
     assertThat(third.sequence()).isEqualTo(first.sequence());
     assertThat(third.fence())
-        .isEqualTo(new WriteFence(createToken(2), createToken(2), 0, true, false, false));
+        .isEqualTo(new WriteFence(createToken(2), createToken(2), 0, true, false, false, false));
   }
 
   @Test
@@ -232,7 +232,8 @@ final class WriteSenderTest implements Transport, Connection {
   }
 
   private static WriteReply createStaleReply(long nanos) {
-    return new WriteReply(new long[] {FIRST_ID}, NO_IDS, "stale", createToken(nanos), true, false);
+    return new WriteReply(
+        new long[] {FIRST_ID}, NO_IDS, "stale", createToken(nanos), true, false, false);
   }
 
   private static WriteToken createToken(long nanos) {

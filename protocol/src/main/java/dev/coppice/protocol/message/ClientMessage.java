@@ -226,6 +226,7 @@ public sealed interface ClientMessage extends Message {
    * @param isStale some ids are refused because of the request's fence; one with {@code token} may
    *     admit them
    * @param isDeferred the refused ids still wait for a cell, and the client should ask again
+   * @param isConflict some ids are refused because they have a vector that the fence protects
    */
   record WriteReply(
       long[] refusedIds,
@@ -233,10 +234,11 @@ public sealed interface ClientMessage extends Message {
       String reason,
       @Added @Nullable WriteToken token,
       @Added boolean isStale,
-      @Added boolean isDeferred)
+      @Added boolean isDeferred,
+      @Added boolean isConflict)
       implements ClientMessage {
     public WriteReply(long[] refusedIds, long[] unknownIds, String reason) {
-      this(refusedIds, unknownIds, reason, null, false, false);
+      this(refusedIds, unknownIds, reason, null, false, false, false);
     }
   }
 

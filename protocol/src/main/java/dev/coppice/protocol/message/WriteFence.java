@@ -13,6 +13,7 @@ package dev.coppice.protocol.message;
  * @param hasCallerIdentity the caller chose the client id and sequence, and may repeat the request
  * @param reliesOnSequence the request may have been delayed before the client got it, so that only
  *     its client id and sequence order it
+ * @param forbidsOverwrite a row is refused if its id has another vector
  */
 public record WriteFence(
     WriteToken timelyToken,
@@ -20,7 +21,8 @@ public record WriteFence(
     long lateNanos,
     boolean isRenewed,
     boolean hasCallerIdentity,
-    boolean reliesOnSequence) {
+    boolean reliesOnSequence,
+    boolean forbidsOverwrite) {
   /** Returns whether a later token of the same clock would prove no more than this fence. */
   public boolean isFinal() {
     return isRenewed && lateNanos > 0;

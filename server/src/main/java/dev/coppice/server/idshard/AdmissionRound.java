@@ -183,8 +183,11 @@ final class AdmissionRound {
       }
     }
     Row old = view.getShard().getRows().find(id);
-    return old == null
-        ? Health.AVAILABLE
+    if (old == null) {
+      return Health.AVAILABLE;
+    }
+    return write.checkConflict(row, old.vector())
+        ? Health.UNAVAILABLE
         : write.requireLeaf(context.map().getTree().findLeaf(old.vector()));
   }
 

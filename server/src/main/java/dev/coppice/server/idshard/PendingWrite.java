@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,7 @@ final class PendingWrite {
   private boolean isAdmissionFinished;
   private boolean isAnswered;
   private boolean hasStaleRow;
+  private boolean hasConflict;
   private boolean isDeferred;
 
   /** A cell that a row needs has not answered, or memory was full, when the rows were last due. */
@@ -180,6 +182,25 @@ final class PendingWrite {
       view.getReservations().releaseId(id, this);
     }
     return true;
+  }
+
+  /** Returns whether the row must be refused, because it may not replace {@code oldVector}. */
+  boolean checkConflict(int row, float[] oldVector) {
+    WriteFence fence = message.fence();
+    if (fence == null || !fence.forbidsOverwrite()) {
+      return false;
+    }
+    int offset = row * oldVector.length;
+    boolean isConflict =
+        message.vectors().length == 0
+            || IntStream.range(0, oldVector.length)
+                .anyMatch(index -> oldVector[index] != message.vectors()[offset + index]);
+    if (isConflict && !hasConflict) {
+      hasConflict = true;
+      refusalReason =
+          "id=%s already has another vector".formatted(Long.toUnsignedString(message.ids()[row]));
+    }
+    return isConflict;
   }
 
   /** Returns whether the client will repeat the request with the token of the reply. */
@@ -457,7 +478,8 @@ final class PendingWrite {
         isStale && refusalReason.isEmpty() ? STALE_REASON : reason,
         view.getShard().getOrder().createToken(startNanos),
         isStale,
-        isDeferred && refusedIds.length > 0);
+        isDeferred && refusedIds.length > 0,
+        hasConflict && refusedIds.length > 0);
   }
 
   private long[] getUnadmittedIds() {

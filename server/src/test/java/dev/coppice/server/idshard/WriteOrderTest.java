@@ -131,11 +131,11 @@ final class WriteOrderTest {
 
   private static WriteFence createFence(WriteOrder issuer) {
     WriteToken token = issuer.createToken(0);
-    return new WriteFence(token, token, 0, false, false, false);
+    return new WriteFence(token, token, 0, false, false, false, false);
   }
 
   private static WriteFence createLateFence(WriteToken token, long lateMillis) {
     return new WriteFence(
-        WriteToken.NONE, token, MILLISECONDS.toNanos(lateMillis), true, false, false);
+        WriteToken.NONE, token, MILLISECONDS.toNanos(lateMillis), true, false, false, false);
   }
 }
