@@ -2,6 +2,7 @@ package dev.coppice.client;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
@@ -50,6 +51,9 @@ final class AdminSender {
 
   /** A write waits for the clock, and can be repeated with another node's token. */
   private static final long CLOCK_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** What a page in transit may take beyond the timeout. Its cursor expires after this time. */
+  private static final long PAGE_TRANSFER_NANOS = SECONDS.toNanos(60);
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -185,15 +189,17 @@ final class AdminSender {
                 ExportReply.class,
                 page -> new ExportPage(page, requireNonNull(address)));
     if (previous == null) {
-      caller.callLeader(
+      caller.downloadFromLeader(
           Ids.getShardGroupId(shardIndex),
-          () -> new ExportRequest(shardIndex, 0),
+          new ExportRequest(shardIndex, 0),
           createDeadline(),
+          PAGE_TRANSFER_NANOS,
           outcome -> onReply.accept(outcome.reply(), outcome.address()));
     } else {
-      rpc.call(
+      rpc.callWithIdleTimeout(
           previous.address(),
           new ExportRequest(shardIndex, previous.reply().cursorId()),
+          timeoutNanos + PAGE_TRANSFER_NANOS,
           timeoutNanos,
           4,
           reply -> onReply.accept(reply, previous.address()));

@@ -6,6 +6,7 @@ import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.CoppiceException;
@@ -18,6 +19,7 @@ import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.InputPacer;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Scheduler.Timer;
+import dev.coppice.protocol.runtime.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -180,6 +182,12 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
       charge.timer().cancel();
       charge.release().run();
     }
+  }
+
+  @Override
+  void onProgress() {
+    var ping = new Envelope(Transport.PROGRESS_REQUEST_ID, false, 0, 0, new PingRequest());
+    transport.notifyListener(listener -> listener.onRequestProgress(this, ping));
   }
 
   @Override

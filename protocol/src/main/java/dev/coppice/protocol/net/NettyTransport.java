@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,6 +251,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     Listener current = listener;
     if (current != null) {
       loop.runGuarded(() -> current.onEnvelope(connection, envelope));
+    }
+  }
+
+  void notifyListener(Consumer<Listener> event) {
+    Listener current = listener;
+    if (current != null) {
+      loop.runGuarded(() -> event.accept(current));
     }
   }
 

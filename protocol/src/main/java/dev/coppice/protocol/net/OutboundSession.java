@@ -201,6 +201,11 @@ final class OutboundSession extends Session {
   }
 
   @Override
+  void onProgress() {
+    transport.notifyListener(listener -> listener.onReplyProgress(connection));
+  }
+
+  @Override
   void onViolation(ErrorReply error) {
     if (isOpen()) {
       LOGGER.warn("Closing the connection to {}: {}", connection, error.message());

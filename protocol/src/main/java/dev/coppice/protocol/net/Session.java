@@ -37,6 +37,9 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   /** Closing at once, with unread input, would reset the connection and could discard the error. */
   private static final long LINGER_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** Far below the time after which a silent peer counts as unresponsive. */
+  private static final long PROGRESS_REPORT_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
   private enum State {
     HANDSHAKING,
     OPEN,
@@ -64,6 +67,9 @@ abstract class Session extends ChannelInboundHandlerAdapter {
 
   private @Nullable Timer stallTimer;
   private long progressBytes;
+
+  /** When progress is reported next, or 0 if the last read ended with a complete frame. */
+  private long nextProgressReportNanos;
 
   Session(NettyTransport transport) {
     this.transport = transport;
@@ -93,6 +99,9 @@ abstract class Session extends ChannelInboundHandlerAdapter {
   }
 
   abstract void onEnvelope(Envelope envelope);
+
+  /** Called periodically while further frames wait behind incomplete ones that are arriving. */
+  abstract void onProgress();
 
   /** Called once, when the session ends. */
   abstract void onEnd(boolean wasOpen);
@@ -320,6 +329,21 @@ abstract class Session extends ChannelInboundHandlerAdapter {
     }
     if (stallTimer == null) {
       watchPartialFrame();
+    }
+    reportProgressIfDue();
+  }
+
+  private void reportProgressIfDue() {
+    if (!isOpen() || !decoder.hasPartialFrame()) {
+      nextProgressReportNanos = 0;
+      return;
+    }
+    long nowNanos = loop.nanoTime();
+    if (nowNanos >= nextProgressReportNanos) {
+      if (nextProgressReportNanos != 0) {
+        onProgress();
+      }
+      nextProgressReportNanos = nowNanos + PROGRESS_REPORT_INTERVAL_NANOS;
     }
   }
 

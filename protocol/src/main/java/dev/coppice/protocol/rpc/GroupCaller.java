@@ -1,11 +1,14 @@
 package dev.coppice.protocol.rpc;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
@@ -77,7 +80,23 @@ public final class GroupCaller {
       long deadlineNanos,
       BooleanSupplier isAbandoned,
       Consumer<Outcome> onDone) {
-    var call = new LeaderCall(this, groupId, createRequest, deadlineNanos, isAbandoned, onDone);
+    var call = new LeaderCall(this, groupId, createRequest, deadlineNanos, 0, isAbandoned, onDone);
+    scheduler.defer(call::startAttempt);
+  }
+
+  /**
+   * Like {@link #callLeader}, but a reply that is in transit at the deadline may take {@code
+   * transferGraceNanos} longer.
+   */
+  public void downloadFromLeader(
+      long groupId,
+      Message request,
+      long deadlineNanos,
+      long transferGraceNanos,
+      Consumer<Outcome> onDone) {
+    var call =
+        new LeaderCall(
+            this, groupId, () -> request, deadlineNanos, transferGraceNanos, () -> false, onDone);
     scheduler.defer(call::startAttempt);
   }
 
@@ -136,10 +155,13 @@ public final class GroupCaller {
   }
 
   private void forwardMessage(String address, Message message, Request request) {
-    rpc.call(
+    boolean isDistant = 2 * rpc.getPeer(address).checkRoundTripNanos > PeerState.UNRESPONSIVE_NANOS;
+    rpc.callWithIdleTimeout(
         address,
         message,
+        MILLISECONDS.toNanos(Limits.MAX_TIMEOUT_MILLIS),
         LeaderCall.MAX_ATTEMPT_NANOS,
+        /* failureCount= */ isDistant ? 4 : 0,
         reply ->
             request.reply(
                 reply instanceof NoReply
@@ -155,9 +177,7 @@ public final class GroupCaller {
 
   /** Returns the error for a group that seems to lack a majority. */
   public static ErrorReply createUnavailableError(long groupId) {
-    return new ErrorReply(
-        ErrorCode.UNAVAILABLE,
-        Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered");
+    return new ErrorReply(ErrorCode.UNAVAILABLE, Outages.describeMissingMajority(groupId));
   }
 
   ReadQueue getReadQueue(ReadQueue.Key key, long nowNanos) {

@@ -34,6 +34,10 @@ final class LeaderCall {
   private final long groupId;
   private final Supplier<Message> createRequest;
   private final long deadlineNanos;
+
+  /** How long after the deadline an attempt may continue while its frames are in transit. */
+  private final long transferGraceNanos;
+
   private final BooleanSupplier isAbandoned;
 
   /**
@@ -64,12 +68,14 @@ final class LeaderCall {
       long groupId,
       Supplier<Message> createRequest,
       long deadlineNanos,
+      long transferGraceNanos,
       BooleanSupplier isAbandoned,
       Consumer<GroupCaller.Outcome> onDone) {
     this.caller = caller;
     this.groupId = groupId;
     this.createRequest = createRequest;
     this.deadlineNanos = deadlineNanos;
+    this.transferGraceNanos = transferGraceNanos;
     this.isAbandoned = isAbandoned;
     minOverloadRetryNanos =
         Math.min(MAX_ATTEMPT_NANOS, (deadlineNanos - caller.scheduler.nanoTime()) / 4);
@@ -122,9 +128,15 @@ final class LeaderCall {
   }
 
   private void sendRequest(long nodeId, String address, Message request, long remainingNanos) {
-    long timeoutNanos = Math.min(remainingNanos, MAX_ATTEMPT_NANOS << Math.min(noReplyCount, 3));
-    caller.rpc.call(
-        address, request, timeoutNanos, noReplyCount, reply -> handleReply(nodeId, address, reply));
+    long idleTimeoutNanos =
+        Math.min(remainingNanos, MAX_ATTEMPT_NANOS << Math.min(noReplyCount, 3));
+    caller.rpc.callWithIdleTimeout(
+        address,
+        request,
+        remainingNanos + transferGraceNanos,
+        idleTimeoutNanos,
+        noReplyCount,
+        reply -> handleReply(nodeId, address, reply));
   }
 
   /** Returns the hinted leader or else a random voter, provided that it is unresponsive, or 0. */

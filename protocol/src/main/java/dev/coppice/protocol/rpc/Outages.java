@@ -19,9 +19,10 @@ public final class Outages {
   public static ErrorReply createWaitingError(ClusterMap map, long groupId, long[] awaitedNodeIds) {
     return new ErrorReply(
         ErrorCode.UNAVAILABLE,
-        ("%s is unavailable: after a restart it waits for the replica on %s, which is absent or has"
-             + " lost its data. Start that node with its data directory, or run `coppice recover`,"
-             + " whose plan says whether it needs --trust-disks")
+        ("%s is unavailable: after a restart it waits for the replica on %s, which is down, is only"
+             + " unreachable, or has lost its data. Reconnect that node or start it with its data"
+             + " directory. Only if its data is gone, run `coppice recover`, whose plan says"
+             + " whether it needs --trust-disks")
             .formatted(Ids.formatGroup(groupId), formatNodes(map, awaitedNodeIds)));
   }
 
@@ -44,12 +45,17 @@ public final class Outages {
         Arrays.stream(placement == null ? new long[0] : placement.getActiveVoterNodeIds())
             .filter(nodeId -> isDown(map, nodeId) || isUnresponsive.test(map.getAddress(nodeId)))
             .toArray();
-    String summary =
-        Ids.formatGroup(groupId) + " is unavailable: no majority of its replicas answered";
     return absentNodeIds.length == 0
-        ? summary
-        : "%s, or those that restarted wait for the others. Start %s, or run `coppice recover`"
-            .formatted(summary, formatNodes(map, absentNodeIds));
+        ? describeMissingMajority(groupId)
+        : ("%s, or those that restarted wait for the others. Reconnect or start %s; run `coppice"
+                + " recover` only for nodes that are permanently lost")
+            .formatted(describeMissingMajority(groupId), formatNodes(map, absentNodeIds));
+  }
+
+  static String describeMissingMajority(long groupId) {
+    return Ids.formatGroup(groupId)
+        + " is unavailable: no majority of its replicas answered. They may be down, or only"
+        + " unreachable from here";
   }
 
   /** Returns whether the node is unknown, down or replaced. */

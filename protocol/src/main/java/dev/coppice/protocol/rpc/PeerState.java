@@ -55,6 +55,14 @@ public final class PeerState {
   private long scanDelayNanos;
   private long scanReplyNanos;
   long lastReceiveNanos;
+
+  /** When an incomplete frame to or from the peer last made progress. */
+  long lastTransferNanos;
+
+  /** The round trip of the last ping of {@link PeerWatcher#checkPeer} that was answered. */
+  long checkRoundTripNanos;
+
+  boolean isMeasuringRoundTrip;
   long lastCallNanos;
   long lastPingNanos;
   boolean isWatched;

@@ -2,6 +2,7 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.function.Consumer;
 
@@ -10,12 +11,15 @@ import java.util.function.Consumer;
  *
  * <p>A call has no timer of its own. One timer per busy peer expires calls, and pings the peer when
  * it stops responding, so that a call to a stopped process ends early while a slow request may take
- * its whole timeout.
+ * its whole timeout. A peer whose frames are still in transit has not stopped.
  */
 final class PeerWatcher {
   private static final long WATCH_INTERVAL_NANOS = PeerState.UNRESPONSIVE_NANOS / 4;
   private static final long PING_INTERVAL_NANOS = PeerState.UNRESPONSIVE_NANOS / 2;
   private static final long MAX_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** What {@link #checkPeer} allows beyond the round trip; it only confirms another timeout. */
+  private static final long CHECK_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
 
   private final Rpc rpc;
   private final Scheduler scheduler;
@@ -60,6 +64,47 @@ final class PeerWatcher {
     return nowNanos - peer.lastPingNanos >= delayNanos;
   }
 
+  /** See {@link Rpc#checkPeer}. */
+  void checkPeer(PeerState peer, Consumer<Boolean> onDone) {
+    Consumer<Boolean> onResult =
+        hasAnswered -> {
+          if (!hasAnswered) {
+            onPeerLoss.accept(peer.address);
+            measureRoundTrip(peer);
+          }
+          onDone.accept(hasAnswered);
+        };
+    if (peer.isUnresponsive(scheduler.nanoTime())) {
+      ping(peer);
+      scheduler.defer(() -> onResult.accept(false));
+    } else {
+      sendTimedPing(peer, CHECK_TIMEOUT_NANOS + peer.checkRoundTripNanos, onResult);
+    }
+  }
+
+  /** Lets the next check allow for a peer that is only distant. */
+  private void measureRoundTrip(PeerState peer) {
+    if (!peer.isMeasuringRoundTrip && !peer.isUnresponsive(scheduler.nanoTime())) {
+      peer.isMeasuringRoundTrip = true;
+      sendTimedPing(peer, MAX_PING_INTERVAL_NANOS, _ -> peer.isMeasuringRoundTrip = false);
+    }
+  }
+
+  private void sendTimedPing(PeerState peer, long timeoutNanos, Consumer<Boolean> onDone) {
+    long startNanos = scheduler.nanoTime();
+    rpc.call(
+        peer.address,
+        new PingRequest(),
+        timeoutNanos,
+        /* failureCount= */ 4,
+        reply -> {
+          if (!(reply instanceof NoReply)) {
+            peer.checkRoundTripNanos = scheduler.nanoTime() - startNanos;
+          }
+          onDone.accept(!(reply instanceof NoReply));
+        });
+  }
+
   void watch(PeerState peer) {
     if (!peer.isWatched) {
       peer.isWatched = true;
@@ -93,6 +138,8 @@ final class PeerWatcher {
         peer,
         call ->
             nowNanos >= call.deadlineNanos()
+                || nowNanos - Math.max(call.startNanos(), peer.lastTransferNanos)
+                    >= call.idleTimeoutNanos()
                 || Math.min(unansweredNanos, nowNanos - call.startNanos())
                     > call.responseTimeoutNanos());
   }

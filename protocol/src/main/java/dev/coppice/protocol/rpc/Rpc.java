@@ -1,6 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
@@ -38,14 +37,15 @@ import org.slf4j.LoggerFactory;
 public final class Rpc implements Transport.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
 
-  /** The timeout of {@link #checkPeer}, which only confirms what another timeout has indicated. */
-  private static final long CHECK_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
-
   /** The request id of pings, whose replies only refresh the peer's state. */
   private static final long PING_REQUEST_ID = -1;
 
   record Call(
-      long startNanos, long deadlineNanos, long responseTimeoutNanos, Consumer<Message> onReply) {}
+      long startNanos,
+      long deadlineNanos,
+      long idleTimeoutNanos,
+      long responseTimeoutNanos,
+      Consumer<Message> onReply) {}
 
   final PeerWatcher watcher;
 
@@ -209,12 +209,29 @@ public final class Rpc implements Transport.Listener {
       long timeoutNanos,
       int failureCount,
       Consumer<Message> onReply) {
+    callWithIdleTimeout(address, request, timeoutNanos, timeoutNanos, failureCount, onReply);
+  }
+
+  /**
+   * Like {@link #call}, but also gives up after {@code idleTimeoutNanos} in which no large frame to
+   * or from the peer is in transit. Repeating a request that a slow link delays would add to its
+   * load.
+   */
+  public void callWithIdleTimeout(
+      String address,
+      Message request,
+      long timeoutNanos,
+      long idleTimeoutNanos,
+      int failureCount,
+      Consumer<Message> onReply) {
     PeerState peer = getPeer(address);
     long nowNanos = scheduler.nanoTime();
     long requestId = nextRequestId++;
     long responseTimeoutNanos = PeerState.UNRESPONSIVE_NANOS << Math.min(failureCount / 2, 4);
     peer.calls.put(
-        requestId, new Call(nowNanos, nowNanos + timeoutNanos, responseTimeoutNanos, onReply));
+        requestId,
+        new Call(
+            nowNanos, nowNanos + timeoutNanos, idleTimeoutNanos, responseTimeoutNanos, onReply));
     watcher.watch(peer);
     if (isLocal(address)) {
       Consumer<Message> onLocalReply =
@@ -238,20 +255,7 @@ public final class Rpc implements Transport.Listener {
    * receives whether it has answered, never from within this method.
    */
   public void checkPeer(String address, Consumer<Boolean> onDone) {
-    Consumer<Message> onReply =
-        reply -> {
-          if (reply instanceof NoReply) {
-            peerLossListener.accept(address);
-          }
-          onDone.accept(!(reply instanceof NoReply));
-        };
-    PeerState peer = getPeer(address);
-    if (peer.isUnresponsive(scheduler.nanoTime())) {
-      watcher.ping(peer);
-      scheduler.defer(() -> onReply.accept(new NoReply()));
-    } else {
-      call(address, new PingRequest(), CHECK_TIMEOUT_NANOS, onReply);
-    }
+    watcher.checkPeer(getPeer(address), onDone);
   }
 
   void sendPing(PeerState peer, long nowNanos) {
@@ -295,8 +299,27 @@ public final class Rpc implements Transport.Listener {
       }
       peer.isDisconnected = false;
       lastRejection = null;
+      if (envelope.requestId() == Transport.PROGRESS_REQUEST_ID) {
+        peer.lastTransferNanos = peer.lastReceiveNanos;
+      }
       recordReplyTime(peer, envelope);
       completeCall(peer, envelope.requestId(), envelope.message());
+    }
+  }
+
+  /** Pings and their replies wait behind a large frame, so its progress stands in for them. */
+  @Override
+  public void onRequestProgress(Connection connection, Envelope ping) {
+    onEnvelope(connection, ping);
+  }
+
+  @Override
+  public void onReplyProgress(Connection connection) {
+    PeerState peer = peersByConnection.get(connection);
+    if (peer != null) {
+      peer.lastTransferNanos = scheduler.nanoTime();
+      peer.lastReceiveNanos = peer.lastTransferNanos;
+      peer.unansweredSinceNanos = PeerState.NOT_WAITING;
     }
   }
 

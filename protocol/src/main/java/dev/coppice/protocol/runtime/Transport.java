@@ -12,9 +12,18 @@ public interface Transport {
   /** An outbound connection without traffic for this long may close, without a disconnect event. */
   Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
+  /** The request id of the ping of {@link Listener#onRequestProgress}. */
+  long PROGRESS_REQUEST_ID = -2;
+
   /** Receives events on the owner thread. */
   interface Listener {
     void onEnvelope(Connection connection, Envelope envelope);
+
+    /** Reports, several times per second, that an incomplete reply is arriving. */
+    default void onReplyProgress(Connection connection) {}
+
+    /** The same for a request. The answer to {@code ping} tells its sender of the progress. */
+    default void onRequestProgress(Connection connection, Envelope ping) {}
 
     /**
      * Reports that {@code connection} failed to open or was closed.

@@ -42,6 +42,18 @@ final class InterceptedTransport implements Transport, Transport.Listener {
   }
 
   @Override
+  public void onReplyProgress(Connection connection) {
+    if (listener != null) {
+      listener.onReplyProgress(connection);
+    }
+  }
+
+  @Override
+  public void onRequestProgress(Connection connection, Envelope ping) {
+    router.accept(connection, ping);
+  }
+
+  @Override
   public void onDisconnect(Connection connection, @Nullable ErrorReply rejection) {
     if (listener != null) {
       listener.onDisconnect(connection, rejection);
