@@ -71,13 +71,11 @@ def run_seeds(runner: list[str], classpath: str, seeds: range, arguments: argpar
 def find_detection(
     runner: list[str], seeds: range, mutant_directory: str, arguments: argparse.Namespace
 ) -> Failure | None:
-    """Returns the lowest seed that fails with the mutant, and passes without it."""
-    while seeds and (failure := run_seeds(runner, f"{mutant_directory}:{arguments.classpath}", seeds, arguments)):
-        if run_seeds(runner, arguments.classpath, range(failure.seed, failure.seed + 1), arguments) is None:
-            return failure
-        print(f"seed={failure.seed} also fails without the mutation, and is skipped", flush=True)
-        seeds = range(failure.seed + 1, seeds.stop)
-    return None
+    """Returns the lowest seed that fails with the mutant. That seed must pass without it."""
+    failure = run_seeds(runner, f"{mutant_directory}:{arguments.classpath}", seeds, arguments)
+    if failure and run_seeds(runner, arguments.classpath, range(failure.seed, failure.seed + 1), arguments):
+        raise ValueError(f"seed={failure.seed} of scenario={failure.scenario} also fails without the mutation")
+    return failure
 
 
 def run_mutant(edits: list[Edit], arguments: argparse.Namespace) -> Failure | None:

@@ -1,5 +1,7 @@
 package dev.coppice.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.protocol.codec.Added;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -21,14 +23,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param records the types of the components
  * @param alternatives the type of each tag of a sealed interface; an enum constant has none
+ * @param componentNames the names of each record's components, or null for a release before 0.5.0.
+ *     They are not encoded, but reveal a swap of two components of one type.
  */
 record Schema(
     List<String> roots,
     Map<String, List<String>> records,
-    Map<String, Map<String, String>> alternatives) {
+    Map<String, Map<String, String>> alternatives,
+    @Nullable Map<String, List<String>> componentNames) {
 
   static Schema describeTypes(List<Class<?>> rootTypes) {
-    var schema = new Schema(new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
+    var schema = new Schema(new ArrayList<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     rootTypes.stream().map(schema::addType).sorted().forEach(schema.roots::add);
     return schema;
   }
@@ -66,6 +71,10 @@ record Schema(
     }
     if (type.isRecord()) {
       records.put(name, new ArrayList<>());
+      requireNonNull(componentNames)
+          .put(
+              name,
+              Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList());
       for (RecordComponent component : type.getRecordComponents()) {
         boolean isAdded =
             type.isAnnotationPresent(Added.class) || component.isAnnotationPresent(Added.class);
@@ -110,6 +119,7 @@ record Schema(
       } else if (writer.records.containsKey(written) && reader.records.containsKey(read)) {
         if (visitedPairs.add(List.of(written, read))) {
           compareRecords(read, writer.records.get(written), reader.records.get(read));
+          compareOrder(read, writer.getComponentNames(written), reader.getComponentNames(read));
         }
       } else if (writer.alternatives.containsKey(written)
           && reader.alternatives.containsKey(read)) {
@@ -133,6 +143,18 @@ record Schema(
       }
     }
 
+    /** A component may be renamed, but not take the name of one at another index. */
+    private void compareOrder(String name, List<String> written, List<String> read) {
+      for (int index = 0; index < written.size(); index++) {
+        int readIndex = read.indexOf(written.get(index));
+        if (readIndex >= 0 && readIndex != index) {
+          problems.add(
+              "%s.%s is written at index=%d, but read at index=%d"
+                  .formatted(name, written.get(index), index, readIndex));
+        }
+      }
+    }
+
     private void compareAlternatives(
         String name, Map<String, String> written, Map<String, String> read) {
       written.forEach(
@@ -148,6 +170,10 @@ record Schema(
     private boolean canSkip(List<String> components) {
       return isWriterLater && components.stream().allMatch(component -> component.startsWith("+"));
     }
+  }
+
+  private List<String> getComponentNames(String recordName) {
+    return componentNames == null ? List.of() : requireNonNull(componentNames.get(recordName));
   }
 
   private boolean isDeclared(String name) {

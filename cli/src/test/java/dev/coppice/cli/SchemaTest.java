@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -36,6 +37,8 @@ class SchemaTest {
   }
 
   record Sample(long id, List<Color> colors, @Nullable Sample next) {}
+
+  record Position(long term, long index) {}
 
   private static Formats current;
 
@@ -110,7 +113,10 @@ class SchemaTest {
             (components, problemCount) ->
                 assertThat(
                         new Schema(
-                                schema.roots(), Map.of(sample, components), schema.alternatives())
+                                schema.roots(),
+                                Map.of(sample, components),
+                                schema.alternatives(),
+                                null)
                             .findUnreadableValues(schema))
                     .as("%s", components)
                     .hasSize(problemCount));
@@ -119,10 +125,22 @@ class SchemaTest {
             (component, problemCount) -> {
               var components = List.of("long", "*" + color, "?" + sample, component);
               var later =
-                  new Schema(schema.roots(), Map.of(sample, components), schema.alternatives());
+                  new Schema(
+                      schema.roots(), Map.of(sample, components), schema.alternatives(), null);
               assertThat(schema.findUnskippableValues(later)).hasSize(problemCount);
             });
-    var renamed = new Schema(schema.roots(), schema.records(), Map.of(color, Map.of("BLUE", "")));
+    var renamed =
+        new Schema(schema.roots(), schema.records(), Map.of(color, Map.of("BLUE", "")), null);
     assertThat(renamed.findUnreadableValues(schema)).containsExactly(color + " lacks RED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"term, index, 0", "term, offset, 0", "index, term, 2", "index, offset, 1"})
+  void comparisonAcceptsRenamedComponentsButNoMovedOnes(
+      String firstName, String secondName, int problemCount) {
+    Schema schema = Schema.describeTypes(List.of(Position.class));
+    var names = Map.of(schema.roots().getFirst(), List.of(firstName, secondName));
+    var later = new Schema(schema.roots(), schema.records(), schema.alternatives(), names);
+    assertThat(later.findUnreadableValues(schema)).hasSize(problemCount);
   }
 }

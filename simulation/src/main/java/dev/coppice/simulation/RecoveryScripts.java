@@ -332,6 +332,12 @@ final class RecoveryScripts {
       historyUpdates.forEach(Runnable::run);
     }
     workload.readAll();
+    if (isDataAtRisk && mayLoseWrites) {
+      // The reads must show what the recovery has kept before the upsert replaces it.
+      workload.requireSuccess("after a recovery with data loss");
+      workload.upsertAll();
+      workload.requireSuccess("after a recovery with data loss");
+    }
     workload.takeFailure();
     checkReportedHealth();
   }

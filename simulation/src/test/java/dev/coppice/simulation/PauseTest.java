@@ -38,7 +38,7 @@ final class PauseTest {
   private final Server leader;
   private final Server follower;
   private final ClientCore client;
-  private final Rpc readerRpc;
+  private Rpc readerRpc;
 
   PauseTest(boolean isMultiCore) {
     this.isMultiCore = isMultiCore;
@@ -60,6 +60,14 @@ final class PauseTest {
     writePoint(1);
     acquireLease();
     checkReadAfterHiddenPause(PAUSE_NANOS, isWallClockCorrected);
+  }
+
+  @Test
+  void firstRequestOfASenderRevealsAHiddenPause() {
+    writePoint(1);
+    acquireLease();
+    readerRpc = cluster.createClientRpc();
+    checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
   }
 
   /** The client's clock leads or lags by more than the pause. */

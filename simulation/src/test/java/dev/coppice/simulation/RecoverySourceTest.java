@@ -20,11 +20,13 @@ import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.OutgoingHandoff;
 import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.NodeMessage.CellWriteReply;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.RecoveryReply;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.message.Operation;
 import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.PointChanges.Removal;
 import dev.coppice.server.message.RecoveryCall.ListSurvivors;
 import dev.coppice.server.message.RecoveryCall.OpenRows;
@@ -183,6 +185,33 @@ final class RecoverySourceTest {
     cluster.runSeconds(3);
     assertThat(restarted.disk.list()).anyMatch(name -> name.endsWith(".dropped"));
     assertThat(runRecovery(restarted, true).state()).isEqualTo(State.SUCCEEDED);
+  }
+
+  /** A deposed leader of the ID shard may still send a write that its successor has completed. */
+  @Test
+  void rebuiltCellIgnoresALateInsertionOfADeletedPoint() {
+    upsertPoints(0, POINT_COUNT);
+    Row row = readRows(findLeader(CELL), CELL).get(7);
+    deletePoints(0, POINT_COUNT);
+    upsertPoints(POINT_COUNT, 2 * POINT_COUNT);
+    haltGroup(CELL);
+    assertThat(runRecovery(others.getFirst(), false).state()).isEqualTo(State.SUCCEEDED);
+
+    var map = findLeader(SHARD).node.getContext().map();
+    long label =
+        map.getActivePlacements().stream()
+            .mapToLong(placement -> placement.groupId())
+            .filter(Ids::isCell)
+            .findFirst()
+            .orElseThrow();
+    var insertion = new Insertion(row.id(), row.version(), TreeNode.ROOT_ID, row.vector());
+    var changes = new PointChanges(List.of(insertion), List.of());
+    var write = new CellWrite(label, List.of(), changes, map.getRecovery().version());
+    var reply =
+        (CellWriteReply) cluster.await(() -> cluster.call(findLeader(label).address, write));
+
+    assertThat(reply.unownedLeafIds()).isEmpty();
+    checkIds(POINT_COUNT, 2 * POINT_COUNT);
   }
 
   @Test

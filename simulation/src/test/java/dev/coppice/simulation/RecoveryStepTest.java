@@ -45,17 +45,20 @@ final class RecoveryStepTest {
   /** What is lost at the step, besides the memory of the coordinator. */
   enum Loss {
     NO_NODE,
-    ONE_NODE
+    COORDINATOR,
+    OTHER_NODE
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 4, NO_NODE", "4, 4, ONE_NODE", "2, 6, ONE_NODE", "11, 7, ONE_NODE"})
-  void keepsNewestStateOnRemainingDisks(long seed, int nodeCount, Loss loss) {
-    int stepIndex = 0;
-    while (new Run(seed, nodeCount, loss, stepIndex).checkRecovery()) {
-      stepIndex++;
+  @CsvSource({"0, 4, 2", "4, 4, 2", "2, 6, 2", "11, 7, 2"})
+  void keepsNewestStateOnRemainingDisks(long seed, int nodeCount, int remainingCount) {
+    for (Loss loss : Loss.values()) {
+      int stepIndex = 0;
+      while (new Run(seed, nodeCount, remainingCount, loss, stepIndex).checkRecovery()) {
+        stepIndex++;
+      }
+      assertThat(stepIndex).as("steps of the recovery").isGreaterThan(5);
     }
-    assertThat(stepIndex).as("steps of the recovery").isGreaterThan(5);
   }
 
   /** What a replica had when its machine stopped, and the rows that writes had removed from it. */
@@ -64,6 +67,7 @@ final class RecoveryStepTest {
   private static final class Run {
     final Simulation simulation;
     final EventQueue events;
+    final int remainingCount;
     final Loss loss;
     final int faultStepIndex;
     final String description;
@@ -78,10 +82,11 @@ final class RecoveryStepTest {
     long runId;
     String lastReply = "";
 
-    Run(long seed, int nodeCount, Loss loss, int faultStepIndex) {
+    Run(long seed, int nodeCount, int remainingCount, Loss loss, int faultStepIndex) {
+      this.remainingCount = remainingCount;
       this.loss = loss;
       this.faultStepIndex = faultStepIndex;
-      description = "seed=%d faultStepIndex=%d".formatted(seed, faultStepIndex);
+      description = "seed=%d loss=%s faultStepIndex=%d".formatted(seed, loss, faultStepIndex);
       long candidateSeed = 1000 * seed;
       Simulation candidate;
       do {
@@ -107,8 +112,8 @@ final class RecoveryStepTest {
       events.runFor(SECONDS.toNanos(1));
       changePoints();
       changePoints();
-      // The second of the two remaining nodes is current.
-      while (remainingMachines.size() > 2) {
+      // The other remaining nodes are current.
+      while (remainingMachines.size() > remainingCount) {
         remainingMachines.removeLast().crash(FOREVER_NANOS, /* isPowerLoss= */ false);
       }
       events.runFor(SECONDS.toNanos(10));
@@ -222,10 +227,14 @@ final class RecoveryStepTest {
     }
 
     private void injectFault(SimulatedMachine coordinator) {
-      if (loss == Loss.ONE_NODE) {
-        remainingMachines
-            .remove(events.getRandom().nextInt(remainingMachines.size()))
-            .crash(FOREVER_NANOS, /* isPowerLoss= */ true);
+      if (loss != Loss.NO_NODE) {
+        SimulatedMachine lostMachine =
+            events.chooseElement(
+                remainingMachines.stream()
+                    .filter(machine -> machine.equals(coordinator) == (loss == Loss.COORDINATOR))
+                    .toList());
+        remainingMachines.remove(lostMachine);
+        lostMachine.crash(FOREVER_NANOS, /* isPowerLoss= */ true);
       }
       coordinator.crash(SECONDS.toNanos(1), /* isPowerLoss= */ true);
     }

@@ -64,6 +64,9 @@ final class SimulatedCluster implements ClusterView {
   /** The difference in utilization that routers can barely detect. */
   double routerResolution = 0.03;
 
+  /** The share of a scan's CPU time that nodes attribute to it in their reports. */
+  double reportedCostShare = 1;
+
   double lostOperationShare = 0.05;
 
   /** Runs before every step. */
@@ -361,7 +364,7 @@ final class SimulatedCluster implements ClusterView {
               pointCount,
               264 * pointCount,
               scanRate,
-              scanRate / SCANS_PER_CORE / node.speed,
+              reportedCostShare * scanRate / SCANS_PER_CORE / node.speed,
               group.writeRate,
               group.writeRate / WRITES_PER_CORE,
               replica.isServing(nowNanos),

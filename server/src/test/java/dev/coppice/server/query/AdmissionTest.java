@@ -30,6 +30,14 @@ class AdmissionTest implements Admission.Delays {
   }
 
   @Test
+  void refusesQueriesAtADelayOf30Milliseconds() {
+    queueDelayNanos[0] = 15 * MILLISECOND;
+    assertThat(admission.shouldRefuseQuery(0, 1)).isFalse();
+    queueDelayNanos[0] = 30 * MILLISECOND;
+    assertThat(admission.shouldRefuseQuery(0, 1)).isTrue();
+  }
+
+  @Test
   void reportsTheCongestionOfASlowEventLoopOrASlowRemoteScan() {
     assertThat(createFeedback(2 * TARGET_DELAY_NANOS).congestion()).isEqualTo(2);
     inputDelayNanos = 5 * TARGET_DELAY_NANOS;
