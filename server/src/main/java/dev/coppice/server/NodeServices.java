@@ -315,6 +315,7 @@ final class NodeServices implements GroupFactory {
   private void tick() {
     recovery.tick();
     replicas.getSoleVoterCheck().tick();
+    replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());
     replicas.tick();
     snapshotServer.expireSessions();
     shardReader.expireCursors();

@@ -125,7 +125,8 @@ final class Endpoints {
     if (!node.isRecovered()) {
       throw new CoppiceException(
           ErrorCode.UNAVAILABLE,
-          "the node serves, but some of its replicas are still recovering, or its disk is stalled");
+          "the node serves, but some of its replicas are still recovering or missing, or its disk"
+              + " is stalled");
     }
     for (Kind kind : includesCluster ? REPLICATION_PROBLEMS : List.<Kind>of()) {
       if (health.hasProblem(kind)) {

@@ -1,5 +1,7 @@
 package dev.coppice.server.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.NodeState;
@@ -16,14 +18,28 @@ import java.util.function.LongPredicate;
 
 /** What this node has recently heard from the others, whatever the group. */
 public final class PeerContacts {
+  /** Without the directory, idle groups probe a node that has sent nothing for this long. */
+  private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(2);
+
   private final NodeContext context;
   private final Long2LongMap lastContactNanos = new Long2LongOpenHashMap();
 
   /** The nodes that have answered a message for another node at their address. */
   private final Map<String, Long> successorIdsByAddress = new HashMap<>();
 
+  private boolean isDirectoryAvailable = true;
+
   PeerContacts(NodeContext context) {
     this.context = context;
+  }
+
+  public void setDirectoryAvailable(boolean isAvailable) {
+    isDirectoryAvailable = isAvailable;
+  }
+
+  /** Returns whether the node is silent, and no directory would mark it as down. */
+  boolean needsProbe(long nodeId) {
+    return !isDirectoryAvailable && !isActive(nodeId, MAX_SILENCE_NANOS);
   }
 
   void recordContact(long nodeId) {
@@ -44,7 +60,8 @@ public final class PeerContacts {
     if (node != null
         && node.state() == NodeState.REPLACED
         && !node.isEvicted()
-        && isActive(nodeId, context.tuning().raft().maxElectionTimeoutNanos())) {
+        && (isActive(nodeId, context.tuning().raft().maxElectionTimeoutNanos())
+            || successorIdsByAddress.getOrDefault(node.address(), 0L) == nodeId)) {
       context.rpc().send(node.address(), batch);
     } else {
       context.sendToNode(nodeId, batch);
@@ -70,7 +87,12 @@ public final class PeerContacts {
       return OptionalLong.empty();
     }
     long successorId = successorIdsByAddress.getOrDefault(node.address(), nodeId);
-    if (successorId != nodeId && node.address().equals(context.map().getAddress(successorId))) {
+    // The successor may be an earlier holder of the address, which the map lists as replaced.
+    NodeRecord successor = context.map().getNode(successorId);
+    if (successorId != nodeId
+        && successor != null
+        && !successor.isEvicted()
+        && successor.address().equals(node.address())) {
       return OptionalLong.of(successorId);
     }
     return node.state() != NodeState.REPLACED

@@ -2,6 +2,7 @@ package dev.coppice.server.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
@@ -37,7 +38,9 @@ public final class RecoveryMonitor {
   private final NodeRecord self;
   private long nextWarningNanos = Long.MAX_VALUE;
 
-  /** The node has had every replica that the map expects; it cannot lose one unnoticed later. */
+  /**
+   * The node has recovered every replica that the map needs; it cannot lose one unnoticed later.
+   */
   private boolean isMapChecked;
 
   private volatile boolean isRecovered;
@@ -50,7 +53,7 @@ public final class RecoveryMonitor {
 
   /**
    * Returns whether, at the last tick, the node counted fully in every group of which it or its
-   * predecessor is a voter. Another node may then be stopped. Thread-safe.
+   * predecessor is a voter, or which lacks a voter. Another node may then be stopped. Thread-safe.
    */
   public boolean isRecovered() {
     return isRecovered;
@@ -65,12 +68,13 @@ public final class RecoveryMonitor {
         announceRecovery(replica.getGroupId());
       }
     }
-    isMapChecked = isMapChecked || (checkMap() && isMapCurrent);
+    boolean isImpaired = all.stream().anyMatch(this::isImpaired);
+    // A recovering replica may yet learn that its group has removed it.
+    isMapChecked = isMapChecked || (checkMap() && isMapCurrent && !isImpaired);
     if (replicas.isDiskStalled()) {
       announceDiskStall(all);
     }
-    isRecovered =
-        isMapChecked && !replicas.isDiskStalled() && all.stream().noneMatch(this::isImpaired);
+    isRecovered = isMapChecked && !replicas.isDiskStalled() && !isImpaired;
     logWaitingGroups();
   }
 
@@ -112,7 +116,10 @@ public final class RecoveryMonitor {
     }
   }
 
-  /** Returns whether no group expects a missing replica here, or a predecessor of this node. */
+  /**
+   * Returns whether no group expects a missing replica here or a predecessor of this node, and none
+   * has too few voters without this node.
+   */
   private boolean checkMap() {
     LongSet predecessorIds = new LongOpenHashSet();
     for (NodeRecord node : context.map().getNodes()) {
@@ -130,6 +137,9 @@ public final class RecoveryMonitor {
         }
         isComplete &= !predecessorIds.contains(nodeId);
       }
+      isComplete &=
+          placement.voterNodeIds().length >= ClusterSettings.CELL_VOTER_COUNT
+              || MemberIds.contains(placement.voterNodeIds(), self.nodeId());
     }
     return isComplete;
   }

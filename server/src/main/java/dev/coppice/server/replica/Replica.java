@@ -297,7 +297,8 @@ public final class Replica {
       leaderRole.tick();
     } else if (raft.getLeaderId() == 0
         || machine.hasUnfinishedWork()
-        || owner.isNodeDown(getLeaderNodeId())) {
+        || owner.isNodeDown(getLeaderNodeId())
+        || owner.getContacts().needsProbe(getLeaderNodeId())) {
       probeLeader();
     }
   }

@@ -50,7 +50,7 @@ final class VoterMonitor {
       boolean isDown = owner.isNodeDown(Ids.getNodeId(voter));
       if (raft.isResponsive(voter)) {
         absentSinceNanos.remove(voter);
-        if (isDown) {
+        if (isDown || owner.getContacts().needsProbe(Ids.getNodeId(voter))) {
           // An idle group would not notice the absence.
           replica.updateRaft(node -> node.probeMember(voter));
         }
