@@ -23,7 +23,7 @@
 
   <properties>
     <!-- The version of the release. python/pyproject.toml repeats it, which a test checks. -->
-    <revision>0.5.0</revision>
+    <revision>0.6.0</revision>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <netty.version>4.2.21.Final</netty.version>

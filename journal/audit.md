@@ -1,7 +1,7 @@
 # Independent audit of the guarantees
 
 The project's own checkers share their authors' assumptions. This audit used a separate recorder, fault injector and
-checker by people who had not written the system. They are not committed.
+checker, written by models that had not written the system. They are not committed.
 
 ## Release 0.5.0
 

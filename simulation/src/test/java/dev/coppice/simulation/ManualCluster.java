@@ -32,9 +32,9 @@ final class ManualCluster {
 
   final EventQueue events;
   final SimulatedNetwork network;
+  final SimulatedProcess clientProcess;
 
   private final Environment environment;
-  private final SimulatedProcess clientProcess;
   private int clientCount;
 
   /** One run of a node. */

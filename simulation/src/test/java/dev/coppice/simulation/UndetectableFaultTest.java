@@ -1,0 +1,128 @@
+package dev.coppice.simulation;
+
+import static dev.coppice.simulation.KnownIssue.expectFailure;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.storage.InMemoryDisk;
+import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Known issues in which a node cannot tell a fault from a run in which it must serve. */
+final class UndetectableFaultTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
+  private static final long[] IDS = {7};
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+  private final ClientCore client = cluster.connect(ADDRESSES);
+
+  @Test
+  void writeOfTheMajoritySurvivesARecoveryOfTheMinority() {
+    Server minority = servers.getLast();
+    isolateFromNodes(minority, 100);
+    cluster.runSeconds(10);
+    var request = new RecoverRequest(1, false, true, true);
+    cluster.await(() -> cluster.call(minority.address, request));
+    cluster.runSeconds(40);
+    var reply = (RecoverReply) cluster.await(() -> cluster.call(minority.address, request));
+    assertThat(reply.report().state()).isEqualTo(State.SUCCEEDED);
+    writePoint(1);
+    cluster.runSeconds(60);
+    cluster.waitUntil(() -> servers.getFirst().isEvicted);
+
+    boolean isLost = isPointReportedAbsent(List.of(minority.address));
+
+    expectFailure(() -> assertThat(isLost).isFalse());
+  }
+
+  @Test
+  void writeSurvivesTwoOldDisksAndReboots() {
+    servers.getLast().kill();
+    cluster.runSeconds(30);
+    List<InMemoryDisk> copies = servers.stream().map(server -> server.disk.copy()).toList();
+    writePoint(1);
+    servers.subList(0, 2).forEach(Server::kill);
+    for (int index = 0; index < ADDRESSES.size(); index++) {
+      cluster.start(ADDRESSES.get(index), ADDRESSES, copies.get(index));
+    }
+    cluster.runSeconds(30);
+
+    boolean isLost = isPointReportedAbsent(ADDRESSES);
+
+    expectFailure(() -> assertThat(isLost).isFalse());
+  }
+
+  @Test
+  void pauseThatIsHiddenFromANodeAndItsClientCausesNoStaleRead() {
+    Server follower =
+        servers.stream()
+            .filter(
+                server ->
+                    server.node.getReplicas().stream()
+                        .filter(replica -> replica.getLeaderRole() != null)
+                        .noneMatch(
+                            replica ->
+                                replica.getGroupId() == Ids.FIRST_LABEL
+                                    || replica.getGroupId() == Ids.getShardGroupId(0)))
+            .findFirst()
+            .orElseThrow();
+    Rpc reader = cluster.createClientRpc();
+    writePoint(1);
+    for (int round = 0; round < 10; round++) {
+      searchNode(reader, follower);
+      cluster.events.runFor(MILLISECONDS.toNanos(20));
+    }
+    long pauseNanos = SECONDS.toNanos(2);
+    isolateFromNodes(follower, 10);
+    follower.process.pause(pauseNanos);
+    follower.process.advanceMonotonicClock(-pauseNanos);
+    follower.process.shiftWallClock(-pauseNanos);
+    cluster.clientProcess.shiftWallClock(-pauseNanos);
+    writePoint(2);
+
+    Message reply = searchNode(reader, follower);
+
+    boolean isStale = reply instanceof SearchReply result && result.squaredDistances()[0] == 1;
+    expectFailure(() -> assertThat(isStale).isFalse());
+  }
+
+  private void isolateFromNodes(Server server, int durationSeconds) {
+    cluster.network.addRule(
+        (source, destination, _) ->
+            ADDRESSES.containsAll(List.of(source, destination))
+                    && source.equals(server.address) != destination.equals(server.address)
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(durationSeconds));
+  }
+
+  private void writePoint(float value) {
+    cluster.await(() -> client.upsert(IDS, new float[] {value}, null));
+  }
+
+  private Message searchNode(Rpc rpc, Server server) {
+    return cluster.await(
+        () ->
+            cluster.call(rpc, server.address, new SearchRequest(new float[] {0}, 1, false, 1000)));
+  }
+
+  private boolean isPointReportedAbsent(List<String> seeds) {
+    ClientCore reader = cluster.connect(seeds);
+    return cluster.await(
+        () -> reader.get(IDS[0]).thenApply(Optional::isEmpty).exceptionally(_ -> false));
+  }
+}
