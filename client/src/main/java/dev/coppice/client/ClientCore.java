@@ -152,7 +152,7 @@ public final class ClientCore {
         groupId,
         /* costClass= */ 0,
         ReadTarget.REPLICA,
-        (_, _) -> new GetRequest(id),
+        (_, _, _, _) -> new GetRequest(id),
         deadlineNanos,
         outcome ->
             Replies.complete(

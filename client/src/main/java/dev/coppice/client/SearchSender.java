@@ -78,7 +78,8 @@ final class SearchSender {
           : ReadTarget.REPLICA_OR_PROXY;
     }
 
-    private SearchRequest createRequest(int demandCount, boolean isLastCredit) {
+    private SearchRequest createRequest(
+        int demandCount, boolean isLastCredit, int cellTimeoutMillis, boolean willRetry) {
       return new SearchRequest(
           query.vector(),
           query.k(),
@@ -89,7 +90,9 @@ final class SearchSender {
           isLastCredit,
           query.maxDistance(),
           costClass,
-          query.isLeaseForbidden());
+          query.isLeaseForbidden(),
+          cellTimeoutMillis,
+          willRetry);
     }
 
     private void handleOutcome(GroupCaller.Outcome outcome) {

@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
-import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.MeteredCluster.Second;
@@ -99,33 +97,5 @@ final class KnownIssuesTest {
         Stream.generate(simulation::runSecond).limit(10).mapToInt(Second::failedQueryCount).sum();
 
     expectFailure(() -> assertThat(failedCount).isZero());
-  }
-
-  @Test
-  void failedSearchCountsOnce() {
-    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
-    ClientCore client = cluster.connect(ADDRESSES);
-    cluster.network.addRule(
-        (source, destination, _) ->
-            ADDRESSES.containsAll(List.of(source, destination)) && !source.equals(destination)
-                ? Rule.DROP
-                : 0,
-        SECONDS.toNanos(60));
-    cluster.runSeconds(10);
-    boolean isFailed =
-        cluster.await(
-            () ->
-                client
-                    .search(Query.create(new float[1], 1))
-                    .handle((_, failure) -> failure != null));
-    assertThat(isFailed).isTrue();
-
-    long count =
-        servers.stream()
-            .mapToLong(server -> server.node.getContext().counters().get(Counter.QUERIES_FAILED))
-            .sum();
-
-    assertThat(count).isPositive();
-    expectFailure(() -> assertThat(count).isOne());
   }
 }

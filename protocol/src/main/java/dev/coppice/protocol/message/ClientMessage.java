@@ -98,6 +98,8 @@ public sealed interface ClientMessage extends Message {
    * @param maxDistance the greatest distance of a neighbor, or infinity
    * @param costClass the class that the client expects, whose credit the request spends
    * @param isLeaseForbidden each cell must be read by ReadIndex
+   * @param cellTimeoutMillis how long to wait for an unavailable cell; 0 from release 0.5.0
+   * @param willRetry the client asks another node if this one finds a cell unavailable
    */
   record SearchRequest(
       float[] vector,
@@ -109,8 +111,36 @@ public sealed interface ClientMessage extends Message {
       boolean isLastCredit,
       double maxDistance,
       @Added int costClass,
-      @Added boolean isLeaseForbidden)
+      @Added boolean isLeaseForbidden,
+      @Added int cellTimeoutMillis,
+      @Added boolean willRetry)
       implements ClientMessage {
+    public SearchRequest(
+        float[] vector,
+        int k,
+        boolean allowPartial,
+        int timeoutMillis,
+        boolean isWide,
+        int demandCount,
+        boolean isLastCredit,
+        double maxDistance,
+        int costClass,
+        boolean isLeaseForbidden) {
+      this(
+          vector,
+          k,
+          allowPartial,
+          timeoutMillis,
+          isWide,
+          demandCount,
+          isLastCredit,
+          maxDistance,
+          costClass,
+          isLeaseForbidden,
+          0,
+          false);
+    }
+
     public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
       this(
           vector,
@@ -136,7 +166,9 @@ public sealed interface ClientMessage extends Message {
           isLastCredit,
           maxDistance,
           costClass,
-          true);
+          true,
+          cellTimeoutMillis,
+          willRetry);
     }
   }
 

@@ -24,6 +24,12 @@ public final class Limits {
   /** The longest wait in a scan queue. Refusing a later scan wastes the query's earlier work. */
   public static final long MAX_SCAN_DELAY_NANOS = 250_000_000;
 
+  /** How long a search waits for an unavailable cell, over all of its attempts. */
+  public static final long MAX_CELL_WAIT_NANOS = 3_000_000_000L;
+
+  /** The least time that a cell gets to answer, after an outage has used up that wait. */
+  public static final long MIN_CELL_WAIT_NANOS = 250_000_000;
+
   public static final int MAX_CLIENT_ID_LENGTH = 128;
 
   private Limits() {}

@@ -40,7 +40,8 @@ public final class GroupCaller {
 
   /** Creates the request of one attempt; see {@code SearchRequest} for the parameters. */
   public interface ReadFactory {
-    Message createRequest(int demandCount, boolean isLastCredit);
+    Message createRequest(
+        int demandCount, boolean isLastCredit, int cellTimeoutMillis, boolean willRetry);
   }
 
   final Rpc rpc;

@@ -14,6 +14,9 @@ final class ReadAttempt {
   final PeerState peer;
   final long sentNanos;
 
+  /** The call makes another attempt if this one finds a cell unavailable. */
+  boolean willRetry;
+
   private final GroupCaller caller;
   private final ReadQueue queue;
   private final CreditWindow window;

@@ -38,6 +38,9 @@ final class ReadQueue {
   /** The answers since the client last connected to a replica of the group. */
   int answerCountSinceDial;
 
+  /** Since when every reply has reported an unavailable cell; see {@link OutageWait}. */
+  long outageStartNanos = Long.MAX_VALUE;
+
   private final GroupCaller caller;
   final ReadBacklog backlog;
   private final int costClass;
@@ -208,6 +211,7 @@ final class ReadQueue {
   private void checkWaiters() {
     long nowNanos = caller.scheduler.nanoTime();
     if (nowNanos >= nextExpiryNanos
+        || nowNanos >= outageStartNanos
         || getShedWaitNanos(nowNanos) > 0
         || !proxyWindow.hasCredit(nowNanos)
         || waiters.size() > MAX_LENGTH) {
@@ -246,10 +250,13 @@ final class ReadQueue {
     boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);
     var bypassingCalls = new ArrayList<ReplicaCall>();
     var failedCalls = new ArrayList<ReplicaCall>();
+    var unavailableCalls = new ArrayList<ReplicaCall>();
     nextExpiryNanos = Long.MAX_VALUE;
     for (int remainingCount = waiters.size(); remainingCount > 0; remainingCount--) {
       ReplicaCall call = removeWaiter(/* isNewest= */ false);
-      if (remainingCount > MAX_LENGTH
+      if (call.hasOutageWaitEnded(nowNanos)) {
+        unavailableCalls.add(call);
+      } else if (remainingCount > MAX_LENGTH
           || nowNanos >= call.getExpiryNanos()
           || (isLate(call, nowNanos) && call.getMaxWaitNanos() < 2 * shedWaitNanos)) {
         failedCalls.add(call);
@@ -273,6 +280,7 @@ final class ReadQueue {
       }
     }
     failedCalls.forEach(call -> call.failAfterWait(isCongested));
+    unavailableCalls.forEach(call -> call.failAfterWait(/* isCongested= */ false));
   }
 
   /** Includes the cheaper classes, from which the queries come when their prediction rises. */

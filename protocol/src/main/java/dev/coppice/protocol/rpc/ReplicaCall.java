@@ -28,12 +28,14 @@ final class ReplicaCall {
   private final Consumer<GroupCaller.Outcome> onDone;
 
   private final ReadRouter router;
+  private final OutageWait outageWait;
   private final List<ReadAttempt> openAttempts = new ArrayList<>(2);
   private Scheduler.@Nullable Timer timer;
   private int noReplyCount;
   private int unavailableCount;
   private int refusalCount;
   private boolean isDone;
+  private @Nullable ErrorReply lastUnavailableError;
 
   /** A partial result. Its coordinator may be the one that is cut off, so another is asked. */
   private GroupCaller.@Nullable Outcome partialOutcome;
@@ -53,6 +55,7 @@ final class ReplicaCall {
     startNanos = caller.scheduler.nanoTime();
     queue = caller.getReadQueue(key, startNanos);
     router = new ReadRouter(caller.selector, queue, target, this);
+    outageWait = new OutageWait(queue, startNanos);
   }
 
   void start() {
@@ -102,7 +105,24 @@ final class ReplicaCall {
   /** A long wait shows an outage, for which any node may have a partial result. */
   boolean mayBypassProxyWindow(long nowNanos) {
     return target == ReadTarget.REPLICA_OR_PARTIAL_RESULT
-        && 2 * getAgeNanos(nowNanos) > getMaxWaitNanos();
+        && (2 * getAgeNanos(nowNanos) > getMaxWaitNanos() || outageWait.hasStarted(nowNanos));
+  }
+
+  /**
+   * Returns whether a search that has no credit must end. One that needs a partial result stays.
+   */
+  boolean hasOutageWaitEnded(long nowNanos) {
+    return outageWait.isOver(nowNanos)
+        && (target == ReadTarget.REPLICA_OR_PROXY || partialOutcome != null);
+  }
+
+  /** Only one open attempt is the last, whose coordinator counts the failure of the search. */
+  private boolean mayRetryOutage(long nowNanos) {
+    boolean isLastDue =
+        partialOutcome != null
+            || unavailableCount + 1 >= GroupCaller.MAX_UNAVAILABLE_COUNT
+            || (target != ReadTarget.REPLICA && outageWait.isLastAttemptDue(nowNanos));
+    return !isLastDue || openAttempts.stream().anyMatch(attempt -> !attempt.willRetry);
   }
 
   private boolean tryHedge(boolean isPeerLost, long nowNanos) {
@@ -115,11 +135,15 @@ final class ReplicaCall {
   }
 
   void sendAttempt(PeerState peer, boolean isProxy, long nowNanos) {
+    boolean willRetry = mayRetryOutage(nowNanos);
     Message request =
         requestFactory.createRequest(
             target == ReadTarget.RANDOM_NODE ? 1 : queue.takeDemandCount(),
-            queue.getWindow(peer).isLastCredit());
+            queue.getWindow(peer).isLastCredit(),
+            outageWait.getCellTimeoutMillis(nowNanos),
+            willRetry);
     var attempt = new ReadAttempt(caller, queue, peer, isProxy, nowNanos);
+    attempt.willRetry = willRetry;
     router.recordAttempt(peer);
     openAttempts.add(attempt);
     setTimer(caller.hedgePolicy.getDelayNanos(), this::checkAttempts);
@@ -196,14 +220,23 @@ final class ReplicaCall {
         caller.learnRedirect(redirect, attempt.peer.address);
         yield !isRetired();
       }
-      case ErrorReply error ->
-          error.code() == ErrorCode.UNAVAILABLE
-              && ++unavailableCount < GroupCaller.MAX_UNAVAILABLE_COUNT;
-      case SearchReply search when search.missingCells().length > 0 && partialOutcome == null -> {
-        partialOutcome = new GroupCaller.Outcome(reply, attempt.peer.address, false);
-        yield true;
+      case ErrorReply error when error.code() == ErrorCode.UNAVAILABLE -> {
+        lastUnavailableError = error;
+        outageWait.recordFailure(attempt.sentNanos);
+        unavailableCount++;
+        yield attempt.willRetry;
+      }
+      case ErrorReply _ -> false;
+      case SearchReply search when search.missingCells().length > 0 -> {
+        outageWait.recordFailure(attempt.sentNanos);
+        partialOutcome = chooseOutcome(reply, attempt.peer.address);
+        if (!attempt.willRetry) {
+          queue.recordAnswer(attempt.peer, nowNanos);
+        }
+        yield attempt.willRetry;
       }
       default -> {
+        queue.outageStartNanos = Long.MAX_VALUE;
         queue.recordAnswer(attempt.peer, nowNanos);
         if (target != ReadTarget.RANDOM_NODE) {
           caller.hedgePolicy.recordAnswer(nowNanos - attempt.sentNanos);
@@ -231,17 +264,21 @@ final class ReplicaCall {
 
   /** Ends a read that got no credit in time. */
   void failAfterWait(boolean isCongested) {
-    finishCall(
-        isCongested ? queue.getOverloadError() : caller.createTimeoutError(queue.groupId, true),
-        null);
+    finishCall(isCongested ? queue.getOverloadError() : getUnavailableError(), null);
+  }
+
+  private ErrorReply getUnavailableError() {
+    return lastUnavailableError != null
+        ? lastUnavailableError
+        : caller.createTimeoutError(queue.groupId, true);
   }
 
   private void startNextRound() {
     long nowNanos = caller.scheduler.nanoTime();
     if (isRetired()) {
       finishCall(new RedirectReply(0, caller.map.getPlacement(queue.groupId)), null);
-    } else if (isPastDeadline(nowNanos)) {
-      finishCall(caller.createTimeoutError(queue.groupId, true), null);
+    } else if (isPastDeadline(nowNanos) || hasOutageWaitEnded(nowNanos)) {
+      finishCall(getUnavailableError(), null);
     } else {
       caller.synchronizer.refresh(null);
       router.startRound();
@@ -272,11 +309,15 @@ final class ReplicaCall {
   private void finishCall(Message reply, @Nullable String address) {
     isDone = true;
     cancelTimer();
-    onDone.accept(
-        partialOutcome != null
-                && countMissingCells(partialOutcome.reply()) <= countMissingCells(reply)
-            ? partialOutcome
-            : new GroupCaller.Outcome(reply, address, false));
+    onDone.accept(chooseOutcome(reply, address));
+  }
+
+  /** Returns the outcome with {@code reply}, unless an earlier partial result is as complete. */
+  private GroupCaller.Outcome chooseOutcome(Message reply, @Nullable String address) {
+    return partialOutcome != null
+            && countMissingCells(partialOutcome.reply()) <= countMissingCells(reply)
+        ? partialOutcome
+        : new GroupCaller.Outcome(reply, address, false);
   }
 
   private static int countMissingCells(Message reply) {

@@ -11,6 +11,7 @@ import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.PeerState;
@@ -60,6 +61,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
 
   /** Bounds the time that one round takes on the event loop. */
   private static final int MAX_ROUND_CELL_COUNT = 2048;
+
+  /** The CPU time of a query's scans at one node up to which it sends a further round. */
+  private static final long MAX_OWN_BACKLOG_NANOS = Limits.MAX_SCAN_DELAY_NANOS / 8;
 
   /**
    * A query that needs more nodes is <em>wide</em>. Such queries share few home cells, so the
@@ -136,7 +140,13 @@ final class QueryExecution implements ScanDispatcher.Owner {
     startBallChangeCount = context.map().getTree().getBallChangeCount();
     neighbors = new NeighborMerger(message.k(), computeSquaredRadius(message.maxDistance()));
     coverage = new LeafCoverage(context.map(), message.vector());
-    dispatcher = new ScanDispatcher(context, localScanner, this, deadlineNanos);
+    dispatcher =
+        new ScanDispatcher(
+            context,
+            localScanner,
+            this,
+            new CellTimeouts(context, message, deadlineNanos),
+            deadlineNanos);
   }
 
   static void start(
@@ -367,10 +377,17 @@ final class QueryExecution implements ScanDispatcher.Owner {
     }
   }
 
-  /** Does not wait for the previous round, which would take as long as its slowest node. */
+  /**
+   * Does not wait for the previous round, which would take as long as its slowest node, unless that
+   * round fills a node's queue so far that the node would refuse this one.
+   */
   private void startFurtherRound() {
     long nowNanos = context.nanoTime();
     if (isDone || isWaiting || nowNanos >= deadlineNanos || coverage.hasFailedRead()) {
+      return;
+    }
+    if (dispatcher.getMaxReadCountPerNode() * getScanNanos() > MAX_OWN_BACKLOG_NANOS) {
+      context.scheduler().schedule(MAX_OWN_BACKLOG_NANOS / 4, this::startFurtherRound);
       return;
     }
     Long2DoubleMap cells = coverage.findFurtherCells(neighbors, MAX_ROUND_CELL_COUNT);
@@ -421,7 +438,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
     } else if (missingCells.isEmpty()) {
       replyWithNeighbors(missingCells);
     } else if (isPartialPossible) {
-      context.counters().increment(Counter.QUERIES_PARTIAL);
+      if (!message.willRetry()) {
+        context.counters().increment(Counter.QUERIES_PARTIAL);
+      }
       replyWithNeighbors(missingCells);
     } else {
       failQuery(findFailure(missingCells));
@@ -453,7 +472,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       return;
     }
     context.counters().increment(Counter.QUERY_RESTARTS);
-    long newSlackNanos = Math.min(4 * slackNanos, ScanDispatcher.CELL_TIMEOUT_NANOS);
+    long newSlackNanos = Math.min(4 * slackNanos, Limits.MAX_CELL_WAIT_NANOS);
     Runnable start =
         () -> {
           var next =
@@ -514,7 +533,9 @@ final class QueryExecution implements ScanDispatcher.Owner {
     if (error.code() == ErrorCode.OVERLOADED) {
       replyAsBusy();
     } else {
-      context.counters().increment(Counter.QUERIES_FAILED);
+      if (error.code() != ErrorCode.UNAVAILABLE || !message.willRetry()) {
+        context.counters().increment(Counter.QUERIES_FAILED);
+      }
       listener.onReply(error);
     }
   }

@@ -1,7 +1,7 @@
 package dev.coppice.server.query;
 
+import static dev.coppice.protocol.message.Limits.MAX_CELL_WAIT_NANOS;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -19,15 +19,13 @@ import dev.coppice.server.query.LocalScanner.Readiness;
 import dev.coppice.server.query.NodeCover.Assignment;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one query's cell reads, one request per node, with their hedges and retries. */
 final class ScanDispatcher {
-  /** A cell that gives no answer for this long counts as unavailable. */
-  static final long CELL_TIMEOUT_NANOS = SECONDS.toNanos(3);
-
   /** The query. The dispatcher never calls it from within {@link #startReads}, except to ask. */
   interface Owner {
     ScanRequest createRequest(long[] labels, double[] lowerBounds, boolean isRetry, long nowNanos);
@@ -52,6 +50,7 @@ final class ScanDispatcher {
   private final GroupCaller caller;
   private final LocalScanner localScanner;
   private final Owner owner;
+  private final CellTimeouts timeouts;
   private final long deadlineNanos;
   private final List<Attempt> openAttempts = new ArrayList<>(2);
   private boolean isClosed;
@@ -84,11 +83,17 @@ final class ScanDispatcher {
     }
   }
 
-  ScanDispatcher(NodeContext context, LocalScanner localScanner, Owner owner, long deadlineNanos) {
+  ScanDispatcher(
+      NodeContext context,
+      LocalScanner localScanner,
+      Owner owner,
+      CellTimeouts timeouts,
+      long deadlineNanos) {
     this.context = context;
     caller = context.caller();
     this.localScanner = localScanner;
     this.owner = owner;
+    this.timeouts = timeouts;
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -100,6 +105,18 @@ final class ScanDispatcher {
             .skip(count)
             .findAny()
             .isPresent();
+  }
+
+  /** Returns the largest number of this query's reads that are in flight at one node. */
+  int getMaxReadCountPerNode() {
+    var countsByPeer = new Object2IntOpenHashMap<PeerState>();
+    int maxCount = 0;
+    for (Attempt attempt : openAttempts) {
+      PeerState peer = attempt.assignment.peer;
+      maxCount =
+          Math.max(maxCount, countsByPeer.mergeInt(peer, attempt.scanNumbers.length, Integer::sum));
+    }
+    return maxCount;
   }
 
   /** Reads the home cell locally if possible, because the client has chosen this node by load. */
@@ -142,7 +159,7 @@ final class ScanDispatcher {
   private void prepareRead(CellRead read, long nowNanos) {
     read.triedPeers.clear();
     read.startNanos = nowNanos;
-    read.deadlineNanos = Math.min(deadlineNanos, nowNanos + CELL_TIMEOUT_NANOS);
+    read.deadlineNanos = Math.min(deadlineNanos, nowNanos + timeouts.getTimeoutNanos(nowNanos));
     read.openAttemptCount = 0;
     read.noReplyCount = 0;
     read.refusalCount = 0;
@@ -169,9 +186,13 @@ final class ScanDispatcher {
       boolean isFirst = idleReads.stream().noneMatch(read -> read.isRetry);
       long elapsedNanos = nowNanos - idleReads.getFirst().startNanos;
       scheduleTask(
-          isFirst ? 0 : HedgePolicy.getBackoffNanos(elapsedNanos / 4),
+          isFirst ? 0 : getBackoffNanos(idleReads.getFirst(), elapsedNanos / 4, nowNanos),
           () -> startNextRound(idleReads));
     }
+  }
+
+  private static long getBackoffNanos(CellRead read, long elapsedNanos, long nowNanos) {
+    return Math.clamp(read.deadlineNanos - nowNanos, 0, HedgePolicy.getBackoffNanos(elapsedNanos));
   }
 
   private void startNextRound(List<CellRead> reads) {
@@ -184,7 +205,7 @@ final class ScanDispatcher {
     for (CellRead read : reads) {
       if (caller.isRetired(read.label)) {
         endAsRetired(read, null, nowNanos);
-      } else if (nowNanos >= read.deadlineNanos) {
+      } else if (timeouts.pollExpiry(read, nowNanos)) {
         endRead(read, null, caller.createTimeoutError(read.label, true));
       } else {
         read.triedPeers.clear();
@@ -232,7 +253,7 @@ final class ScanDispatcher {
           .call(
               assignment.peer.getAddress(),
               request,
-              Math.min(deadlineNanos - nowNanos, CELL_TIMEOUT_NANOS),
+              Math.min(deadlineNanos - nowNanos, MAX_CELL_WAIT_NANOS),
               noReplyCount,
               reply -> handleReply(attempt, reply));
     }
@@ -261,14 +282,14 @@ final class ScanDispatcher {
     List<CellRead> reads = attempt.getPendingReads();
     boolean hasExpiredRead = false;
     for (CellRead read : reads) {
-      if (nowNanos >= read.deadlineNanos) {
+      if (timeouts.pollExpiry(read, nowNanos)) {
         hasExpiredRead = true;
         endRead(read, null, caller.createTimeoutError(read.label, nowNanos < deadlineNanos));
       }
     }
     reads.removeIf(read -> read.inFlightScanNumber == 0);
     if (!reads.isEmpty()) {
-      setTimer(attempt, HedgePolicy.getBackoffNanos(nowNanos - attempt.sentNanos));
+      setTimer(attempt, getBackoffNanos(reads.getFirst(), nowNanos - attempt.sentNanos, nowNanos));
       PeerState peer = attempt.assignment.peer;
       // Of several open attempts of a read, only the latest is hedged.
       reads.removeIf(
@@ -290,7 +311,7 @@ final class ScanDispatcher {
       if (!cover.assignments.isEmpty() && (isStopped || policy.tryAcquireToken())) {
         cover.assignments.forEach(assignment -> sendRequest(assignment, nowNanos));
       }
-      if (nowNanos - attempt.sentNanos > CELL_TIMEOUT_NANOS / 8) {
+      if (nowNanos - attempt.sentNanos > MAX_CELL_WAIT_NANOS / 8) {
         // The replicas that failed earlier may have recovered.
         cover.unassignedReads.forEach(read -> read.triedPeers.retainAll(List.of(peer)));
       }
@@ -368,7 +389,7 @@ final class ScanDispatcher {
       case NoReply _ -> read.noReplyCount++;
       default -> {}
     }
-    if (nowNanos >= read.deadlineNanos) {
+    if (timeouts.pollExpiry(read, nowNanos)) {
       endRead(read, null, caller.createTimeoutError(read.label, true));
       return false;
     }
@@ -376,14 +397,14 @@ final class ScanDispatcher {
   }
 
   /** A node that is cut off cannot learn a retired cell's successor. The client asks another. */
-  private static void endAsRetired(CellRead read, @Nullable String address, long nowNanos) {
+  private void endAsRetired(CellRead read, @Nullable String address, long nowNanos) {
     if (read.firstRedirectNanos == 0) {
       read.firstRedirectNanos = nowNanos;
     }
     endRead(
         read,
         address,
-        nowNanos - read.firstRedirectNanos <= CELL_TIMEOUT_NANOS
+        nowNanos - read.firstRedirectNanos <= timeouts.timeoutNanos
             ? null
             : new ErrorReply(
                 ErrorCode.UNAVAILABLE,

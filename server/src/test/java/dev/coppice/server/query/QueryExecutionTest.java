@@ -164,6 +164,31 @@ class QueryExecutionTest {
   }
 
   @Test
+  void delaysARoundThatItsOwnScansWouldMakeTheNodesRefuse() {
+    replaceCluster(5000);
+    cluster.cellScanNanos = 500_000;
+    for (long label = 2; label <= 5000; label++) {
+      cluster.map.publishFacts(List.of(new Placement(label, 2, new long[] {4, 5, 6}, new long[0])));
+    }
+
+    CompletableFuture<Message> reply = startQuery(false, false);
+    cluster.scheduler.advanceMillis(5000);
+
+    assertThat(reply.resultNow())
+        .isInstanceOfSatisfying(
+            SearchReply.class, result -> assertThat(result.cellsVisited()).isEqualTo(5000));
+  }
+
+  @Test
+  void waitsOnlyOnceForTheUnavailableCellsOfSeveralRounds() {
+    cluster.scanSquaredDistance = 9;
+    cluster.nodes.subList(0, 6).forEach(node -> node.redirectsScans = true);
+    CompletableFuture<Message> reply = startQuery(true, false);
+    cluster.scheduler.advanceMillis(3400);
+    assertThat(((SearchReply) reply.resultNow()).missingCells()).containsExactly(1, 2);
+  }
+
+  @Test
   void listsTheUnreadCellsOfAllRoundsInAPartialResult() {
     replaceCluster(5000);
     failCell(0, ErrorCode.UNAVAILABLE);

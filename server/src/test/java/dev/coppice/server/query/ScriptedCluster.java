@@ -26,6 +26,7 @@ import dev.coppice.protocol.message.ClientMessage.SyncReply;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Connection;
@@ -62,6 +63,9 @@ final class ScriptedCluster implements Transport {
 
   /** The CPU time that a node reports for each scan request. */
   long scanNanos = 1;
+
+  /** If positive, each cell takes this long, and a node with a long queue refuses scans. */
+  long cellScanNanos;
 
   private final ClientCore client;
   private @Nullable Listener listener;
@@ -145,6 +149,7 @@ final class ScriptedCluster implements Transport {
     @Nullable ErrorCode scanError;
     boolean redirectsScans;
     private long openNanos;
+    private long queueEndNanos;
 
     @Override
     public void send(Envelope envelope) {
@@ -164,7 +169,13 @@ final class ScriptedCluster implements Transport {
               || (ignoresScans && envelope.message() instanceof ScanRequest);
       if (!isPaused && !isIgnored) {
         scheduler.schedule(
-            Math.max(0, openNanos - scheduler.nanoTime()) + MILLISECONDS.toNanos(latencyMillis),
+            Math.max(
+                    0,
+                    (reply.message() instanceof ScanReply
+                            ? Math.max(openNanos, queueEndNanos)
+                            : openNanos)
+                        - scheduler.nanoTime())
+                + MILLISECONDS.toNanos(latencyMillis),
             () -> requireNonNull(listener).onEnvelope(this, reply));
       }
     }
@@ -189,7 +200,12 @@ final class ScriptedCluster implements Transport {
         }
         case QuorumProbe _ -> scanError == null ? new OkReply() : new ErrorReply(scanError, "");
         case ScanRequest _ when redirectsScans -> new RedirectReply(0, null);
+        case ScanRequest _
+            when queueEndNanos - scheduler.nanoTime() > Limits.MAX_SCAN_DELAY_NANOS ->
+            new ErrorReply(ErrorCode.OVERLOADED, "");
         case ScanRequest scan -> {
+          long workNanos = scan.labels().length * cellScanNanos;
+          queueEndNanos = Math.max(queueEndNanos, scheduler.nanoTime()) + workNanos;
           scanRequestCount++;
           scannedLabels.addAll(LongArrayList.wrap(scan.labels()));
           var error = scanError == null ? null : new ErrorReply(scanError, "");
@@ -203,7 +219,7 @@ final class ScriptedCluster implements Transport {
               List.of(),
               Long.MAX_VALUE,
               1,
-              scanNanos,
+              scanNanos + workNanos,
               0);
         }
         default -> new OkReply();

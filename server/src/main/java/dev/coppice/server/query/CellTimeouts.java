@@ -1,0 +1,64 @@
+package dev.coppice.server.query;
+
+import static dev.coppice.protocol.message.Limits.MAX_CELL_WAIT_NANOS;
+import static dev.coppice.protocol.message.Limits.MIN_CELL_WAIT_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.rpc.ReplicaSelector;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.Arrays;
+
+/** Decides when a cell that gives one query no answer counts as unavailable. */
+final class CellTimeouts {
+  /** A coordinator that may be cut off gives up after this time, and leaves the rest to another. */
+  private static final long CUT_OFF_TIMEOUT_NANOS = MILLISECONDS.toNanos(700);
+
+  final long timeoutNanos;
+
+  private final NodeContext context;
+  private final boolean willRetry;
+
+  /** The earliest deadline of a read that has timed out, which later rounds share. */
+  private long outageDeadlineNanos;
+
+  CellTimeouts(NodeContext context, SearchRequest message, long queryDeadlineNanos) {
+    this.context = context;
+    willRetry = message.willRetry();
+    timeoutNanos =
+        message.cellTimeoutMillis() <= 0
+            ? MAX_CELL_WAIT_NANOS
+            : Math.min(MAX_CELL_WAIT_NANOS, MILLISECONDS.toNanos(message.cellTimeoutMillis()));
+    outageDeadlineNanos = queryDeadlineNanos;
+  }
+
+  /** Returns the time for a read that starts now. */
+  long getTimeoutNanos(long nowNanos) {
+    return Math.min(timeoutNanos, Math.max(MIN_CELL_WAIT_NANOS, outageDeadlineNanos - nowNanos));
+  }
+
+  /** Returns whether {@code read} must end, which shortens the reads of later rounds. */
+  boolean pollExpiry(CellRead read, long nowNanos) {
+    boolean isExpired =
+        nowNanos >= read.deadlineNanos
+            || (willRetry
+                && nowNanos - read.startNanos >= CUT_OFF_TIMEOUT_NANOS
+                && !reachesMajority(read.label, nowNanos));
+    if (isExpired) {
+      outageDeadlineNanos = Math.min(outageDeadlineNanos, read.deadlineNanos);
+    }
+    return isExpired;
+  }
+
+  private boolean reachesMajority(long label, long nowNanos) {
+    Placement placement = context.map().getPlacement(label);
+    long[] voterNodeIds = placement == null ? new long[0] : placement.getActiveVoterNodeIds();
+    ReplicaSelector selector = context.caller().getSelector();
+    long responsiveCount =
+        Arrays.stream(voterNodeIds)
+            .filter(nodeId -> selector.findResponsivePeer(nodeId, nowNanos) != null)
+            .count();
+    return 2 * responsiveCount > voterNodeIds.length;
+  }
+}
