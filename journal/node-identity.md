@@ -23,7 +23,7 @@ A node that moves to the address of a stopped one no longer marks it as replaced
 
 The first run under load lost one of three Java clients for good. Its requests had succeeded on the remaining replicas, so it never
 fetched a new address before the last old one went away. A client in use now refreshes its map every 0.3 s per node of the cluster.
-A timer would also serve idle clients, but would keep 2,000 idle connections open; those rely on names among their seeds.
+An idle client [does so too](idle-client-loses-addresses.md).
 
 ## Rolling changes under load
 `tools/rolling_change.py`, with TLS, 200 Java requests/s and about 55 Python requests/s, on a shared machine. Each row is 3 runs, none

@@ -47,7 +47,7 @@ final class AdminSender {
   record ExportPage(ExportReply reply, String address) {}
 
   /** Far less than the restart of a node takes. */
-  private static final long REFRESH_INTERVAL_PER_NODE_NANOS = MILLISECONDS.toNanos(300);
+  static final long REFRESH_INTERVAL_PER_NODE_NANOS = MILLISECONDS.toNanos(300);
 
   /** A write waits for the clock, and can be repeated with another node's token. */
   private static final long CLOCK_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
@@ -150,8 +150,9 @@ final class AdminSender {
   }
 
   /**
-   * Refreshes the map several times within one rolling restart. Otherwise a client whose requests
-   * all succeed would learn of no new address until the last one that it knows has gone.
+   * Refreshes the map several times within one rolling restart. Otherwise a client that is idle, or
+   * whose requests all succeed, would learn of no new address until the last one that it knows has
+   * gone.
    */
   void refreshMapIfDue() {
     long nowNanos = rpc.getScheduler().nanoTime();

@@ -6,7 +6,6 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.ClientMessage.PurgeReply;
 import dev.coppice.protocol.message.CoppiceException;
-import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
@@ -17,10 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,12 +47,16 @@ public final class CoppiceClient implements AutoCloseable {
   private final NettyTransport transport;
   private final ClientCore core;
 
-  /** The unfinished requests, which {@link #close} fails. */
-  private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
+  private final PendingRequests pendingRequests;
 
   private volatile boolean isClosed;
 
-  private CoppiceClient(ClientOptions options, EventLoop eventLoop, boolean ownsEventLoop) {
+  private CoppiceClient(
+      ClientOptions options,
+      EventLoop eventLoop,
+      boolean ownsEventLoop,
+      PendingRequests pendingRequests) {
+    this.pendingRequests = pendingRequests;
     this.eventLoop = eventLoop;
     this.ownsEventLoop = ownsEventLoop;
     checkCanBlock();
@@ -75,6 +76,7 @@ public final class CoppiceClient implements AutoCloseable {
       close();
       throw e;
     }
+    eventLoop.execute(this::refreshMapUntilClosed);
   }
 
   /** Connects to a cluster without credentials. */
@@ -83,17 +85,23 @@ public final class CoppiceClient implements AutoCloseable {
   }
 
   public static CoppiceClient connect(ClientOptions options) {
+    var pendingRequests = new PendingRequests();
     var eventLoop =
         new EventLoop(
-            "coppice-client", failure -> LOGGER.error("The client's I/O thread failed", failure));
-    return new CoppiceClient(options, eventLoop, true);
+            "coppice-client",
+            failure -> {
+              // The requests that the failed task was serving are not known.
+              pendingRequests.failAll("the client's I/O thread failed: " + failure);
+              LOGGER.error("The client's I/O thread failed", failure);
+            });
+    return new CoppiceClient(options, eventLoop, true, pendingRequests);
   }
 
   /**
    * Connects a client that runs on the caller's {@code eventLoop}, which other clients may share.
    */
   public static CoppiceClient connect(ClientOptions options, EventLoop eventLoop) {
-    return new CoppiceClient(options, eventLoop, false);
+    return new CoppiceClient(options, eventLoop, false, new PendingRequests());
   }
 
   public ClusterSettings getSettings() {
@@ -172,13 +180,15 @@ public final class CoppiceClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> upsertAsync(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
     var result = new WriteFuture();
-    return submit(result, prepareUpsert(ids, vectors, identity, result));
+    return submit(result, ids, prepareUpsert(ids, vectors, identity, result));
   }
 
   /** Upserts on behalf of another program, whose waiting {@code caller} describes. */
   public CompletableFuture<@Nullable Void> upsertAsync(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller caller) {
-    return submit(prepareUpsert(ids, vectors, identity, caller));
+    var result = new CompletableFuture<@Nullable Void>();
+    return submit(
+        result, ids, prepareUpsert(ids, vectors, identity, new BoundedCaller(caller, result)));
   }
 
   private Supplier<CompletableFuture<@Nullable Void>> prepareUpsert(
@@ -208,13 +218,14 @@ public final class CoppiceClient implements AutoCloseable {
   public CompletableFuture<@Nullable Void> deleteAsync(
       long[] ids, @Nullable WriteIdentity identity) {
     var result = new WriteFuture();
-    return submit(result, prepareDelete(ids, identity, result));
+    return submit(result, ids, prepareDelete(ids, identity, result));
   }
 
   /** Deletes on behalf of another program, whose waiting {@code caller} describes. */
   public CompletableFuture<@Nullable Void> deleteAsync(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller caller) {
-    return submit(prepareDelete(ids, identity, caller));
+    var result = new CompletableFuture<@Nullable Void>();
+    return submit(result, ids, prepareDelete(ids, identity, new BoundedCaller(caller, result)));
   }
 
   private Supplier<CompletableFuture<@Nullable Void>> prepareDelete(
@@ -317,10 +328,14 @@ public final class CoppiceClient implements AutoCloseable {
     if (ownsEventLoop) {
       eventLoop.close();
     }
-    var failure =
-        new CoppiceException(
-            ErrorCode.OUTCOME_UNKNOWN, "the client was closed before the request completed");
-    pendingResults.forEach(result -> result.completeExceptionally(failure));
+    pendingRequests.failAll("the client was closed before the request completed");
+  }
+
+  private void refreshMapUntilClosed() {
+    if (!isClosed) {
+      eventLoop.schedule(AdminSender.REFRESH_INTERVAL_PER_NODE_NANOS, this::refreshMapUntilClosed);
+      core.getAdmin().refreshMapIfDue();
+    }
   }
 
   <T extends @Nullable Object> CompletableFuture<T> submitAdmin(
@@ -353,21 +368,22 @@ public final class CoppiceClient implements AutoCloseable {
 
   private <T extends @Nullable Object> CompletableFuture<T> submit(
       Supplier<CompletableFuture<T>> start) {
-    return submit(new CompletableFuture<T>(), start);
+    return submit(new CompletableFuture<T>(), null, start);
   }
 
-  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity, as intended.
   private <T extends @Nullable Object> CompletableFuture<T> submit(
-      CompletableFuture<T> result, Supplier<CompletableFuture<T>> start) {
-    pendingResults.add(result);
+      CompletableFuture<T> result,
+      long @Nullable [] writtenIds,
+      Supplier<CompletableFuture<T>> start) {
+    pendingRequests.add(result, writtenIds);
     if (isClosed) {
-      pendingResults.remove(result);
+      pendingRequests.remove(result);
       throw new IllegalStateException("the client is closed");
     }
     // Unlike whenComplete, handle creates no second exception for its own future.
     BiFunction<@Nullable T, @Nullable Throwable, Boolean> complete =
         (value, failure) -> {
-          pendingResults.remove(result);
+          pendingRequests.remove(result);
           return failure == null
               ? result.complete(value)
               : result.completeExceptionally(CoppiceException.unwrapFailure(failure));
@@ -376,10 +392,6 @@ public final class CoppiceClient implements AutoCloseable {
         () -> {
           try {
             var _ = start.get().handle(complete);
-            // It is null while the constructor connects.
-            if (core != null) {
-              core.getAdmin().refreshMapIfDue();
-            }
           } catch (RuntimeException e) {
             var _ = complete.apply(null, e);
           }

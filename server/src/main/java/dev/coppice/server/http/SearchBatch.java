@@ -12,13 +12,17 @@ import java.util.function.LongSupplier;
 /**
  * Runs the searches of one batch. Thread-safe. The window of searches in flight grows with each
  * fast answer and halves after a slow one, so that expensive searches do not take all the credits
- * that the node's HTTP clients share.
+ * that the node's HTTP clients share. A search that waits for an unavailable cell holds no credit,
+ * so each such outcome allows one more search beyond the window.
  */
 final class SearchBatch {
   private static final int MIN_WINDOW_SIZE = 4;
   private static final int INITIAL_WINDOW_SIZE = 8;
   private static final int MAX_WINDOW_SIZE = 256;
   private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** A result that takes this long has waited for a credit. */
+  private static final long CONGESTED_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final SearchOutcome NOT_STARTED =
       new SearchOutcome.Failure(
@@ -35,6 +39,7 @@ final class SearchBatch {
   private final long startNanos;
   private final CompletableFuture<List<SearchOutcome>> completion = new CompletableFuture<>();
   private int windowSize = INITIAL_WINDOW_SIZE;
+  private int outageAllowance;
   private int startedCount;
   private int finishedCount;
 
@@ -83,7 +88,8 @@ final class SearchBatch {
 
   /** Returns the index of the search to start now, or -1. */
   private synchronized int takeNextIndex() {
-    return startedCount < searches.size() && startedCount - finishedCount < windowSize
+    return startedCount < searches.size()
+            && startedCount - finishedCount < windowSize + outageAllowance
         ? startedCount++
         : -1;
   }
@@ -102,16 +108,30 @@ final class SearchBatch {
 
   private void recordOutcome(int index, SearchOutcome outcome, long searchStartNanos) {
     outcomes[index] = outcome;
-    if (countOutcome(index, clock.getAsLong() - searchStartNanos) == searches.size()) {
+    if (countOutcome(index, isUnavailable(outcome), clock.getAsLong() - searchStartNanos)
+        == searches.size()) {
       completion.complete(List.of(outcomes));
     }
   }
 
+  private static boolean isUnavailable(SearchOutcome outcome) {
+    return switch (outcome) {
+      case SearchOutcome.Success(SearchResult result) -> result instanceof SearchResult.Partial;
+      case SearchOutcome.Failure(ApiError error) ->
+          error.code().equals(ErrorCode.UNAVAILABLE.name());
+    };
+  }
+
   /** Adjusts the window, and returns the number of finished searches. */
-  private synchronized int countOutcome(int index, long latencyNanos) {
+  private synchronized int countOutcome(int index, boolean isUnavailable, long latencyNanos) {
+    if (isUnavailable) {
+      outageAllowance++;
+    } else if (latencyNanos > CONGESTED_LATENCY_NANOS) {
+      outageAllowance /= 2;
+    }
     if (latencyNanos < TARGET_LATENCY_NANOS) {
       windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + 1);
-    } else if (index >= firstIndexOfWindow) {
+    } else if (!isUnavailable && index >= firstIndexOfWindow) {
       windowSize = Math.max(MIN_WINDOW_SIZE, windowSize / 2);
       firstIndexOfWindow = startedCount;
     }

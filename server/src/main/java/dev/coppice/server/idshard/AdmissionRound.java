@@ -113,19 +113,23 @@ final class AdmissionRound {
     var rows = new IntArrayList(ids.length);
     var remainingIds = new LongArrayList();
     boolean mustWait = false;
+    boolean areAllWaitsBlocked = true;
     for (int row = 0; row < ids.length; row++) {
       if (!write.isAdmitted(row)) {
         Health health;
+        boolean isContended = true;
         if (write.checkStale(row)) {
           health = Health.UNAVAILABLE;
         } else if (!view.getReservations().claimTurn(ids[row], write)) {
           health = Health.UNDECIDED;
+        } else if (!reservedIds.add(ids[row])) {
+          health = Health.UNDECIDED;
         } else {
-          health =
-              reservedIds.add(ids[row]) && rows.size() < maxRowCount
-                  ? checkRow(write, row)
-                  : Health.UNDECIDED;
+          health = rows.size() < maxRowCount ? checkRow(write, row) : Health.UNDECIDED;
+          isContended = false;
         }
+        boolean isRowBlocked = write.pollRowBlocked() || isContended;
+        areAllWaitsBlocked &= health != Health.UNDECIDED || isRowBlocked;
         if (health == Health.AVAILABLE) {
           rows.add(row);
         } else {
@@ -141,7 +145,7 @@ final class AdmissionRound {
     mustWait &= !write.needsNewToken();
     if (mustWait) {
       if (rows.isEmpty() || (!isPartialAdmissionDue && rows.size() < maxRowCount)) {
-        return false;
+        return rows.isEmpty() && areAllWaitsBlocked && write.refuseIfBlocking();
       }
       write.startPartialAdmission();
     } else if (!write.needsNewToken()) {
@@ -193,6 +197,7 @@ final class AdmissionRound {
 
   /** A row waits for the id's open intent, however slow, unless that one needs a lost cell. */
   private Health checkOpenTask(PendingWrite write, IntentTask task) {
+    write.markRowBlocked();
     boolean isDelayed = context.nanoTime() - task.startNanos > CellMonitor.AVAILABLE_NANOS;
     return isDelayed
             && (write.checkCell(task.getLastLeaf().owner()) == Health.UNAVAILABLE

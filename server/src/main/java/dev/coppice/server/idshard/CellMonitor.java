@@ -64,6 +64,7 @@ final class CellMonitor {
   private static final class CellState {
     final Set<Runnable> listeners = new LinkedHashSet<>();
     boolean isProbing;
+    long probeStartNanos;
     long lastUseNanos;
     long availableUntilNanos;
 
@@ -100,6 +101,7 @@ final class CellMonitor {
     }
     if (!state.isProbing) {
       state.isProbing = true;
+      state.probeStartNanos = nowNanos;
       prober.probeCell(label, PROBE_TIMEOUT_NANOS, result -> finishProbe(state, nowNanos, result));
     }
     state.listeners.add(onProbeEnded);
@@ -108,6 +110,14 @@ final class CellMonitor {
                 || prober.lacksResponsiveMajority(label))
         ? Health.UNAVAILABLE
         : Health.UNDECIDED;
+  }
+
+  /** Returns whether the cell's last probe has failed, or its current one is overdue. */
+  boolean isStalled(long label) {
+    CellState state = getState(label);
+    long nowNanos = scheduler.nanoTime();
+    return nowNanos < state.failedUntilNanos
+        || (state.isProbing && nowNanos - state.probeStartNanos > AVAILABLE_NANOS / 2);
   }
 
   void recordWriteAnswered(long label, long sentNanos) {

@@ -106,6 +106,9 @@ final class PendingWrite {
   /** A cell that a row needs has not answered, or memory was full, when the rows were last due. */
   private boolean isWaitingForCell;
 
+  /** The row that was checked last waits for a stalled cell, a frozen leaf or an open intent. */
+  private boolean isRowBlocked;
+
   /**
    * Creates a write, which replies shortly before its deadline at the latest.
    *
@@ -157,6 +160,40 @@ final class PendingWrite {
   /** Records that the write waits for something other than earlier writes of its ids. */
   void markBlocked() {
     isWaitingForCell = true;
+  }
+
+  void markRowBlocked() {
+    isRowBlocked = true;
+  }
+
+  /** Returns and clears whether the row that was checked last is blocked. */
+  boolean pollRowBlocked() {
+    boolean isBlocked = isRowBlocked;
+    isRowBlocked = false;
+    return isBlocked;
+  }
+
+  /**
+   * Reports that all remaining rows wait for stalled cells or other writes. Refuses the write, and
+   * returns true, if it would delay others and has had no effect. No batch may be in flight.
+   */
+  boolean refuseIfBlocking() {
+    if (tryMarkBlocked() || hasAdmittedRows()) {
+      return false;
+    }
+    for (long id : message.ids()) {
+      view.getReservations().releaseId(id, this);
+    }
+    sendReply(
+        new ErrorReply(
+            ErrorCode.OVERLOADED,
+            "too many writes wait for a cell that does not answer, or for earlier writes of the"
+                + " same ids"));
+    return true;
+  }
+
+  private boolean tryMarkBlocked() {
+    return isAnswered || !(request instanceof QueuedRequest queued) || queued.tryMarkBlocked();
   }
 
   boolean isAdmitted(int row) {
@@ -228,6 +265,7 @@ final class PendingWrite {
     }
     isWaitingForCell = false;
     probedLabels.removeIf((long label) -> checkCellOnce(label) != Health.UNDECIDED);
+    isRowBlocked = false;
     return !probedLabels.isEmpty();
   }
 
@@ -256,6 +294,7 @@ final class PendingWrite {
   /** Returns whether the leaf's cell, which may have its majority, takes writes for it. */
   Health checkLeaf(TreeNode leaf) {
     Health health = view.checkLeafHealth(leaf);
+    isRowBlocked |= health != Health.AVAILABLE;
     isWaitingForCell |= health != Health.AVAILABLE;
     if (health == Health.UNAVAILABLE && refusalReason.isEmpty()) {
       refusalReason =
@@ -271,6 +310,7 @@ final class PendingWrite {
    */
   Health checkCell(long label) {
     Health health = view.checkCellHealth(label, arrivalNanos);
+    isRowBlocked |= health != Health.AVAILABLE && view.isCellStalled(label);
     isWaitingForCell |= health != Health.AVAILABLE;
     if (health != Health.UNAVAILABLE) {
       return health;
@@ -439,6 +479,8 @@ final class PendingWrite {
     if (isDeferred || !mayDefer) {
       expire(proposedIds);
     } else if (!isAnswered) {
+      // Its admitted rows may wait for a lost cell until the deadline.
+      var _ = tryMarkBlocked();
       timer =
           context
               .scheduler()

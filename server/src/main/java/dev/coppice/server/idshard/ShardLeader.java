@@ -172,6 +172,11 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   }
 
   @Override
+  public boolean isCellStalled(long label) {
+    return cellWriter.getMonitor().isStalled(label);
+  }
+
+  @Override
   public Health checkLeafHealth(TreeNode leaf) {
     return cellWriter.getRejectedLeaves().checkHealth(leaf);
   }

@@ -28,4 +28,7 @@ interface ShardView {
 
   /** Passes to {@code onDone} whether the shard has its quorum, and then starts a new round. */
   void confirmQuorum(Consumer<Boolean> onDone);
+
+  /** See {@link CellMonitor#isStalled}. */
+  boolean isCellStalled(long label);
 }

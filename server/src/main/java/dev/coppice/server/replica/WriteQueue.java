@@ -23,7 +23,8 @@ import java.util.function.IntPredicate;
 /**
  * The client writes of a node, from their arrival until their reply. Clients take turns, and each
  * has a window of bytes in progress, so a flood waits here and does not delay other clients. A
- * write that cannot wait is refused with {@code OVERLOADED}. See journal/write-backpressure.md.
+ * write that cannot wait is refused with {@code OVERLOADED}. Blocked writes have a second window,
+ * so that they do not delay their client's other writes. See journal/write-backpressure.md.
  */
 final class WriteQueue {
   /** What a request takes on the heap apart from its ids and vectors. */
@@ -38,6 +39,7 @@ final class WriteQueue {
   private static final class Client {
     final Deque<QueuedWrite> waitingWrites = new ArrayDeque<>();
     long startedBytes;
+    long blockedBytes;
   }
 
   private final Scheduler scheduler;
@@ -52,6 +54,7 @@ final class WriteQueue {
 
   private long waitingBytes;
   private long startedBytes;
+  private long blockedBytes;
   private boolean isPollScheduled;
 
   /**
@@ -93,8 +96,7 @@ final class WriteQueue {
             readyClients.getFirst().waitingWrites.element().message.ids().length)) {
       QueuedWrite write = readyClients.removeFirst().waitingWrites.remove();
       waitingBytes -= write.byteCount;
-      startedBytes += write.byteCount;
-      write.client.startedBytes += write.byteCount;
+      write.chargeWindow(write.byteCount);
       write.deductWaitFromTimeout();
       updateClient(write);
       handler.accept(write);
@@ -117,7 +119,7 @@ final class WriteQueue {
       readyClients.add(client);
     } else {
       readyClients.remove(client);
-      if (client.waitingWrites.isEmpty() && client.startedBytes == 0) {
+      if (client.waitingWrites.isEmpty() && client.startedBytes + client.blockedBytes == 0) {
         clientsById.remove(write.message.clientId());
       }
     }
@@ -159,6 +161,7 @@ final class WriteQueue {
     final long byteCount;
     final long arrivalNanos = scheduler.nanoTime();
     WriteRequest message;
+    boolean isBlocked;
 
     QueuedWrite(Client client, WriteRequest message, Request request) {
       this.client = client;
@@ -195,6 +198,29 @@ final class WriteQueue {
     }
 
     @Override
+    public boolean tryMarkBlocked() {
+      if (!isBlocked
+          && client.blockedBytes < clientWindowBytes
+          && blockedBytes < CLIENT_WINDOW_COUNT * clientWindowBytes) {
+        chargeWindow(-byteCount);
+        isBlocked = true;
+        chargeWindow(byteCount);
+        updateClient(this);
+      }
+      return isBlocked || waitingBytes == 0;
+    }
+
+    private void chargeWindow(long addedBytes) {
+      if (isBlocked) {
+        blockedBytes += addedBytes;
+        client.blockedBytes += addedBytes;
+      } else {
+        startedBytes += addedBytes;
+        client.startedBytes += addedBytes;
+      }
+    }
+
+    @Override
     public Message getMessage() {
       return message;
     }
@@ -211,8 +237,7 @@ final class WriteQueue {
 
     @Override
     public void reply(Message reply) {
-      startedBytes -= byteCount;
-      client.startedBytes -= byteCount;
+      chargeWindow(-byteCount);
       updateClient(this);
       request.reply(reply);
     }

@@ -20,8 +20,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -284,6 +286,41 @@ class HttpApiTest {
     for (int index = 0; index < results.size(); index++) {
       assertThat(batch.join().get(index)).isEqualTo(new SearchOutcome.Success(createResult(index)));
     }
+  }
+
+  /** Each search of the lost cell fails after 3 s, and each other one takes 30 ms. */
+  @ParameterizedTest
+  @CsvSource({"1,1000", "10,10000"})
+  void startsEverySearchOfABatchDespiteALostCell(int lostInterval, int lostEndIndex) {
+    record Completion(long nanos, Runnable action) {}
+    var clock = new AtomicLong();
+    var completions = new PriorityQueue<>(Comparator.comparingLong(Completion::nanos));
+    var failure = new CoppiceException(ErrorCode.UNAVAILABLE, "no majority");
+    var startedCount = new AtomicLong();
+    cluster.searchHandler =
+        _ -> {
+          long index = startedCount.getAndIncrement();
+          var result = new CompletableFuture<SearchResult>();
+          completions.add(
+              index % lostInterval == 0 && index < lostEndIndex
+                  ? new Completion(
+                      clock.get() + 3_000_000_000L, () -> result.completeExceptionally(failure))
+                  : new Completion(
+                      clock.get() + 30_000_000, () -> result.complete(createResult(0))));
+          return result;
+        };
+    var search = new Search(null, 1, 1, false, null, Double.POSITIVE_INFINITY);
+
+    var batch =
+        SearchBatch.runSearches(
+            cluster, Collections.nCopies(10_000, search), () -> false, clock::get);
+    for (Completion next; (next = completions.poll()) != null; ) {
+      clock.set(next.nanos());
+      next.action().run();
+    }
+
+    assertThat(batch.join().stream().filter(SearchOutcome.Success.class::isInstance).count())
+        .isEqualTo(9000);
   }
 
   @Test

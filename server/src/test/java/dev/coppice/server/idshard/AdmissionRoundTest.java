@@ -109,6 +109,11 @@ final class AdmissionRoundTest implements ShardView {
   }
 
   @Override
+  public boolean isCellStalled(long label) {
+    return false;
+  }
+
+  @Override
   public Health checkLeafHealth(TreeNode leaf) {
     return Health.AVAILABLE;
   }

@@ -139,6 +139,11 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
   }
 
   @Override
+  public boolean isCellStalled(long label) {
+    return false;
+  }
+
+  @Override
   public Health checkLeafHealth(TreeNode leaf) {
     return Health.AVAILABLE;
   }

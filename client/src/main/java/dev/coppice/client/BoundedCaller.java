@@ -1,0 +1,28 @@
+package dev.coppice.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A caller that stops waiting once {@code result} is done, even if the write's attempts are not.
+ */
+record BoundedCaller(WriteCaller caller, CompletableFuture<?> result) implements WriteCaller {
+  @Override
+  public long getNanosSinceWaiting() {
+    return caller.getNanosSinceWaiting();
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return result.isDone() || caller.isAbandoned();
+  }
+
+  @Override
+  public boolean mayHaveBeenDelayed() {
+    return caller.mayHaveBeenDelayed();
+  }
+
+  @Override
+  public boolean forbidsOverwrite() {
+    return caller.forbidsOverwrite();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.coppice.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.codec.MessageCodec;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.GetReply;
+import dev.coppice.protocol.message.ClientMessage.GetRequest;
+import dev.coppice.protocol.message.ClientMessage.MapCursor;
+import dev.coppice.protocol.message.ClientMessage.MapPage;
+import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
+import dev.coppice.protocol.message.ClientMessage.SyncReply;
+import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.net.EventLoop;
+import dev.coppice.protocol.net.NettyTransport;
+import dev.coppice.protocol.net.TransportSecurity;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.rpc.Rpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A real client, and a scripted node that answers gets but no writes. */
+final class CoppiceClientTest {
+  private static final MessageCodec CODEC = MessageCodec.of(List.of(ClientMessage.class));
+  private static final Duration TEST_TIMEOUT = Duration.ofSeconds(20);
+
+  private final EventLoop loop = new EventLoop("node", _ -> {});
+  private final ClusterMap map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+  private final NettyTransport firstNode = createNode();
+  private final CoppiceClient client = connectClient();
+
+  @AfterEach
+  void closeSockets() {
+    client.close();
+    loop.close();
+  }
+
+  @Test
+  void closeListsTheIdsOfAnUnfinishedWrite() {
+    CompletableFuture<@Nullable Void> write = client.deleteAsync(new long[] {1, 2, 1});
+    client.close();
+    assertOutcomeIsUnknown(write, 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void errorOnTheIoThreadFailsTheRequest(boolean isThrownInLaterTask) {
+    var caller =
+        new WriteCaller() {
+          @Override
+          public long getNanosSinceWaiting() {
+            if (isThrownInLaterTask) {
+              return 0;
+            }
+            throw new OutOfMemoryError("scripted");
+          }
+
+          @Override
+          public boolean isAbandoned() {
+            throw new OutOfMemoryError("scripted");
+          }
+        };
+    assertOutcomeIsUnknown(client.deleteAsync(new long[] {1}, null, caller), 1);
+    assertThat(client.get(1)).isEmpty();
+  }
+
+  @Test
+  void idleClientFollowsAChangeOfAllAddresses() {
+    String newAddress = createNode().listen("127.0.0.1:0");
+    var sync = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          map.publishFacts(List.of(new NodeRecord(1, 2, newAddress, "", "", NodeState.UP)));
+          new Rpc(loop, firstNode, null)
+              .setRequestHandler(
+                  request -> {
+                    answerRequest(request);
+                    sync.complete(true);
+                  });
+        });
+    assertThat(sync).succeedsWithin(TEST_TIMEOUT);
+    firstNode.close();
+
+    assertThat(client.get(1)).isEmpty();
+  }
+
+  private static void assertOutcomeIsUnknown(CompletableFuture<?> write, long... expectedIds) {
+    assertThat(write)
+        .failsWithin(TEST_TIMEOUT)
+        .withThrowableOfType(ExecutionException.class)
+        .havingCause()
+        .isInstanceOfSatisfying(
+            WriteException.class,
+            failure -> {
+              assertThat(failure.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+              assertThat(failure.getUnknownIds()).containsExactly(expectedIds);
+            });
+  }
+
+  private NettyTransport createNode() {
+    var transport = new NettyTransport(loop, CODEC, TransportSecurity.createPlaintext());
+    loop.call(() -> new Rpc(loop, transport, null)).setRequestHandler(this::answerRequest);
+    return transport;
+  }
+
+  private CoppiceClient connectClient() {
+    String address = firstNode.listen("127.0.0.1:0");
+    loop.execute(
+        () ->
+            map.publishFacts(
+                List.of(
+                    new NodeRecord(1, 1, address, "", "", NodeState.UP),
+                    new Region(TreeNode.createLeaf(TreeNode.ROOT_ID, Ids.FIRST_LABEL)),
+                    new Placement(Ids.getShardGroupId(0), 1, new long[] {1}, new long[0]))));
+    loop.call(() -> true);
+    return CoppiceClient.connect(address);
+  }
+
+  private void answerRequest(Request request) {
+    switch (request.getMessage()) {
+      case MapPageRequest _ -> request.reply(new MapPage(map.createDelta(0), null));
+      case SyncRequest _ -> request.reply(new SyncReply(map.createDelta(0), MapCursor.NONE));
+      case GetRequest _ -> request.reply(new GetReply(null));
+      default -> {}
+    }
+  }
+}
