@@ -25,10 +25,8 @@ still knows which were committed.
 - A cell stores only a part of an ancestor with over 256 centers. If that node has changed since, the survivor proves no delete.
 - The watermarks of a cell that has lost committed entries also exclude the rows that it has lost.
 
-Until the ID shards are full, a search can return an older version of a point whose newer one is in another cell.
-
 **Tests.** `RecoveryStepTest` and `RowSelectionTest`. `RecoveryScripts` no longer clears the history: `PermittedLosses` adds only the
-states that the present disks allow, and omits the searches during such a recovery.
+states that the present disks allow.
 
 **Cost.** Each row at risk is read from every survivor, and looked up in those of its shard and leaf. All present nodes must have feature
 level 3; otherwise the run refuses before any change.

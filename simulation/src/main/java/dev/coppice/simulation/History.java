@@ -25,15 +25,6 @@ final class History {
         .toList();
   }
 
-  /** Forgets the searches that overlap the interval. */
-  void removeSearches(long startNanos, long endNanos) {
-    events.removeIf(
-        event ->
-            event instanceof Search
-                && event.endNanos() >= startNanos
-                && event.startNanos() <= endNanos);
-  }
-
   /** Requires that {@code write} never takes effect, whatever its client was told. */
   void markRefused(WriteRequest write) {
     events.set(

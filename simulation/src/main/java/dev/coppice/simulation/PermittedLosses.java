@@ -47,8 +47,6 @@ final class PermittedLosses {
 
   /** Adds the states to the history, as writes that last until the recovery's {@code endNanos}. */
   void addWrites(long endNanos) {
-    // Until the ID shards are full, a new cell can hold a row that another cell has superseded.
-    history.removeSearches(startNanos, endNanos);
     for (State state : states) {
       long[] ids = {state.id()};
       history.add(

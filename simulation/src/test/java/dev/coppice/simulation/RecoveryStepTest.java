@@ -40,7 +40,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RecoveryStepTest {
   private static final long FOREVER_NANOS = HOURS.toNanos(100);
   private static final int MAX_RUN_COUNT = 6;
-  private static final int ROUNDS_PER_STEP = 4;
 
   /** What is lost at the step, besides the memory of the coordinator. */
   enum Loss {
@@ -49,12 +48,13 @@ final class RecoveryStepTest {
     OTHER_NODE
   }
 
+  /** With three of five nodes, the ID shards keep their majority until a further node is lost. */
   @ParameterizedTest
-  @CsvSource({"0, 4, 2", "4, 4, 2", "2, 6, 2", "11, 7, 2"})
-  void keepsNewestStateOnRemainingDisks(long seed, int nodeCount, int remainingCount) {
+  @CsvSource({"0, 4, 2, 1", "1, 5, 3, 1", "4, 4, 2, 4", "2, 6, 2, 4", "11, 7, 2, 4"})
+  void keepsNewestStateOnRemainingDisks(long seed, int nodeCount, int remainingCount, int roundsPerStep) {
     for (Loss loss : Loss.values()) {
       int stepIndex = 0;
-      while (new Run(seed, nodeCount, remainingCount, loss, stepIndex).checkRecovery()) {
+      while (new Run(seed, nodeCount, remainingCount, roundsPerStep, loss, stepIndex).checkRecovery()) {
         stepIndex++;
       }
       assertThat(stepIndex).as("steps of the recovery").isGreaterThan(5);
@@ -68,6 +68,7 @@ final class RecoveryStepTest {
     final Simulation simulation;
     final EventQueue events;
     final int remainingCount;
+    final int roundsPerStep;
     final Loss loss;
     final int faultStepIndex;
     final String description;
@@ -82,7 +83,8 @@ final class RecoveryStepTest {
     long runId;
     String lastReply = "";
 
-    Run(long seed, int nodeCount, int remainingCount, Loss loss, int faultStepIndex) {
+    Run(long seed, int nodeCount, int remainingCount, int roundsPerStep, Loss loss, int faultStepIndex) {
+      this.roundsPerStep = roundsPerStep;
       this.remainingCount = remainingCount;
       this.loss = loss;
       this.faultStepIndex = faultStepIndex;
@@ -189,7 +191,7 @@ final class RecoveryStepTest {
     }
 
     /**
-     * A step starts with each change of the coordinator's map or type of call, and after a few
+     * A step starts with each change of the coordinator's map or type of call, and after {@code roundsPerStep}
      * rounds of calls without one.
      */
     private void watchSteps(SimulatedMachine coordinator) {
@@ -223,7 +225,7 @@ final class RecoveryStepTest {
               map.getActivePlacements().stream().map(Placement::version).toList());
       roundCount = newPhase.equals(phase) ? roundCount + 1 : 0;
       phase = newPhase;
-      return roundCount % ROUNDS_PER_STEP == 0;
+      return roundCount % roundsPerStep == 0;
     }
 
     private void injectFault(SimulatedMachine coordinator) {

@@ -148,14 +148,16 @@ public sealed interface Fact {
    * @param groupIds the groups that are being rebuilt; no handoff begins unless it is empty
    * @param readOnlyGroupIds the ID shards that have recently lost their client sessions
    * @param memberNodeIds unless empty, the nodes that took part; all earlier others are evicted
+   * @param unreconciledLabels the cells that answer no scan, because they were filled from
+   *     survivors and may hold rows that other cells have superseded
    */
   record Recovery(
-      long version, long[] groupIds, long[] readOnlyGroupIds, @Added long[] memberNodeIds)
+      long version, long[] groupIds, long[] readOnlyGroupIds, @Added long[] memberNodeIds, @Added long[] unreconciledLabels)
       implements Fact {
     public static final Recovery NONE = new Recovery(0, new long[0], new long[0]);
 
     public Recovery(long version, long[] groupIds, long[] readOnlyGroupIds) {
-      this(version, groupIds, readOnlyGroupIds, new long[0]);
+      this(version, groupIds, readOnlyGroupIds, new long[0], new long[0]);
     }
 
     public boolean isRunning() {
@@ -164,6 +166,10 @@ public sealed interface Fact {
 
     public boolean isRebuilding(long groupId) {
       return LongArrayList.wrap(groupIds).contains(groupId);
+    }
+
+    public boolean isUnreconciled(long label) {
+      return unreconciledLabels.length > 0 && LongArrayList.wrap(unreconciledLabels).contains(label);
     }
   }
 }

@@ -67,7 +67,7 @@ public final class ScanService implements LocalScanner {
   @Override
   public Readiness getReadiness(long label, long nowNanos) {
     Replica replica = replicas.getServing(label);
-    if (replica == null) {
+    if (replica == null || isUnreconciled(label)) {
       return Readiness.NOT_READY;
     }
     if (replica.requestLease()) {
@@ -100,6 +100,11 @@ public final class ScanService implements LocalScanner {
         deferFailure(scan, cellIndex, replicas.createRedirect(label));
         continue;
       }
+      if (isUnreconciled(label)) {
+        String reason = "cell %d is unavailable until 'coppice recover' has rebuilt the ID shards".formatted(label);
+        deferFailure(scan, cellIndex, new ErrorReply(ErrorCode.UNAVAILABLE, reason));
+        continue;
+      }
       getCell(replica).getLoad().recordOfferedScans(message.demandCount());
       if (isRefused) {
         deferFailure(scan, cellIndex, createRefusal(label));
@@ -112,6 +117,11 @@ public final class ScanService implements LocalScanner {
     }
     watchBlockedScans(scan, blockedIndexes);
     return scan::cancel;
+  }
+
+  /** Such a cell requests no lease, so the query loops do not scan it either. */
+  private boolean isUnreconciled(long label) {
+    return context.map().getRecovery().isUnreconciled(label);
   }
 
   static ErrorReply createRefusal(long label) {

@@ -15,6 +15,7 @@ import dev.coppice.server.message.PointChanges.Removal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Applies single changes to the live cells that own them, as the leader of an ID shard would. */
 final class CellUpdater {
@@ -33,6 +34,15 @@ final class CellUpdater {
   /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */
   static CompletableFuture<Void> removeRow(RecoveryCaller caller, Row row, Row newRow) {
     var departure = new Departure(row.id(), newRow.version(), row.vector(), newRow.vector(), 0);
+    return applyRemoval(caller, row, departure);
+  }
+
+  static CompletableFuture<Void> deleteRow(RecoveryCaller caller, Row row) {
+    return applyRemoval(caller, row, null);
+  }
+
+  private static CompletableFuture<Void> applyRemoval(
+      RecoveryCaller caller, Row row, @Nullable Departure departure) {
     return applyChanges(
         caller,
         row.vector(),

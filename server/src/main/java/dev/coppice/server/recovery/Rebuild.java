@@ -60,7 +60,7 @@ final class Rebuild {
   /** Exceeds the map versions that a lost directory has published to clients alone. */
   private static final long MAP_VERSION_GAP = 1L << 32;
 
-  /** An earlier release cannot store {@link Recovery#memberNodeIds}. */
+  /** An earlier release cannot store {@link Recovery#memberNodeIds}, or list survivors. */
   private static final int MEMBER_LIST_FEATURE_LEVEL = 3;
 
   private final RecoveryCaller caller;
@@ -79,6 +79,9 @@ final class Rebuild {
   /** Empty until the fence has reached every node that any present node knows. */
   private long[] memberNodeIds = {};
 
+  /** The cells that this run and the interrupted ones before it have filled from survivors. */
+  private final NavigableSet<Long> unreconciledLabels = new TreeSet<>();
+
   Rebuild(RecoveryCaller caller, Survey survey, Consumer<String> onStep) {
     this.caller = caller;
     this.survey = survey;
@@ -93,6 +96,7 @@ final class Rebuild {
                 Arrays.stream(lostShardIds), Arrays.stream(survey.getRecovery().readOnlyGroupIds()))
             .distinct()
             .toArray();
+    unreconciledLabels.addAll(LongArrayList.wrap(survey.getRecovery().unreconciledLabels()));
   }
 
   CompletableFuture<Void> run() {
@@ -103,7 +107,7 @@ final class Rebuild {
         .thenCompose(_ -> Futures.repeat(caller.scheduler, this::mergeMaps))
         .thenRun(this::listMembers)
         .thenCompose(_ -> Ownership.waitUntilStable(caller))
-        .thenCompose(this::rebuildCells)
+        .thenCompose(ownership -> replayIntents(ownership).thenCompose(_ -> rebuildCells(ownership)))
         .thenCompose(_ -> rebuildShards())
         .thenCompose(_ -> rebuildDirectory())
         .thenCompose(_ -> rebuildRemainingGroups(new long[0], List.of()));
@@ -114,7 +118,7 @@ final class Rebuild {
     survey.getAbsentNodes().forEach(node -> facts.add(node.createEvicted()));
     // Without a directory, no map has the record of a node that started with an empty disk.
     facts.addAll(nodes);
-    facts.add(new Recovery(caller.recoveryVersion, lostIds, readOnlyIds));
+    facts.add(createRecoveryFact(lostIds));
     return updateNodes(lostIds, facts)
         .thenCompose(_ -> caller.forEach(survey.getAbsentNodes(), this::notifyAbsentNode))
         .thenRun(() -> onStep.accept("Halted the lost groups and evicted the absent nodes"));
@@ -173,6 +177,21 @@ final class Rebuild {
     }
   }
 
+  /** The merge that has filled an unreconciled cell has already decided on the intents for it. */
+  private CompletableFuture<Void> replayIntents(Ownership ownership) {
+    if (lostShardIds.length == 0
+        || FeatureLevel.getClusterLevel(map.getNodes()) < MEMBER_LIST_FEATURE_LEVEL) {
+      return Futures.createCompleted();
+    }
+    var leafIds = new LongOpenHashSet();
+    ownership.getLeafIdsByLabel().entrySet().stream()
+        .filter(entry -> !unreconciledLabels.contains(entry.getKey()))
+        .forEach(entry -> leafIds.addAll(LongArrayList.wrap(entry.getValue())));
+    return new IntentReplay(
+            caller, row -> leafIds.contains(ownership.getTree().findLeaf(row.vector()).id()))
+        .run(lostShardIds, survey.getPresentNodes());
+  }
+
   private CompletableFuture<Void> rebuildCells(Ownership ownership) {
     var ownedLeafIds = new LongOpenHashSet();
     var facts = new ArrayList<Fact>();
@@ -194,12 +213,13 @@ final class Rebuild {
             Math.max(RecoveryFence.DONOR_LABEL, findMaxLabel(Long.MAX_VALUE)) + 1);
     Set<Long> newLabels = assignment.leafIdsByLabel().keySet();
     labels.addAll(newLabels);
+    unreconciledLabels.addAll(newLabels);
     List<Placement> placements =
         newLabels.stream().map(label -> voterSelector.createPlacement(label, 1)).toList();
     facts.addAll(placements);
     return caller
         .forEach(placements, this::prepareVoters)
-        .thenCompose(_ -> updateNodes(new long[0], facts))
+        .thenCompose(_ -> rebuildRemainingGroups(lostIds, facts))
         .thenCompose(
             _ ->
                 newLabels.isEmpty() ? Futures.createCompleted() : fillCells(ownership, assignment));
@@ -290,8 +310,21 @@ final class Rebuild {
   /** Gives every node {@code facts} and the next version of the {@link Recovery} fact. */
   private CompletableFuture<Void> rebuildRemainingGroups(long[] remainingIds, List<Fact> facts) {
     var allFacts = new ArrayList<>(facts);
-    allFacts.add(new Recovery(++caller.recoveryVersion, remainingIds, readOnlyIds, memberNodeIds));
+    caller.recoveryVersion++;
+    allFacts.add(createRecoveryFact(remainingIds));
     return updateNodes(new long[0], allFacts);
+  }
+
+  /** Only the rebuild of its ID shard compares the versions of an id in all cells. */
+  private Recovery createRecoveryFact(long[] remainingIds) {
+    return new Recovery(
+        caller.recoveryVersion,
+        remainingIds,
+        readOnlyIds,
+        memberNodeIds,
+        Arrays.stream(remainingIds).anyMatch(Ids::isShard)
+            ? unreconciledLabels.stream().mapToLong(Long::longValue).toArray()
+            : new long[0]);
   }
 
   private CompletableFuture<Void> updateNodes(long[] haltedIds, List<Fact> facts) {

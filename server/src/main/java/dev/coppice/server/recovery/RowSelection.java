@@ -81,10 +81,11 @@ final class RowSelection {
     for (Observation observation : observations) {
       RowHolder holder = observation.holder();
       boolean isAvailable = holder.kind == Kind.AVAILABLE;
+      // A committed write may be visible in a lost cell, although its removal is still pending.
       boolean lacksRemoval =
           oldRow != null
               && observation.hasRow(oldRow)
-              && (isAvailable || holder.isCompleted(oldRow, write.version()));
+              && (isAvailable ? !write.isCommitted() : holder.isCompleted(oldRow, write.version()));
       // An insertion precedes its removal, so another write has removed the old row.
       boolean isOvertaken =
           holder.kind == Kind.STABLE

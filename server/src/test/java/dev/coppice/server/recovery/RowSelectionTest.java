@@ -53,6 +53,13 @@ final class RowSelectionTest {
   }
 
   @Test
+  void committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow() {
+    Observation oldCell = observeCell(Kind.AVAILABLE, OLD, 5, OLD);
+    assertThat(selectRow(new OpenWrite(ID, 11, OLD, NEW, true), oldCell)).isEqualTo(NEW);
+    assertThat(selectRow(UNCOMMITTED_MOVE, oldCell)).isEqualTo(OLD);
+  }
+
+  @Test
   void entryOfADeposedLeaderDoesNotRemoveTheRow() {
     // Version 11 has gone to another id, and has completed.
     assertThat(selectRow(UNCOMMITTED_MOVE, observeCell(Kind.STABLE, NEW, 12))).isEqualTo(OLD);

@@ -1,0 +1,100 @@
+package dev.coppice.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.server.message.RecoveryCall.UpdateNode;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** An ID shard is rebuilt after a get has returned a write that its cell has not received. */
+final class RecoveryIntentTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
+  private static final long[] IDS = {7};
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final ClientCore client;
+
+  RecoveryIntentTest() {
+    List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    client = cluster.connect(ADDRESSES);
+    separateLeaders(servers);
+  }
+
+  @Test
+  void insertionSurvives() {
+    checkWriteSurvives(() -> client.upsert(IDS, new float[] {2}, null), new float[] {2});
+  }
+
+  @Test
+  void overwriteSurvives() {
+    cluster.await(() -> client.upsert(IDS, new float[] {1}, null));
+    checkWriteSurvives(() -> client.upsert(IDS, new float[] {2}, null), new float[] {2});
+  }
+
+  @Test
+  void deleteSurvives() {
+    cluster.await(() -> client.upsert(IDS, new float[] {1}, null));
+    checkWriteSurvives(() -> client.delete(IDS, null), new float[0]);
+  }
+
+  /** No rule of the network applies to a node's calls to itself. */
+  private void separateLeaders(List<Server> servers) {
+    var map = servers.getFirst().node.getContext().map();
+    long[] voterIds = requireNonNull(map.getPlacement(Ids.FIRST_LABEL)).voterNodeIds();
+    long shardLeaderId = ReplicaFinder.findLeader(servers, Ids.getShardGroupId(0)).getNodeId();
+    long leaderId = voterIds[voterIds[0] == shardLeaderId ? 1 : 0];
+    var order = new OperationOrder(new Reconfigure(Ids.FIRST_LABEL, voterIds, new long[0], leaderId));
+    ADDRESSES.forEach(address -> call(address, order));
+    cluster.runSeconds(1);
+  }
+
+  /** {@code expectedVector} is empty if the id is absent after the write. */
+  private void checkWriteSurvives(Supplier<CompletableFuture<?>> write, float[] expectedVector) {
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("CellWrite") ? Rule.DROP : 0, SECONDS.toNanos(32));
+    boolean hasFailed = cluster.await(() -> write.get().handle((_, failure) -> failure != null));
+    assertThat(hasFailed).isTrue();
+    assertThat(getVector()).isEqualTo(expectedVector);
+    var halt = new UpdateNode(new long[] {Ids.getShardGroupId(0)}, List.of());
+    ADDRESSES.forEach(address -> call(address, new RecoveryRequest(0, 0, halt)));
+    cluster.runSeconds(5);
+
+    State state;
+    do {
+      cluster.runSeconds(1);
+      var request = new RecoverRequest(1, false, false, false);
+      state = ((RecoverReply) call(ADDRESSES.getFirst(), request)).report().state();
+    } while (state != State.SUCCEEDED && state != State.FAILED);
+
+    assertThat(state).isEqualTo(State.SUCCEEDED);
+    assertThat(getVector()).isEqualTo(expectedVector);
+    var search = new SearchRequest(new float[] {2}, 2, false, 5000);
+    assertThat(((SearchReply) call(ADDRESSES.getFirst(), search)).squaredDistances())
+        .containsExactly(new double[expectedVector.length]);
+  }
+
+  private float[] getVector() {
+    return cluster.await(() -> client.get(IDS[0])).orElse(new float[0]);
+  }
+
+  private Message call(String address, Message request) {
+    return cluster.await(() -> cluster.call(address, request));
+  }
+}

@@ -1,0 +1,137 @@
+package dev.coppice.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.PointChanges.Insertion;
+import dev.coppice.server.message.RecoveryCall.UpdateNode;
+import dev.coppice.simulation.ManualCluster.Server;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Searches while {@code recover --accept-data-loss} has filled a cell, but not the ID shard. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+final class RecoverySearchTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
+  private static final long SHARD = Ids.getShardGroupId(0);
+
+  /** Fills two cells. Each point's vector is its id. */
+  private static final int POINT_COUNT = 1200;
+
+  private static final long MOVED_ID = 7;
+  private static final float OLD_VALUE = MOVED_ID;
+  private static final float NEW_VALUE = 2 * POINT_COUNT;
+
+  private final ManualCluster cluster;
+  private final List<Server> servers;
+
+  RecoverySearchTest(boolean isMultiCore) {
+    cluster = new ManualCluster(1, isMultiCore);
+    servers = new ArrayList<>(cluster.foundCluster(ADDRESSES, ADDRESSES.size()));
+  }
+
+  @Test
+  void rebuiltCellServesNoRowThatAnotherCellHasSuperseded() {
+    loseCellAndShardAfterMove();
+    interruptRecovery(/* runId= */ 1);
+    checkSearchesDuringRecovery();
+    interruptRecovery(/* runId= */ 2);
+    checkSearchesDuringRecovery();
+
+    runRecovery(/* runId= */ 3);
+    cluster.runSeconds(2);
+    assertThat(((SearchReply) search(OLD_VALUE)).squaredDistances()).containsExactly(1);
+    assertThat(((SearchReply) search(NEW_VALUE)).ids()).containsExactly(MOVED_ID);
+  }
+
+  /** Leaves the disks as if only lost replicas of the shard and the old cell had seen a move. */
+  private void loseCellAndShardAfterMove() {
+    var client = cluster.connect(ADDRESSES);
+    long[] ids = LongStream.range(0, POINT_COUNT).toArray();
+    float[] vectors = new float[POINT_COUNT];
+    for (int row = 0; row < POINT_COUNT; row++) {
+      vectors[row] = row;
+    }
+    cluster.await(() -> client.upsert(ids, vectors, null));
+    cluster.runSeconds(30);
+    long oldLabel = findLeaf(OLD_VALUE).owner();
+    TreeNode newLeaf = findLeaf(NEW_VALUE);
+    assertThat(newLeaf.owner()).isNotEqualTo(oldLabel);
+
+    var insertion = new Insertion(MOVED_ID, 2 * POINT_COUNT, newLeaf.id(), new float[] {NEW_VALUE});
+    var changes = new PointChanges(List.of(insertion), List.of());
+    callAll(new CellWrite(newLeaf.owner(), List.of(), changes, 0));
+    callAll(new RecoveryRequest(0, 0, new UpdateNode(new long[] {oldLabel, SHARD}, List.of())));
+  }
+
+  /** Restarts the coordinator once it has replaced the ID shard, and before it fills that. */
+  private void interruptRecovery(long runId) {
+    Server coordinator = servers.getFirst();
+    long oldVersion = getShardVersion();
+    var _ = cluster.call(coordinator.address, new RecoverRequest(runId, false, false, true));
+    cluster.waitUntil(() -> getShardVersion() > oldVersion);
+    coordinator.kill();
+    servers.set(0, cluster.start(coordinator.address, ADDRESSES, coordinator.disk));
+    cluster.runSeconds(10);
+  }
+
+  private void checkSearchesDuringRecovery() {
+    assertThat(getMap().getRecovery().isRunning()).isTrue();
+    for (int count = 0; count < 3; count++) {
+      assertThat(search(OLD_VALUE)).isInstanceOf(ErrorReply.class);
+      assertThat(((SearchReply) search(NEW_VALUE)).ids()).containsExactly(MOVED_ID);
+    }
+  }
+
+  private void runRecovery(long runId) {
+    var request = new RecoverRequest(runId, false, false, true);
+    State state;
+    do {
+      cluster.runSeconds(1);
+      state = ((RecoverReply) call(ADDRESSES.getFirst(), request)).report().state();
+    } while (state != State.SUCCEEDED && state != State.FAILED);
+    assertThat(state).isEqualTo(State.SUCCEEDED);
+  }
+
+  private Message search(float value) {
+    return call(ADDRESSES.getLast(), new SearchRequest(new float[] {value}, 1, false, 5000));
+  }
+
+  private void callAll(Message request) {
+    ADDRESSES.forEach(address -> call(address, request));
+  }
+
+  private Message call(String address, Message request) {
+    return cluster.await(() -> cluster.call(address, request));
+  }
+
+  private TreeNode findLeaf(float value) {
+    return getMap().getTree().findLeaf(new float[] {value});
+  }
+
+  private long getShardVersion() {
+    return requireNonNull(getMap().getPlacement(SHARD)).version();
+  }
+
+  private ClusterMap getMap() {
+    return servers.getLast().node.getContext().map();
+  }
+}
