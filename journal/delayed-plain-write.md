@@ -26,3 +26,5 @@ must hold something that the caller learned from the cluster, or a reading of a 
 they are expected failures.
 
 **Cost.** One message to the issuer if another node gets the write. A refusal and a retry if the issuer has restarted or is silent for 1 s.
+
+Checked by a model that did not write it: the argument holds for a request that arrives on a new, open connection. A delay after the connection was accepted could still become an error.

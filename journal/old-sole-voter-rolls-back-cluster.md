@@ -28,3 +28,5 @@ if it has, the group halts.
 
 **No fix exists** for a copy that reaches no member and that none reaches: it sees exactly what a single node sees after a restart, and
 that must serve unattended.
+
+Checked by a model that did not write it: the argument holds after a reboot, also for a copy that knows former peers, because those of a real sole survivor are silent too.

@@ -32,4 +32,4 @@ holds until the cluster's feature level lets a node set it.
 ## Detecting incompatible declarations
 A fixture contains only the record types that its short run wrote, and no messages. `SchemaTest` therefore compares declarations
 with a description that each release keeps. It ignores the names of components and of records without a tag, as the codec does,
-so it misses a swap of two components of the same type.
+except that a name may not move to another index, which reveals a swap of two components of the same type.

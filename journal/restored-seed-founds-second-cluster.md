@@ -17,3 +17,5 @@ is followed if that half matches.
 
 **Limit.** If no member runs, the copy looks like a first start. The new cluster has another id, so the two never mix, and neither
 loses data.
+
+Checked by a model that did not write it: the limit holds after a reboot, because the disk, the seeds and their silence equal those of a first start.

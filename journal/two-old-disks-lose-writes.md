@@ -25,3 +25,5 @@ of the lost writes, the nodes can have the same state as after a power loss at t
 **Cost.** One `pwrite` to tmpfs whenever a commit index advances (not measured), and 32 bytes for each group that the node has held since
 the boot. The file stays until a reboot. A deliberate restore of a majority, such as a single node, needs `coppice recover --trust-disks`
 or the removal of the file. No stored format or message changes.
+
+Checked by a model that did not write it: the argument holds after a reboot or in a new container. It does not cover another path of the data directory, where the positions still exist.

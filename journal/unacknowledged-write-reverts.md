@@ -17,3 +17,5 @@ each read would also need a message, which is what `--no-leases` does.
 
 **Check.** No checker compared reads with each other. `SurvivalChecker` now fails a history in which a get or export lacks a write with
 an unknown outcome that an earlier read observed. The simulator and `coppice chaos` both use it. `SurvivalCheckerTest` tests it.
+
+Checked by a model that did not write it: the argument holds while the ID shard keeps its majority. `recover` [could undo such a write](recover-drops-committed-intent.md).

@@ -6,3 +6,5 @@
 
 **Fix, tests and cost.** The Java and Python clients, and HTTP callers that send `Coppice-Write-Token`, are
 [fenced](timed-out-write-overtakes-later-write.md). For a request without the token [no fix exists](delayed-plain-write.md).
+
+Checked by a model that did not write it: the argument holds, because `client_id` and `sequence` are the same in both of its runs.

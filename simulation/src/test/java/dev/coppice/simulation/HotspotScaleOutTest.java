@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HotspotScaleOutTest {
   @Test
@@ -24,9 +24,10 @@ class HotspotScaleOutTest {
 
   /** Everything takes ten times as long as on the machines whose costs are modelled. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void addsAllReplicasAtOnceAndThenServesTheWholeDemand(long seed) {
-    var simulation = new HotspotSimulation(/* serverCount= */ 32, /* costFactor= */ 10, seed);
+  @CsvSource({"1, 12", "2, 12", "3, 12", "1, 4", "2, 4", "3, 4"})
+  void addsAllReplicasAtOnceAndThenServesTheWholeDemand(long seed, int warmUpSeconds) {
+    var simulation =
+        new HotspotSimulation(/* serverCount= */ 32, /* costFactor= */ 10, seed, warmUpSeconds);
     Second before = simulation.runSecond();
     simulation.startHotQueries();
     List<Second> seconds = Stream.generate(simulation::runSecond).limit(14).toList();

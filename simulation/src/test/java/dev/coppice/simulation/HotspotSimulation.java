@@ -22,13 +22,17 @@ final class HotspotSimulation {
 
   final MeteredCluster cluster;
 
-  /** Forms and fills the cluster, and starts the uniform load. */
   HotspotSimulation(int serverCount, int costFactor, long seed) {
+    this(serverCount, costFactor, seed, /* warmUpSeconds= */ 12);
+  }
+
+  /** Forms and fills the cluster, and starts the uniform load. */
+  HotspotSimulation(int serverCount, int costFactor, long seed, int warmUpSeconds) {
     int clientCount = FULL_CLIENT_COUNT * serverCount / FULL_SERVER_COUNT / costFactor;
     int clusterCount = FULL_CLUSTER_COUNT * serverCount / FULL_SERVER_COUNT;
     cluster = new MeteredCluster(serverCount, clientCount, clusterCount, true, seed);
     cluster.repeat(UNIFORM_QUERIES_PER_CLIENT, () -> cluster.search(cluster.chooseCluster()));
-    cluster.events.runFor(SECONDS.toNanos(12));
+    cluster.events.runFor(SECONDS.toNanos(warmUpSeconds));
     cluster.setCostFactor(costFactor);
     cluster.runSecond();
   }

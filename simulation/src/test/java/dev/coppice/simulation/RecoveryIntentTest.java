@@ -15,8 +15,8 @@ import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.message.Operation.Reconfigure;
-import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
+import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +60,8 @@ final class RecoveryIntentTest {
     long[] voterIds = requireNonNull(map.getPlacement(Ids.FIRST_LABEL)).voterNodeIds();
     long shardLeaderId = ReplicaFinder.findLeader(servers, Ids.getShardGroupId(0)).getNodeId();
     long leaderId = voterIds[voterIds[0] == shardLeaderId ? 1 : 0];
-    var order = new OperationOrder(new Reconfigure(Ids.FIRST_LABEL, voterIds, new long[0], leaderId));
+    var order =
+        new OperationOrder(new Reconfigure(Ids.FIRST_LABEL, voterIds, new long[0], leaderId));
     ADDRESSES.forEach(address -> call(address, order));
     cluster.runSeconds(1);
   }

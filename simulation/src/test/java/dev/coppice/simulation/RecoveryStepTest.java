@@ -51,10 +51,12 @@ final class RecoveryStepTest {
   /** With three of five nodes, the ID shards keep their majority until a further node is lost. */
   @ParameterizedTest
   @CsvSource({"0, 4, 2, 1", "1, 5, 3, 1", "4, 4, 2, 4", "2, 6, 2, 4", "11, 7, 2, 4"})
-  void keepsNewestStateOnRemainingDisks(long seed, int nodeCount, int remainingCount, int roundsPerStep) {
+  void keepsNewestStateOnRemainingDisks(
+      long seed, int nodeCount, int remainingCount, int roundsPerStep) {
     for (Loss loss : Loss.values()) {
       int stepIndex = 0;
-      while (new Run(seed, nodeCount, remainingCount, roundsPerStep, loss, stepIndex).checkRecovery()) {
+      while (new Run(seed, nodeCount, remainingCount, roundsPerStep, loss, stepIndex)
+          .checkRecovery()) {
         stepIndex++;
       }
       assertThat(stepIndex).as("steps of the recovery").isGreaterThan(5);
@@ -83,7 +85,13 @@ final class RecoveryStepTest {
     long runId;
     String lastReply = "";
 
-    Run(long seed, int nodeCount, int remainingCount, int roundsPerStep, Loss loss, int faultStepIndex) {
+    Run(
+        long seed,
+        int nodeCount,
+        int remainingCount,
+        int roundsPerStep,
+        Loss loss,
+        int faultStepIndex) {
       this.roundsPerStep = roundsPerStep;
       this.remainingCount = remainingCount;
       this.loss = loss;
@@ -191,8 +199,8 @@ final class RecoveryStepTest {
     }
 
     /**
-     * A step starts with each change of the coordinator's map or type of call, and after {@code roundsPerStep}
-     * rounds of calls without one.
+     * A step starts with each change of the coordinator's map or type of call, and after {@code
+     * roundsPerStep} rounds of calls without one.
      */
     private void watchSteps(SimulatedMachine coordinator) {
       simulation

@@ -152,7 +152,11 @@ public sealed interface Fact {
    *     survivors and may hold rows that other cells have superseded
    */
   record Recovery(
-      long version, long[] groupIds, long[] readOnlyGroupIds, @Added long[] memberNodeIds, @Added long[] unreconciledLabels)
+      long version,
+      long[] groupIds,
+      long[] readOnlyGroupIds,
+      @Added long[] memberNodeIds,
+      @Added long[] unreconciledLabels)
       implements Fact {
     public static final Recovery NONE = new Recovery(0, new long[0], new long[0]);
 
@@ -169,7 +173,8 @@ public sealed interface Fact {
     }
 
     public boolean isUnreconciled(long label) {
-      return unreconciledLabels.length > 0 && LongArrayList.wrap(unreconciledLabels).contains(label);
+      return unreconciledLabels.length > 0
+          && LongArrayList.wrap(unreconciledLabels).contains(label);
     }
   }
 }

@@ -101,7 +101,9 @@ public final class ScanService implements LocalScanner {
         continue;
       }
       if (isUnreconciled(label)) {
-        String reason = "cell %d is unavailable until 'coppice recover' has rebuilt the ID shards".formatted(label);
+        String reason =
+            "cell %d is unavailable until 'coppice recover' has rebuilt the ID shards"
+                .formatted(label);
         deferFailure(scan, cellIndex, new ErrorReply(ErrorCode.UNAVAILABLE, reason));
         continue;
       }

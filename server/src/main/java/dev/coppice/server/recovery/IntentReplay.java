@@ -75,7 +75,10 @@ final class IntentReplay {
         .thenCompose(
             writes ->
                 caller.forEach(
-                    writes.stream().filter(write -> write.isCommitted() && write.version() >= minVersion).toList(), this::replayWrite));
+                    writes.stream()
+                        .filter(write -> write.isCommitted() && write.version() >= minVersion)
+                        .toList(),
+                    this::replayWrite));
   }
 
   private CompletableFuture<?> replayWrite(OpenWrite write) {

@@ -107,7 +107,8 @@ final class Rebuild {
         .thenCompose(_ -> Futures.repeat(caller.scheduler, this::mergeMaps))
         .thenRun(this::listMembers)
         .thenCompose(_ -> Ownership.waitUntilStable(caller))
-        .thenCompose(ownership -> replayIntents(ownership).thenCompose(_ -> rebuildCells(ownership)))
+        .thenCompose(
+            ownership -> replayIntents(ownership).thenCompose(_ -> rebuildCells(ownership)))
         .thenCompose(_ -> rebuildShards())
         .thenCompose(_ -> rebuildDirectory())
         .thenCompose(_ -> rebuildRemainingGroups(new long[0], List.of()));

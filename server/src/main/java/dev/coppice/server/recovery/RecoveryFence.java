@@ -161,7 +161,8 @@ final class RecoveryFence {
                 intervalCount < READ_ONLY_INTERVAL_COUNT
                     ? recovery.readOnlyGroupIds()
                     : new long[0],
-                recovery.memberNodeIds(), new long[0])));
+                recovery.memberNodeIds(),
+                new long[0])));
   }
 
   private boolean isSuperseded(long recoveryVersion) {
