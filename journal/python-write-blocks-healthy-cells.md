@@ -7,5 +7,4 @@
 - **Fix:** The write token now orders writes, so a batch takes an idle client id, or a new one, and never waits. Releasing the lock between
   attempts was rejected: a write with an unknown outcome must keep its sequence, so it would still have blocked.
 - **Test:** `test_stuck_write_does_not_block_another_thread`, which fails without the fix.
-- **Cost:** One session per concurrent batch. Nodes of 0.5.0 issue no token, so threads that share a new client are ordered only once the
-  nodes are upgraded.
+- **Cost:** One session per concurrent batch. Threads still wait [until all nodes are upgraded](python-late-write-on-release-nodes.md).

@@ -160,6 +160,17 @@ def test_request_leaves_a_paused_node_within_the_timeout(start_node: NodeFactory
     assert (nodes[1].write_count > 0) == (row_count > 0)
 
 
+def test_request_leaves_a_paused_node_for_one_that_has_failed_recently(start_node: NodeFactory) -> None:
+    paused, restarted = start_node(OWN_ID), start_node(OWN_ID)
+    client = coppice.Client([paused.url, restarted.url], timeout_s=8, concurrency=2)
+    restarted.other_server_status = 503
+    for _ in range(2):
+        client.upsert(1, np.zeros(1024))
+    restarted.other_server_status = None
+    paused.is_running.clear()
+    client.search(np.zeros(1024))
+
+
 def test_slow_request_stays_on_a_node_that_answers_probes(start_node: NodeFactory) -> None:
     nodes = [start_node(OWN_ID) for _ in range(2)]
     for node in nodes:

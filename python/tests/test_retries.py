@@ -32,6 +32,7 @@ class ScriptedServer(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), ScriptedHandler)
         self.replies: list[Reply] = [OK]
         self.bodies: list[bytes] = []
+        self.has_write_tokens = True
 
     def connect_client(self, concurrency: int = 1) -> coppice.Client:
         url = f"127.0.0.1:{self.server_port}"
@@ -56,6 +57,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 
     def send_reply(self, status: int, body: bytes) -> None:
         self.send_response(status)
+        if self.server.has_write_tokens:
+            self.send_header("Coppice-Write-Token", "1" * 48)
         self.end_headers()
         self.wfile.write(body)
 
@@ -147,6 +150,26 @@ def test_stuck_write_does_not_block_another_thread(server: ScriptedServer) -> No
     requests = server.get_requests()
     assert requests[-1]["ids"] == [1]
     assert len({request["client_id"] for request in requests}) == 2
+
+
+def test_threads_share_one_client_id_while_the_nodes_issue_no_token(server: ScriptedServer) -> None:
+    server.has_write_tokens = False
+    server.replies = [*[create_write_error([], [1])] * 4, OK]
+    client = server.connect_client()
+    with ThreadPoolExecutor(1) as executor:
+        slow_write = executor.submit(client.delete, 1)
+        while not server.bodies:
+            time.sleep(0.001)
+        client.delete(2)
+        slow_write.result()
+    assert len({request["client_id"] for request in server.get_requests()}) == 1
+
+
+def test_stale_token_is_renewed_without_a_backoff(server: ScriptedServer) -> None:
+    error = {"code": "STALE_WRITE_TOKEN", "message": "scripted", "refused_ids": ["1"], "unknown_ids": []}
+    server.replies = [*[(409, json.dumps({"error": error}).encode())] * 15, OK]
+    server.connect_client().delete(1)
+    assert len(server.bodies) == 16
 
 
 def test_point_always_uses_one_client_id(server: ScriptedServer) -> None:

@@ -45,6 +45,14 @@ class Response:
 
 
 @dataclass(frozen=True)
+class TokenRenewal:
+    """A write token, and the node that has issued it and so needs no other node to check it."""
+
+    url: str
+    write_token: str
+
+
+@dataclass(frozen=True)
 class Failure:
     """An attempt that did not succeed.
 
@@ -54,6 +62,7 @@ class Failure:
         fields: The `error` object of the response, if there is one.
         is_foreign: Whether the node belongs to another cluster, or its certificate is not trusted.
         is_timeout: Whether the node was silent, unlike one that refuses the connection.
+        renewal: After a stale write token, the node to ask again and its new token.
     """
 
     error: CoppiceError
@@ -62,6 +71,7 @@ class Failure:
     fields: dict[str, Any]
     is_foreign: bool = False
     is_timeout: bool = False
+    renewal: TokenRenewal | None = None
 
 
 class Transport:
@@ -108,7 +118,11 @@ class Transport:
         with self._lock:
             return any(failure_time > start_time for failure_time in self._failure_times.values())
 
-    def generate_attempts(self) -> Iterator[float]:
+    def has_write_token(self) -> bool:
+        """Returns False until a node has issued one, which none does while the cluster has a node of 0.5.0."""
+        return self._write_token != _INITIAL_WRITE_TOKEN
+
+    def generate_attempts(self, needs_backoff: Callable[[], bool] = lambda: True) -> Iterator[float]:
         """Yields the timeout for each attempt, in seconds, and backs off between attempts."""
         deadline = time.monotonic() + self.timeout_s
         backoff_s = _FIRST_BACKOFF_S
@@ -116,8 +130,9 @@ class Transport:
             yield min(NODE_TIMEOUT_S, max(deadline - time.monotonic(), 0.001))
             if time.monotonic() + 2 * backoff_s >= deadline:
                 return
-            time.sleep(self._random.uniform(backoff_s / 2, backoff_s))
-            backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+            if needs_backoff():
+                time.sleep(self._random.uniform(backoff_s / 2, backoff_s))
+                backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
     def read_json(self, method: str, path: str, create_body: Callable[[float], bytes]) -> Any:
         """Returns the JSON body of `read_response`."""
@@ -177,22 +192,24 @@ class Transport:
         interval_s = min(max(self.timeout_s / 8, _MIN_LIVENESS_INTERVAL_S), _RESPONSE_MARGIN_S)
 
         def is_alive() -> bool:
-            # Without another node to ask, waiting is the only option. A node that refuses the probe
-            # may be shutting down, and still answer.
-            reply = self.find_other_url(url) and self._probe_node(url, interval_s)
+            # Without another node to ask, waiting is the only option; one that has failed recently may
+            # be back. A node that refuses the probe may be shutting down, and still answer.
+            with self._lock:
+                has_other_url = any(other != url and not self._is_foreign(other) for other in self._urls)
+            reply = has_other_url and self._probe_node(url, interval_s)
             return not (isinstance(reply, Failure) and reply.is_timeout)
 
         return LivenessCheck(interval_s, is_alive)
 
     def send_to_node(
-        self, url: str, method: str, path: str, body: bytes, media_type: str, timeout_s: float
+        self, url: str, method: str, path: str, body: bytes, media_type: str, timeout_s: float, write_token: str = ""
     ) -> Response | Failure:
         headers = {
             **self._headers,
             "Content-Type": media_type,
             "Content-Length": str(len(body)),
             "Coppice-Time": str(time.time_ns() // 1_000_000),
-            _WRITE_TOKEN_HEADER: self._write_token,
+            _WRITE_TOKEN_HEADER: write_token or self._write_token,
         }
         if self.cluster_id is not None:
             headers[_CLUSTER_ID_HEADER] = self.cluster_id
@@ -217,24 +234,28 @@ class Transport:
             message = f"{url} returned status={response.status} without {_CLUSTER_ID_HEADER}={self.cluster_id}"
             is_transient = not 400 <= response.status < 500 or self.find_other_url(url) is not None
             return Failure(CoppiceError(message, "UNAVAILABLE"), is_transient, is_unanswered=True, fields={})
-        if response.status != _WRONG_CLUSTER_STATUS:
-            self._write_token = response.headers.get(_WRITE_TOKEN_HEADER, self._write_token)
+        new_token = response.headers.get(_WRITE_TOKEN_HEADER)
+        # After a server error, the next node may be unable to ask this one for the token's age.
+        if new_token and response.status != _WRONG_CLUSTER_STATUS and response.status < 500:
+            self._write_token = new_token
         if response.status == 200:
             self.cluster_id = self.cluster_id or _get_cluster_id(response)
             return Response(url, response.data)
         failure = _parse_failure(url, response)
-        if failure.is_transient and failure.error.code != STALE_TOKEN_CODE:
+        if new_token and failure.error.code == STALE_TOKEN_CODE:
+            return replace(failure, renewal=TokenRenewal(url, new_token))
+        if failure.is_transient:
             self.record_failure(url)
         return failure
+
+    def _is_foreign(self, url: str) -> bool:
+        return time.monotonic() - self._rejection_times.get(url, -math.inf) < _FOREIGN_NODE_PENALTY_S
 
     def _list_healthy_urls(self, max_count: int) -> list[str]:
         now = time.monotonic()
         healthy_urls = []
         for url in self._urls:
-            if (
-                now - self._failure_times.get(url, -math.inf) >= _NODE_PENALTY_S
-                and now - self._rejection_times.get(url, -math.inf) >= _FOREIGN_NODE_PENALTY_S
-            ):
+            if now - self._failure_times.get(url, -math.inf) >= _NODE_PENALTY_S and not self._is_foreign(url):
                 healthy_urls.append(url)
                 if len(healthy_urls) == max_count:
                     break

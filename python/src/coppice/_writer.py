@@ -1,7 +1,8 @@
 """Writes in batches, with retries that cannot overwrite a later write."""
 
+import queue
+import time
 import uuid
-from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -12,10 +13,11 @@ from numpy.typing import NDArray
 
 from coppice._errors import TRANSIENT_CODES, CoppiceError, WriteError
 from coppice._tasks import StopFlag, run_tasks
-from coppice._transport import NODE_TIMEOUT_S, Response, Transport
+from coppice._transport import NODE_TIMEOUT_S, Failure, Response, TokenRenewal, Transport
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _NO_IDS = np.empty(0, dtype=np.uint64)
+_TOKEN_POLL_INTERVAL_S = 0.1
 
 
 @dataclass(frozen=True, eq=False)
@@ -52,21 +54,37 @@ class _Stream:
 
 
 class _StreamPool:
-    """The idle streams of one share of the ids. A batch never waits for one, so a stuck call blocks no other."""
+    """The idle streams of one share of the ids.
 
-    def __init__(self) -> None:
-        self._idle_streams = deque([_Stream()])
+    With a write token a batch never waits for one, so a stuck call blocks no other. Without a
+    token only the sequences of a single stream order the writes of an id.
+    """
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._idle_streams: queue.SimpleQueue[_Stream] = queue.SimpleQueue()
+        self._idle_streams.put(_Stream())
 
     @contextmanager
-    def acquire_stream(self) -> Iterator[_Stream]:
-        try:
-            stream = self._idle_streams.pop()
-        except IndexError:
-            stream = _Stream()
+    def acquire_stream(self) -> Iterator[_Stream | None]:
+        """Yields None if the only stream stays busy for the whole timeout."""
+        stream = self._take_stream()
         try:
             yield stream
         finally:
-            self._idle_streams.append(stream)
+            if stream:
+                self._idle_streams.put(stream)
+
+    def _take_stream(self) -> _Stream | None:
+        deadline = time.monotonic() + self._transport.timeout_s
+        while time.monotonic() < deadline:
+            has_token = self._transport.has_write_token()
+            try:
+                return self._idle_streams.get(block=not has_token, timeout=_TOKEN_POLL_INTERVAL_S)
+            except queue.Empty:
+                if has_token:
+                    return _Stream()
+        return None
 
 
 class Writer:
@@ -78,7 +96,7 @@ class Writer:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._pools = [_StreamPool() for _ in range(transport.concurrency)]
+        self._pools = [_StreamPool(transport) for _ in range(transport.concurrency)]
 
     def write(self, write: Write) -> None:
         hashes = (write.ids * _HASH_MULTIPLIER) >> np.uint64(32)
@@ -100,6 +118,10 @@ class Writer:
                 return _Incomplete(None, write.ids[rows[start:]], _NO_IDS)
             end = start + write.batch_size
             with pool.acquire_stream() as stream:
+                if stream is None:
+                    stop.set()
+                    error = CoppiceError("another write of this client has taken the whole timeout", "UNAVAILABLE")
+                    return _Incomplete(error, write.ids[rows[start:]], _NO_IDS)
                 stream.sequence += 1
                 body = write.encode_batch(rows[start:end], stream.client_id, stream.sequence)
                 outcome = self._send_batch(write, write.ids[rows[start:end]], body, stop)
@@ -113,12 +135,18 @@ class Writer:
         """Repeats one request. An id is refused only if every attempt certainly refused it."""
         pending_ids = ids
         uncertain_ids = _NO_IDS
-        for _ in self._transport.generate_attempts():
-            # A shorter timeout would turn a late refusal into an unknown outcome.
-            reply = self._transport.send(write.method, write.path, body, write.media_type, NODE_TIMEOUT_S)
+        renewal: TokenRenewal | None = None
+
+        def needs_backoff() -> bool:
+            """A new token is used at once, before the ids are written again."""
+            return renewal is None
+
+        for _ in self._transport.generate_attempts(needs_backoff):
+            reply = self._send_attempt(write, body, renewal)
             if isinstance(reply, Response):
                 return None
             failure = reply
+            renewal = failure.renewal
             if failure.is_unanswered:
                 uncertain_ids = ids
             elif "refused_ids" in failure.fields:
@@ -132,6 +160,13 @@ class Writer:
                 break
         is_uncertain = np.isin(pending_ids, uncertain_ids)
         return _Incomplete(failure.error, pending_ids[~is_uncertain], pending_ids[is_uncertain])
+
+    def _send_attempt(self, write: Write, body: bytes, renewal: TokenRenewal | None) -> Response | Failure:
+        # A shorter timeout would turn a late refusal into an unknown outcome.
+        request = (write.method, write.path, body, write.media_type, NODE_TIMEOUT_S)
+        if renewal is None:
+            return self._transport.send(*request)
+        return self._transport.send_to_node(renewal.url, *request, renewal.write_token)
 
 
 def _select_last_rows(ids: NDArray[np.uint64], rows: NDArray[np.intp]) -> NDArray[np.intp]:

@@ -43,7 +43,7 @@ public final class ClientCore {
     synchronizer = new MapSynchronizer(rpc, map, seeds);
     caller = new GroupCaller(rpc, map, synchronizer);
     searchSender = new SearchSender(scheduler, map, synchronizer, caller);
-    writeSender = new WriteSender(scheduler, map.getSettings(), caller);
+    writeSender = new WriteSender(scheduler, map.getSettings(), caller, rpc.getClockGains());
     adminSender = new AdminSender(rpc, map, synchronizer, caller, timeout.toNanos());
   }
 

@@ -7,6 +7,7 @@ import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteToken;
+import dev.coppice.protocol.rpc.ClockGains;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -40,6 +41,7 @@ final class ShardWrite {
   record Context(
       Scheduler scheduler,
       GroupCaller groupCaller,
+      ClockGains clockGains,
       ReceivedToken[] tokens,
       WriteCaller caller,
       boolean hasCallerIdentity,
@@ -47,6 +49,9 @@ final class ShardWrite {
       Consumer<Result> onDone) {}
 
   private static final long[] NO_IDS = {};
+
+  /** Longer than any run of a node, and short enough not to overflow. */
+  private static final long UNKNOWN_LATE_NANOS = Long.MAX_VALUE / 64;
 
   private final Context context;
   private final int shardIndex;
@@ -79,6 +84,9 @@ final class ShardWrite {
     long lateNanos = Math.max(waitingNanos, received.receivedNanos()) - waitingNanos;
     if (lateNanos == 0) {
       timelyToken = received.token();
+    } else if (context.clockGains().getLastGainNanos() >= waitingNanos) {
+      // This process's clock may have missed a pause since the caller waited.
+      lateNanos = UNKNOWN_LATE_NANOS;
     }
     var fence =
         new WriteFence(

@@ -7,6 +7,7 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.ClockGains;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -26,6 +27,7 @@ final class WriteSender {
   private final Scheduler scheduler;
   private final ClusterSettings settings;
   private final GroupCaller caller;
+  private final ClockGains clockGains;
   private final String clientId;
 
   /** The last token of each ID shard. */
@@ -36,7 +38,9 @@ final class WriteSender {
 
   private long nextSequence = 1;
 
-  WriteSender(Scheduler scheduler, ClusterSettings settings, GroupCaller caller) {
+  WriteSender(
+      Scheduler scheduler, ClusterSettings settings, GroupCaller caller, ClockGains clockGains) {
+    this.clockGains = clockGains;
     this.scheduler = scheduler;
     this.settings = settings;
     this.caller = caller;
@@ -106,6 +110,7 @@ final class WriteSender {
           new ShardWrite.Context(
               scheduler,
               caller,
+              clockGains,
               tokens,
               writeCaller,
               callerIdentity != null,

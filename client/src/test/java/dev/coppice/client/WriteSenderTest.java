@@ -200,7 +200,10 @@ final class WriteSenderTest implements Transport, Connection {
             new Placement(Ids.getShardGroupId(1), 1, new long[] {1}, NO_IDS)));
     var rpc = new Rpc(loop, this, null);
     return new WriteSender(
-        loop, SETTINGS, new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))));
+        loop,
+        SETTINGS,
+        new GroupCaller(rpc, map, new MapSynchronizer(rpc, map, List.of(ADDRESS))),
+        rpc.getClockGains());
   }
 
   /** Upserts the ids with their row indexes as vectors. */

@@ -75,6 +75,7 @@ public final class Node {
   private volatile @Nullable NodeServices services;
   private @Nullable ClusterJoiner joiner;
   private @Nullable NodeAnnouncer announcer;
+  private volatile @Nullable WriteTokenClock writeTokenClock;
   private volatile long clusterId;
   private boolean isIdentityDurable;
 
@@ -163,11 +164,14 @@ public final class Node {
 
   /** Returns the time on the node's monotonic clock, or null if it is not ready. Thread-safe. */
   @Nullable ClockReply readClock() {
-    if (!isReady()) {
-      return null;
-    }
-    long clockId = getContext().caches().recentWrites().getClockId();
-    return new ClockReply(self.nodeId(), clockId, getContext().nanoTime());
+    WriteTokenClock clock = writeTokenClock;
+    return clock == null || !isReady() ? null : clock.readClock();
+  }
+
+  /** See {@link WriteTokenClock#areFencesChecked}. Thread-safe. */
+  boolean areFencesChecked() {
+    WriteTokenClock clock = writeTokenClock;
+    return clock == null || clock.areFencesChecked();
   }
 
   ProcessHealth getProcessHealth() {
@@ -247,6 +251,7 @@ public final class Node {
             new Counters());
 
     context = newContext;
+    writeTokenClock = new WriteTokenClock(newContext);
 
     var newServices =
         new NodeServices(newContext, store, self, config, disk, processHealth, onEvicted);

@@ -286,6 +286,11 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     @Override
+    public boolean areFencesChecked() {
+      return run.node().areFencesChecked();
+    }
+
+    @Override
     public @Nullable ClockReply readClock() {
       return run.node().readClock();
     }

@@ -72,6 +72,38 @@ final class LateWriteTest {
     assertThat(countStaleWrites()).isPositive();
   }
 
+  /** The gateway reads the request, and its clocks then miss 5 s. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hiddenPauseOfAGatewayDoesNotUndoALaterDelete(boolean isWallClockCorrected) {
+    cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
+    long readNanos = cluster.clientProcess.nanoTime();
+    cluster.runSeconds(1);
+    cluster.await(() -> second.delete(IDS, null));
+    cluster.runSeconds(4);
+    long pauseNanos = cluster.clientProcess.nanoTime() - readNanos - MILLISECONDS.toNanos(1);
+    cluster.clientProcess.advanceMonotonicClock(-pauseNanos);
+    cluster.clientProcess.shiftWallClock(isWallClockCorrected ? 0 : -pauseNanos);
+    var caller =
+        new WriteCaller() {
+          @Override
+          public long getNanosSinceWaiting() {
+            return cluster.clientProcess.nanoTime() - readNanos;
+          }
+
+          @Override
+          public boolean isAbandoned() {
+            return false;
+          }
+        };
+
+    CompletableFuture<Void> late = startUpsert(first, 1, caller);
+    cluster.waitUntil(late::isDone);
+
+    assertThat(getPoint()).isEmpty();
+    assertRefusedAsStale(late);
+  }
+
   @Test
   void writeThatWaitsForItsCellDoesNotUndoALaterDelete() {
     cluster.await(() -> first.upsert(OTHER_IDS, new float[] {0}, null));

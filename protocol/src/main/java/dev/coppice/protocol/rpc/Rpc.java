@@ -1,7 +1,5 @@
 package dev.coppice.protocol.rpc;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
@@ -57,6 +55,7 @@ public final class Rpc implements Transport.Listener {
   private final List<PeerState> connectedPeers = new ArrayList<>();
   private final Set<String> foreignAddresses = new HashSet<>();
   private final PauseDetector pauseDetector;
+  private final ClockGains clockGains;
   private Consumer<Request> requestHandler = _ -> {};
   private Consumer<String> peerLossListener = _ -> {};
   private IntSupplier loadSupplier = () -> 0;
@@ -90,6 +89,7 @@ public final class Rpc implements Transport.Listener {
     // A reply to an earlier run of this process must not match a new request.
     nextRequestId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE / 2);
     this.pauseDetector = pauseDetector;
+    clockGains = new ClockGains(scheduler);
     watcher = new PeerWatcher(this, address -> peerLossListener.accept(address));
     transport.setListener(this);
   }
@@ -119,6 +119,10 @@ public final class Rpc implements Transport.Listener {
   }
 
   /** Returns the detector of a node; that of a client is not started. */
+  public ClockGains getClockGains() {
+    return clockGains;
+  }
+
   public PauseDetector getPauseDetector() {
     return pauseDetector;
   }
@@ -324,12 +328,9 @@ public final class Rpc implements Transport.Listener {
   }
 
   private void recordReplyTime(PeerState peer, Envelope reply) {
-    Call call = localAddress == null ? null : peer.calls.get(reply.requestId());
+    Call call = peer.calls.get(reply.requestId());
     if (call != null && reply.sendMillis() > 0) {
-      peer.clock.recordReply(
-          reply.sendMillis() - scheduler.currentTimeMillis(),
-          NANOSECONDS.toMillis(peer.lastReceiveNanos - call.startNanos()),
-          peer.lastReceiveNanos);
+      clockGains.recordReply(peer, reply.sendMillis(), call.startNanos());
     }
   }
 

@@ -340,7 +340,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
           .set(RequestFilter.CLUSTER_ID_HEADER, Ids.formatClusterId(node.getClusterId()));
     }
     ClockReply reading = node.readClock();
-    if (reading != null) {
+    if (reading != null && node.canIssueWriteTokens()) {
       message.headers().set(WriteTokens.HEADER, WriteTokens.formatToken(reading));
     }
     return message;

@@ -211,7 +211,7 @@ final class Endpoints {
                 upsert.checkPoints(cluster.getDimension());
               }
               String token = request.getWriteToken();
-              return token == null
+              return token == null || !node.areFencesChecked()
                   ? writeWithoutToken(request, write, cluster)
                   : writeWithToken(request, write, cluster, WriteTokens.parseToken(token));
             })
@@ -240,7 +240,8 @@ final class Endpoints {
               if (issueNanos.isEmpty()) {
                 throw new WriteException(
                     ErrorCode.UNAVAILABLE,
-                    "the node that issued the write token has restarted or does not answer",
+                    "the node that issued the write token has restarted, was paused or does not"
+                        + " answer",
                     Arrays.stream(write.ids()).distinct().toArray(),
                     new long[0],
                     /* isStale= */ true);
@@ -250,14 +251,17 @@ final class Endpoints {
   }
 
   /** Lists every id that is not acknowledged, because a caller takes all others as acknowledged. */
-  private static Response createWriteError(Request request, Write write, Throwable failure) {
+  private Response createWriteError(Request request, Write write, Throwable failure) {
     ApiError error = ApiError.fromFailure(failure);
     long[] refusedIds = {};
     long[] unknownIds = {};
     if (CoppiceException.unwrapFailure(failure) instanceof WriteException exception) {
       refusedIds = exception.getRefusedIds();
       unknownIds = exception.getUnknownIds();
-      if (exception.isStale() && request.getWriteToken() != null && unknownIds.length == 0) {
+      if (exception.isStale()
+          && request.getWriteToken() != null
+          && node.canIssueWriteTokens()
+          && unknownIds.length == 0) {
         error = new ApiError(409, "STALE_WRITE_TOKEN", error.message());
       }
     } else if (error.status() == 429 || error.status() == 503) {

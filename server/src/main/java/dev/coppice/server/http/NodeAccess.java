@@ -34,6 +34,16 @@ public interface NodeAccess {
   /** See {@link PauseDetector#recordSendTime}. */
   boolean recordSendTime(Object origin, long sendMillis);
 
+  /**
+   * Returns false while the cluster has a node of 0.5.0, with which a write token has no effect.
+   */
+  boolean areFencesChecked();
+
+  /** An isolated node issues no write token, because no other node could learn its age. */
+  default boolean canIssueWriteTokens() {
+    return areFencesChecked() && !isIsolated();
+  }
+
   /** Returns the time on the node's monotonic clock, or null if the node is not ready. */
   @Nullable ClockReply readClock();
 

@@ -47,6 +47,7 @@ final class FakeCluster implements Cluster, NodeAccess {
   volatile ClusterHealth health = new ClusterHealth(List.of(), true);
   volatile boolean isIsolated;
   volatile boolean isReady = true;
+  volatile boolean areFencesChecked = true;
   volatile boolean mayHaveDelayedInput;
   volatile long lastSendMillis;
   volatile Write lastWrite;
@@ -94,6 +95,11 @@ final class FakeCluster implements Cluster, NodeAccess {
   public boolean recordSendTime(Object origin, long sendMillis) {
     lastSendMillis = sendMillis;
     return true;
+  }
+
+  @Override
+  public boolean areFencesChecked() {
+    return areFencesChecked;
   }
 
   @Override

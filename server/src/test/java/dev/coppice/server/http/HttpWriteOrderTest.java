@@ -112,6 +112,27 @@ final class HttpWriteOrderTest {
   }
 
   @Test
+  void isolatedNodeIssuesNoTokenAndAsksForNoRetryWithOne() throws IOException {
+    cluster.isIsolated = true;
+
+    Reply refusal = deleteWithToken(WriteTokens.formatToken(new ClockReply(123, 1, 1)));
+
+    assertThat(refusal.status()).isEqualTo(503);
+    assertThat(refusal.headers().get(WriteTokens.HEADER)).isNull();
+  }
+
+  @Test
+  void tokensAreNeitherIssuedNorCheckedDuringAnUpgrade() throws IOException {
+    cluster.areFencesChecked = false;
+
+    Reply reply = deleteWithToken(WriteTokens.formatToken(new ClockReply(0, 0, 0)));
+
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.headers().get(WriteTokens.HEADER)).isNull();
+    assertThat(cluster.lastCaller.mayHaveBeenDelayed()).isTrue();
+  }
+
+  @Test
   void malformedTokenIsInvalid() throws IOException {
     assertThat(deleteWithToken("abc").status()).isEqualTo(400);
     assertThat(cluster.lastWrite).isNull();

@@ -1,0 +1,41 @@
+package dev.coppice.protocol.rpc;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+
+/**
+ * The last time at which any wall clock, a peer's or the local one, was seen to have gained on the
+ * local monotonic clock. A duration that spans that time may include a hidden pause.
+ */
+public final class ClockGains {
+  private final Scheduler scheduler;
+
+  /** The wall clock minus the monotonic clock, at the last reply. */
+  private long offsetMillis;
+
+  private volatile long lastGainNanos = Long.MIN_VALUE;
+
+  ClockGains(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    offsetMillis = scheduler.currentTimeMillis() - NANOSECONDS.toMillis(scheduler.nanoTime());
+  }
+
+  /** Thread-safe. */
+  public long getLastGainNanos() {
+    return lastGainNanos;
+  }
+
+  void recordReply(PeerState peer, long sendMillis, long callStartNanos) {
+    long nowMillis = scheduler.currentTimeMillis();
+    long nowNanos = scheduler.nanoTime();
+    peer.clock.recordReply(
+        sendMillis - nowMillis, NANOSECONDS.toMillis(nowNanos - callStartNanos), nowNanos);
+    long newOffsetMillis = nowMillis - NANOSECONDS.toMillis(nowNanos);
+    if (peer.hasClockGainedSince(nowNanos)
+        || newOffsetMillis - offsetMillis > PauseDetector.MAX_CLOCK_LEAD_MILLIS) {
+      lastGainNanos = nowNanos;
+    }
+    offsetMillis = newOffsetMillis;
+  }
+}
