@@ -15,6 +15,7 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -96,15 +97,16 @@ public final class ClientCore {
     return fetchVector(id, computeDeadline(startNanos, getTimeout))
         .thenCompose(
             vector -> {
-              Query query =
-                  createQuery.apply(
-                      vector.orElseThrow(
-                          () ->
-                              new CoppiceException(
-                                  ErrorCode.NOT_FOUND,
-                                  "no point has id=" + Long.toUnsignedString(id))));
-              return startSearch(query, startNanos)
-                  .thenApply(result -> QueryPoint.includeInResult(id, query.k(), result));
+              float[] pointVector =
+                  vector.orElseThrow(
+                      () ->
+                          new CoppiceException(
+                              ErrorCode.NOT_FOUND, "no point has id=" + Long.toUnsignedString(id)));
+              Query query = createQuery.apply(pointVector.clone());
+              CompletableFuture<SearchResult> search = startSearch(query, startNanos);
+              return Arrays.equals(query.vector(), pointVector)
+                  ? search.thenApply(result -> QueryPoint.includeInResult(id, query.k(), result))
+                  : search;
             });
   }
 
