@@ -4,7 +4,7 @@
 
 **Cause.** Three defects of Hardwood 1.0.1.
 
-**Fix.** Hardwood 1.1.0 has none of them. 300 random PyArrow files then read exactly. Skipping empty row groups by row ranges was
+**Fix.** Hardwood 1.1.0 has none of them; the build uses [its last beta](fastparquet-files-refused.md). 300 random PyArrow files then read exactly. Skipping empty row groups by row ranges was
 tried first, and failed on a leading one.
 
 **Test.** `PythonFilesTest`: `empty-batches.parquet`, `nested-id.parquet` and `small.parquet`.

@@ -1,7 +1,7 @@
 """Writes cli/src/test/resources/format-samples.zip, the input of PythonFilesTest.
 
-Run it from the project's root. It needs NumPy, pandas, PyArrow, hdf5plugin, and h5py with HDF5 2.0
-or later.
+Run it from the project's root. It needs NumPy, pandas, PyArrow, fastparquet, hdf5plugin, and h5py
+with HDF5 2.0 or later.
 """
 
 import decimal
@@ -142,6 +142,9 @@ def write_unusual_parquet_samples() -> None:
     # Its last page starts less than 1,024 bytes before the end of the file.
     vectors = np.random.default_rng(1).random((70, 3), np.float32)
     pq.write_table(pa.table({"id": np.arange(70), "vector": list(vectors)}), "small.parquet")
+    # Its pages end with 8 bytes of padding.
+    frame = pd.DataFrame(VECTORS, columns=["x0", "x1", "x2"]).assign(id=IDS)
+    frame.to_parquet("fastparquet.parquet", engine="fastparquet", index=False)
 
 
 def main() -> None:

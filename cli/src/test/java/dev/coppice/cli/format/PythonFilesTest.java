@@ -47,6 +47,7 @@ class PythonFilesTest {
     "empty-batches.parquet, '', 100",
     "page-index.parquet, '', 100",
     "nested-id.parquet, '', 100",
+    "fastparquet.parquet, '', 100",
     "decimal.parquet, --id-column tile, 100",
     "single.npz, '', 0",
     "ids.npz, '', 100",
