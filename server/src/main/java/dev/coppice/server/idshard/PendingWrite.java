@@ -213,7 +213,10 @@ final class PendingWrite {
       return false;
     }
     hasStaleRow = true;
-    if ((!fence.isFinal() || fence.hasCallerIdentity()) && order.hasLaterEntry(fence, id)) {
+    // A caller without a token backs off before its retry, and would only stall the others.
+    boolean retriesAtOnce =
+        !fence.isFinal() || (fence.hasCallerIdentity() && !fence.reliesOnSequence());
+    if (retriesAtOnce && order.hasLaterEntry(fence, id)) {
       view.getReservations().reserveId(id, this);
     } else {
       view.getReservations().releaseId(id, this);
