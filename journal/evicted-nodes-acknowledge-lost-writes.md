@@ -21,5 +21,9 @@ The two restarted nodes see the same with and without the recovery, so they cann
 restart is unaffected, and with four or more nodes the planner soon replaces a demoted voter. The scenario `ABSENT_VOTER` now releases
 exactly the groups that wait for this reason.
 
+**An intact disk does not lift the wait.** The recovery leaves no trace on the two machines, so their [proof](live-majority-waits.md) is the same in
+both runs. Only a `recover` that refuses a demoted replica would tell the runs apart. But that replica is the last copy once both others are
+destroyed, and its node cannot tell that from two stopped processes. So either this wait stays, or evicted nodes acknowledge lost writes.
+
 **Limit.** Evicted nodes that kept running, or that reach no node outside their groups, are the case of
 [a recovery during a partition](recover-during-partition.md).

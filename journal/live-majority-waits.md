@@ -1,37 +1,62 @@
-# A live majority waits after a restart (open)
+# A live majority waited after a restart
 
 **Found by** a model tester of 0.5.0, as `live_majority_waits`, `restart_all_one_down` and `disk_loss_and_restart`. Two of three nodes
-run with intact disks, one of them has restarted, and they serve nothing until the third returns or `coppice recover` runs.
+ran with intact disks, one of them had restarted, and they served nothing until the third returned or `coppice recover` ran.
 
-**Cause.** The [restart rule](restart-rule.md) takes every restarted disk for a possibly old one. After a reboot that cannot be avoided:
-the two nodes have the same state as if one had been restored to before a write that only the absent node also has.
+**Cause.** The [restart rule](restart-rule.md) took every restarted disk for a possibly old one.
 
-## Design for a restart without a reboot
+## Fix
 
-It is not implemented. The [commit positions](two-old-disks-lose-writes.md) are no proof of an intact disk, since a follower
-acknowledges entries and votes before it knows of their commit.
+1. After each WAL sync, and before any reply, the node stores the file's salt and the sequence in tmpfs, with the machine's boot id
+   (`CommitPositionFile`). Beside each [commit position](two-old-disks-lose-writes.md) it stores an *intact index*: the commit index at
+   which the replica was last recovered.
+2. A start on the same boot, with a WAL that contains that position, keeps the intact indexes. Any other start voids them all.
+3. The entry that ends the recovery of a run without a valid intact index is a *fence* of that member (`RunFence`). Snapshots keep each
+   member's last one. A leader also fences each voter that has none, from feature level 3 on.
+4. A recovering voter is *intact* if its index is at or after its last fence in the candidate's or leader's log. A majority of recovered
+   and intact voters is a quorum. An intact voter still reads only after its recovery.
 
-1. After each WAL sync, and before any reply, store the file's salt and the sequence in tmpfs. Also store a run id, and the groups in
-   which this run has recovered. Use it only at feature level 3: 0.5.0 would advance the WAL without it.
-2. A node whose WAL contains that position *claims* to continue that run. Any other takes a new run id, and rewrites the file before its
-   first WAL write.
-3. The entry that ends a replica's recovery names its run id. Snapshots keep each member's last one.
-4. A claim counts as recovered only if the leader's or candidate's log names that run.
+Steps 3 and 4 cover a copy that runs on another machine and acknowledges writes, after which the original starts beside its matching
+file. The copy could recover only with a quorum of the others, so every later majority has its fence.
 
-Steps 3 and 4 are needed. Otherwise a copy of the directory can run on another machine and acknowledge writes, after which the
-original starts beside its matching file and forms a quorum with a lagging voter.
+| Rejected | Why |
+|---|---|
+| Run ids in the log, as first designed | A voided run needs a new id, and each founder an entry. An index orders runs without either. |
+| One fence for all members | A new learner's recovery would void a voter that is down at that moment: `disk_loss_and_restart` |
+| An intact voter counts toward the half of four | `IntactDiskTest.intactVoterDoesNotCountAsHalfOfFour` loses a write |
+| An intact disk is a trusted one | It skips the fence, and the [check of demoted voters](evicted-nodes-acknowledge-lost-writes.md) |
 
 ## Model
 
-[sync-position.pml](sync-position.pml) has three voters, four commits, and any number of restores and reboots. It treats an election and
-its commit as one step, and has no terms, membership changes or leases. The rule needs a check with those before it is implemented.
+[intact-disk.pml](intact-disk.pml) has terms, late messages, restarts, reboots, old and empty disks, and one copy on a second machine. It has
+no leases, reads, compaction or unsynced writes; the simulators do. The searches use hash compaction. The earlier
+[sync-position.pml](sync-position.pml) has no terms, and is kept for the commit positions.
 
-| Rule | Faults | States | Result |
-|---|---|---|---|
-| 0.5.0 | One old disk at a time | 67,374 | No violation |
-| 0.5.0 | Any old disks, no reboot | | Lost write |
-| Commit positions | Any old disks, no reboot | 341,326 | No violation |
-| Commit positions | Any old disks, reboots | | Lost write |
-| Steps 1 and 2 | One old disk at a time | 426,610 | No violation |
-| Steps 1 and 2 | The same, and a copy on another machine | | Lost write |
-| Steps 1 to 4 | The same | 3,531,249 | No violation |
+| Nodes, voters | Terms, entries | Restarts | Other | Million states | Result |
+|---|---|---|---|---|---|
+| 3, 3 | 2, 2 | 2 | Without fences | | Lost write |
+| 3, 3 | 2, 2 | 2 | | 7 | No violation |
+| 3, 3 | 2, 3 | 2 | | 65 | No violation |
+| 3, 3 | 2, 2 | 2 | Membership changes | 24 | No violation |
+| 3, 2 | 2, 2 | 3 | Membership changes | 82 | No violation |
+| 3, 3 | 2, 2 | Any | | 106 | None until the timeout |
+| 4, 4 | 2, 2 | 2 | Two losses | 142 | None until the timeout |
+
+**Tests.** `LiveMajorityTest`, `IntactDiskTest`, `CommitPositionFileTest`, `RaftSimulationTest` with intact indexes, and the scenarios
+`INTACT_RESTARTS`, `ROLLBACK_WITHOUT_REBOOT` and `CHANGING_MACHINES` with a mutation for each of steps 1, 2 and 4. Tests that assert a wait now erase the positions.
+
+**Cost.** One `pwrite` to tmpfs per WAL sync (not measured), 5 bytes per log entry, and 12 per Raft response.
+
+## What remains
+
+**After a reboot, no rule can serve.** The two nodes have the same state as if one had been restored to before a write that only the absent
+node also has (`LiveMajorityTest.servesAfterOneFailsAndAnotherReboots`). [A demoted voter](returned-voter-cannot-restore-majority.md) cannot stand in either.
+
+**Evicted nodes can now start without the node that evicted them.** Take two runs in which A and B are killed, and later start while C is down.
+In the first, which must serve, C was killed with them. In the second, C ran `recover --accept-data-loss` in between. A and B have the same
+disks, memory and messages in both, so they serve in both, as they do [across a partition](recover-during-partition.md). Their writes are kept and
+reported in the same way (`evictedMajorityKeepsItsWrites`). It takes a rebuild of nodes whose machines never rebooted, and a start that reaches
+no remaining node. A lossless rebuild cannot cause it on three nodes: the absent nodes are then no quorum.
+
+**Two cases escape the fence.** A memory snapshot restores tmpfs together with the disk, even if the node was stopped in it. And
+`recover --trust-disks` ends a copy's recovery without a quorum, so the original must not start afterwards.

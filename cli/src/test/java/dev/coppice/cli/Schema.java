@@ -3,6 +3,7 @@ package dev.coppice.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.codec.RecordCodec;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
@@ -76,8 +77,7 @@ record Schema(
               name,
               Arrays.stream(type.getRecordComponents()).map(RecordComponent::getName).toList());
       for (RecordComponent component : type.getRecordComponents()) {
-        boolean isAdded =
-            type.isAnnotationPresent(Added.class) || component.isAnnotationPresent(Added.class);
+        boolean isAdded = RecordCodec.isAdded(component);
         records.get(name).add((isAdded ? "+" : "") + addMember(component.getAnnotatedType()));
       }
       return name;

@@ -11,7 +11,7 @@ final class Ballot {
   /** A voter without a leader requests or grants a pre-vote within this many election timeouts. */
   private static final int PRESENCE_TIMEOUT_FACTOR = 4;
 
-  private record Contact(RecoveryState state, long timeNanos) {}
+  private record Contact(MemberStatus status, long timeNanos) {}
 
   private final Replica replica;
   private final Map<Long, MemberStatus> grants = new HashMap<>();
@@ -45,11 +45,17 @@ final class Ballot {
   }
 
   void recordContact(long memberId, MemberStatus status, long nowNanos) {
-    contacts.put(memberId, new Contact(status.state(), nowNanos));
+    contacts.put(memberId, new Contact(status, nowNanos));
   }
 
   @Nullable MemberStatus findGrant(long voterId) {
     return grants.get(voterId);
+  }
+
+  /** Returns whether the voter, which may be the candidate, has granted and may have lost state. */
+  boolean hasUnprovenGrant(long voterId) {
+    RecoveryState state = findGrantedState(voterId);
+    return state == RecoveryState.RECOVERING || state == RecoveryState.EMPTY;
   }
 
   boolean hasQuorum() {
@@ -84,23 +90,25 @@ final class Ballot {
 
   private @Nullable RecoveryState findGrantedState(long voterId) {
     MemberStatus status = voterId == replica.memberId ? replica.getStatus() : grants.get(voterId);
-    return status == null ? null : status.state();
+    return status == null ? null : replica.classifyMember(voterId, status);
   }
 
   private @Nullable RecoveryState findPresentState(long voterId, long nowNanos) {
     if (voterId == replica.memberId) {
-      return replica.getStatus().state();
+      return replica.classifySelf();
     }
     Contact contact = contacts.get(voterId);
     long timeoutNanos = PRESENCE_TIMEOUT_FACTOR * replica.options.maxElectionTimeoutNanos();
     return contact != null && nowNanos - contact.timeNanos() < timeoutNanos
-        ? contact.state()
+        ? replica.classifyMember(voterId, contact.status())
         : null;
   }
 
   private @Nullable RecoveryState findTrustedState(long voterId, long nowNanos) {
     RecoveryState state = findPresentState(voterId, nowNanos);
-    return state == RecoveryState.RECOVERING ? RecoveryState.RECOVERED : state;
+    return state == RecoveryState.RECOVERING || state == RecoveryState.INTACT
+        ? RecoveryState.RECOVERED
+        : state;
   }
 
   private @Nullable RecoveryState withErasedVoter(long voterId, @Nullable RecoveryState state) {

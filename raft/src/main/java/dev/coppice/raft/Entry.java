@@ -7,11 +7,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param command the host's command; empty in a leader's first entry and in a configuration entry
  * @param configuration takes effect on a member as soon as the entry is in its log
+ * @param fencedMemberIds the members for which the entry is a {@link RunFence}
  */
-public record Entry(long term, long index, byte[] command, @Nullable Configuration configuration) {
+public record Entry(
+    long term,
+    long index,
+    byte[] command,
+    @Nullable Configuration configuration,
+    @Added long[] fencedMemberIds) {
   static final byte[] EMPTY_COMMAND = new byte[0];
 
+  private static final long[] NO_MEMBER_IDS = {};
   private static final int OVERHEAD_BYTES = 64;
+
+  public Entry(long term, long index, byte[] command, @Nullable Configuration configuration) {
+    this(term, index, command, configuration, NO_MEMBER_IDS);
+  }
 
   /** Returns the size that counts against the byte limits of {@link RaftOptions}. */
   long getSizeBytes() {

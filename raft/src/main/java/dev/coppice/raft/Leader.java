@@ -7,6 +7,7 @@ import dev.coppice.raft.RaftMessage.MemberStatus;
 import dev.coppice.raft.RaftMessage.ReadRequest;
 import dev.coppice.raft.RaftMessage.TimeoutNow;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one term of leadership: proposals, commitment, membership and transfer. */
@@ -32,13 +33,18 @@ final class Leader {
   private long transferDeadlineNanos;
   private boolean isTransferSent;
 
+  /** The version of the last configuration whose voters are all known to have a fence. */
+  private long fencedVersion;
+
   Leader(Replica replica, ReadTracker localReads, Ballot ballot, long nowNanos) {
     this.replica = replica;
     replication = new Replication(replica, ballot);
     leases = new LeaseTable(replica);
     readConfirmer = new ReadConfirmer(replica, replication, leases, localReads);
     removalNotifier = new RemovalNotifier(replica);
-    termStartIndex = appendEntry(Entry.EMPTY_COMMAND, null, nowNanos);
+    LongStream unprovenVoters =
+        Arrays.stream(replica.getQuorumVoters()).filter(ballot::hasUnprovenGrant);
+    termStartIndex = appendFence(unprovenVoters, nowNanos);
     replication.updateMembers();
     for (long voterId : replica.getQuorumVoters()) {
       MemberStatus status = ballot.findGrant(voterId);
@@ -169,8 +175,9 @@ final class Leader {
   /** Advances the commit and reportable indexes, and sends whatever is due. */
   void poll(long nowNanos) {
     // An entry after TimeoutNow would make the target of a transfer lose its election.
-    if (replication.needsRecoveryPoint() && !(transfereeId != 0 && isTransferSent)) {
-      replication.offerRecoveryPoint(appendEntry(Entry.EMPTY_COMMAND, null, nowNanos));
+    if ((replication.needsRecoveryPoint() || hasUnfencedVoter())
+        && !(transfereeId != 0 && isTransferSent)) {
+      replication.offerRecoveryPoint(appendFence(replication.streamUnprovenMembers(), nowNanos));
     }
     advanceCommitIndex();
     replication.releaseErasedVoters(termStartIndex);
@@ -185,6 +192,43 @@ final class Leader {
     removalNotifier.poll(nowNanos);
     pollTransfer(nowNanos);
     replica.scheduleTick(replication.getQuorumDeadlineNanos());
+  }
+
+  /**
+   * Appends an empty entry that can serve as a recovery point. It fences {@code unprovenMembers},
+   * and the voters that have no fence yet.
+   */
+  private long appendFence(LongStream unprovenMembers, long nowNanos) {
+    long[] fencedIds =
+        areFencesEnabled()
+            ? LongStream.concat(unprovenMembers, streamUnfencedVoters()).distinct().toArray()
+            : new long[0];
+    long index = replica.log.getLastIndex() + 1;
+    replica.appendEntry(
+        new Entry(replica.getTerm(), index, Entry.EMPTY_COMMAND, null, fencedIds), nowNanos);
+    return index;
+  }
+
+  /** Once a log has a fence, intact indexes count, so no later leader may omit one. */
+  private boolean areFencesEnabled() {
+    return replica.areFencesEnabled || !replica.log.fences.isEmpty();
+  }
+
+  private boolean hasUnfencedVoter() {
+    long version = replica.getConfiguration().version();
+    if (version == fencedVersion || !areFencesEnabled()) {
+      return false;
+    }
+    if (streamUnfencedVoters().findAny().isPresent()) {
+      return true;
+    }
+    fencedVersion = version;
+    return false;
+  }
+
+  private LongStream streamUnfencedVoters() {
+    return Arrays.stream(replica.getConfiguration().voters())
+        .filter(voterId -> replica.log.fences.findIndex(voterId) == 0);
   }
 
   private void advanceCommitIndex() {

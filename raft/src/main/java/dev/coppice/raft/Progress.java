@@ -93,7 +93,7 @@ final class Progress {
   }
 
   RecoveryState getState() {
-    return status.state();
+    return replica.classifyMember(memberId, status);
   }
 
   boolean isRecovered() {

@@ -6,9 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The quorum rule of elections, commits and reads.
  *
- * <p>A quorum is a majority that includes half of all voters as recovered, or all voters if none of
- * them is empty. Either intersects every majority in a voter that has lost no state, provided that
- * fewer than a majority of the voters have lost state and not yet recovered.
+ * <p>A quorum is a majority that includes half of all voters as recovered, a majority of recovered
+ * and intact voters, or all voters if none of them is empty. Each intersects every majority in a
+ * voter that has lost no state, provided that fewer than a majority of the voters have lost state
+ * and not yet recovered.
  */
 final class Quorum {
   private Quorum() {}
@@ -31,16 +32,20 @@ final class Quorum {
       Configuration configuration, LongFunction<@Nullable RecoveryState> getState) {
     int participantCount = 0;
     int recoveredCount = 0;
+    int intactCount = 0;
     int emptyCount = 0;
     for (long voterId : configuration.voters()) {
       RecoveryState state = getState.apply(voterId);
       participantCount += state != null ? 1 : 0;
       recoveredCount += state == RecoveryState.RECOVERED ? 1 : 0;
+      intactCount += state == RecoveryState.INTACT ? 1 : 0;
       emptyCount += state == RecoveryState.EMPTY ? 1 : 0;
     }
     int voterCount = configuration.voters().length;
     boolean isUnanimous = participantCount == voterCount && emptyCount == 0;
+    // Half would not do: the only other voter with the fence of a copy may have lost it.
+    boolean hasIntactMajority = recoveredCount + intactCount >= configuration.getQuorumSize();
     return participantCount >= configuration.getQuorumSize()
-        && (2 * recoveredCount >= voterCount || isUnanimous);
+        && (2 * recoveredCount >= voterCount || isUnanimous || hasIntactMajority);
   }
 }

@@ -10,6 +10,8 @@ final class RaftLog {
 
   private record IndexedConfiguration(long index, Configuration configuration) {}
 
+  final RunFences fences = new RunFences();
+
   private final List<Slot> slots = new ArrayList<>();
 
   /** Ordered by index. The first element is the one in effect at {@code compactedIndex}. */
@@ -92,6 +94,12 @@ final class RaftLog {
     return configurations.getFirst().configuration();
   }
 
+  SnapshotMetadata getSnapshotAt(long index) {
+    Configuration configuration = getConfigurationAt(index);
+    return new SnapshotMetadata(
+        index, getTerm(index), configuration, fences.getFencesAt(index, configuration));
+  }
+
   /** Returns the index of the latest configuration, or of the snapshot that holds it. */
   long getConfigurationIndex() {
     return configurations.getLast().index();
@@ -104,6 +112,7 @@ final class RaftLog {
               .formatted(entry.index(), entry.term(), getLastIndex(), getLastTerm()));
     }
     slots.add(new Slot(entry, getEndOffsetBytes(getLastIndex()) + entry.getSizeBytes()));
+    fences.append(entry);
     if (entry.configuration() != null) {
       configurations.add(new IndexedConfiguration(entry.index(), entry.configuration()));
     }
@@ -113,6 +122,7 @@ final class RaftLog {
   void truncate(long firstIndex) {
     slots.subList(toOffset(firstIndex), slots.size()).clear();
     configurations.removeIf(configuration -> configuration.index() >= firstIndex);
+    fences.truncate(firstIndex);
   }
 
   /**
@@ -133,6 +143,7 @@ final class RaftLog {
     compactedTerm = getTerm(index);
     compactedOffsetBytes = getEndOffsetBytes(index);
     slots.subList(0, toOffset(index) + 1).clear();
+    fences.compact(compactedIndex, index, getConfigurationAt(index));
     compactedIndex = index;
     while (configurations.size() > 1 && configurations.get(1).index() <= index) {
       configurations.removeFirst();
@@ -144,6 +155,7 @@ final class RaftLog {
     slots.clear();
     configurations.clear();
     configurations.add(new IndexedConfiguration(snapshot.index(), snapshot.configuration()));
+    fences.reset(snapshot);
     compactedIndex = snapshot.index();
     compactedTerm = snapshot.term();
   }

@@ -8,8 +8,16 @@ public sealed interface RaftMessage {
   /** Returns the sender's current term, in a pre-vote too. */
   long term();
 
-  /** Identifies one run of the sender by a random non-zero {@code bootId}, and gives its state. */
-  record MemberStatus(long bootId, RecoveryState state) {}
+  /**
+   * Identifies one run of the sender by a random non-zero {@code bootId}, and gives its state.
+   *
+   * @param intactIndex the argument of {@link RaftNode#restoreIntactIndex} while it recovers, or 0
+   */
+  record MemberStatus(long bootId, RecoveryState state, @Added long intactIndex) {
+    public MemberStatus(long bootId, RecoveryState state) {
+      this(bootId, state, 0);
+    }
+  }
 
   /** The entry at {@code index} was created after the run with {@code bootId} had started. */
   record RecoveryPoint(long bootId, long index) {}

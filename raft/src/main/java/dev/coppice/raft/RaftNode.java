@@ -207,6 +207,33 @@ public final class RaftNode {
         : new LogPosition(term, index);
   }
 
+  /**
+   * Returns the commit index at which this member was last recovered, or 0 if it may have lost
+   * state since. The host keeps it outside the disk, together with evidence of what the disk has
+   * synced.
+   */
+  public long getIntactIndex() {
+    return isRecovering() ? replica.getStatus().intactIndex() : getCommitIndex();
+  }
+
+  /**
+   * Passes the last {@link #getIntactIndex} of the previous run on this machine. Call it before any
+   * input, and only if the disk has everything that this run synced. The member then counts as
+   * {@linkplain RecoveryState#INTACT intact}, unless a {@link RunFence} shows a later run
+   * elsewhere.
+   */
+  public void restoreIntactIndex(long intactIndex) {
+    replica.restoreIntactIndex(intactIndex);
+  }
+
+  /**
+   * Lets this member append {@link RunFence}s as the leader, without which no member is intact.
+   * Call it once every member can store them.
+   */
+  public void enableRunFences() {
+    replica.areFencesEnabled = true;
+  }
+
   /** Returns whether the log ends before the position of {@link #restoreCommitPosition}. */
   public boolean lacksEarlierCommit() {
     return replica.lacksEarlierCommit();
@@ -339,7 +366,7 @@ public final class RaftNode {
     long index = replica.appliedIndex;
     return new PersistentState(
         replica.getHardState(),
-        new SnapshotMetadata(index, replica.log.getTerm(index), getAppliedConfiguration()),
+        replica.log.getSnapshotAt(index),
         replica.log.getEntries(index + 1, getLastIndex(), Long.MAX_VALUE));
   }
 
@@ -432,6 +459,11 @@ public final class RaftNode {
   /** Returns the voters of the latest configuration and of the committed one. */
   public long[] getQuorumVoters() {
     return replica.getQuorumVoters();
+  }
+
+  /** Returns the latest configuration that is known to be committed. */
+  public Configuration getCommittedConfiguration() {
+    return replica.getCommittedConfiguration();
   }
 
   /** Returns whether this member is a quorum by itself. */

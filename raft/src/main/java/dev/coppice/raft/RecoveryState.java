@@ -7,5 +7,10 @@ public enum RecoveryState {
   /** The member started from a disk that may hold any earlier state. */
   RECOVERING,
   /** The member is recovering, and is known to have started without state. */
-  EMPTY
+  EMPTY,
+  /**
+   * The member is recovering, and has lost nothing since it was last recovered. A candidate or
+   * leader concludes that from its own log; no member reports it.
+   */
+  INTACT
 }

@@ -28,6 +28,9 @@ final class Replica {
   /** See {@link RaftNode#restoreCommitPosition}. */
   LogPosition earlierCommit = LogPosition.NONE;
 
+  /** See {@link RaftNode#enableRunFences}. */
+  boolean areFencesEnabled;
+
   /** The earliest timer that the components registered during the latest pass of a flush. */
   long nextDeadlineNanos = NO_DEADLINE;
 
@@ -81,6 +84,30 @@ final class Replica {
 
   boolean isRecovering() {
     return status.state() != RecoveryState.RECOVERED;
+  }
+
+  void restoreIntactIndex(long intactIndex) {
+    if (status.state() == RecoveryState.RECOVERING) {
+      status = new MemberStatus(status.bootId(), RecoveryState.RECOVERING, intactIndex);
+    }
+  }
+
+  /**
+   * Returns how a member counts in a {@link Quorum} of this candidate or leader. Without any fence
+   * of the member, the log would not reveal a run on another disk.
+   */
+  RecoveryState classifyMember(long otherId, MemberStatus otherStatus) {
+    if (otherStatus.state() != RecoveryState.RECOVERING) {
+      return otherStatus.state();
+    }
+    long fenceIndex = log.fences.findIndex(otherId);
+    return fenceIndex != 0 && otherStatus.intactIndex() >= fenceIndex
+        ? RecoveryState.INTACT
+        : RecoveryState.RECOVERING;
+  }
+
+  RecoveryState classifySelf() {
+    return classifyMember(memberId, status);
   }
 
   /** Returns whether the log lacks an entry that an earlier run knew to be committed. */

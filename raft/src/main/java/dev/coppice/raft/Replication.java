@@ -81,6 +81,15 @@ final class Replication {
     return false;
   }
 
+  /** Returns the members that need a recovery point, and are not intact. */
+  LongStream streamUnprovenMembers() {
+    return progressByMemberId.values().stream()
+        .filter(
+            progress ->
+                progress.needsRecoveryPoint() && progress.getState() != RecoveryState.INTACT)
+        .mapToLong(progress -> progress.memberId);
+  }
+
   void offerRecoveryPoint(long index) {
     progressByMemberId.values().forEach(progress -> progress.offerRecoveryPoint(index));
   }
@@ -138,7 +147,7 @@ final class Replication {
         memberId -> {
           Progress progress = findProgress(memberId);
           if (progress == null) {
-            return replica.getStatus().state();
+            return replica.classifySelf();
           }
           if (isErased(memberId)) {
             return RecoveryState.EMPTY;
@@ -203,7 +212,7 @@ final class Replication {
               memberId -> {
                 Progress progress = findVoterProgress(memberId);
                 if (progress == null) {
-                  return leaderValue >= value ? replica.getStatus().state() : null;
+                  return leaderValue >= value ? replica.classifySelf() : null;
                 }
                 if (getValue.applyAsLong(progress) >= value && isCounted.holds(progress, value)) {
                   return progress.getState();

@@ -10,7 +10,8 @@
  *       {@link dev.coppice.raft.Quorum} until it holds a committed entry that was created after its
  *       start. This follows Michael et al., "Recovering Shared Objects Without Stable Storage"
  *       (DISC 2017), and Dinis et al., "RR: A Fault Model for Efficient TEE Replication" (NDSS
- *       2023).
+ *       2023). A member whose host has evidence of an intact disk counts as in plain Raft, unless a
+ *       {@link dev.coppice.raft.RunFence} shows that it has since run on another disk.
  *   <li>There are no heartbeats. A leader sends only while a member lacks something or a read is
  *       pending, and an election timer runs only while its member has demand for a leader. An idle
  *       group has no timer, so its leader may have failed unnoticed.

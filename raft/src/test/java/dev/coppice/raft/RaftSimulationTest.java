@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link RandomScenario}. {@code -Draft.firstSeed} and {@code -Draft.seedCount} vary it. */
 final class RaftSimulationTest {
@@ -15,12 +17,13 @@ final class RaftSimulationTest {
   private static final long DEFAULT_SEED_COUNT = 1000;
   private static final long SEED_COUNT = Long.getLong("raft.seedCount", DEFAULT_SEED_COUNT);
 
-  @Test
-  void keepsInvariantsUnderRandomFaults() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsInvariantsUnderRandomFaults(boolean hasIntactIndexes) {
     Map<Event, Long> counts = new ConcurrentSkipListMap<>();
     LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
         .parallel()
-        .mapToObj(RaftSimulationTest::runScenario)
+        .mapToObj(seed -> runScenario(seed, hasIntactIndexes))
         .forEach(
             group -> {
               for (Event event : Event.values()) {
@@ -39,13 +42,13 @@ final class RaftSimulationTest {
   @Test
   void repeatsTraceForEqualSeed() {
     for (long seed = 0; seed < 20; seed++) {
-      assertThat(runScenario(seed).network.traceHash)
-          .isEqualTo(runScenario(seed).network.traceHash);
+      assertThat(runScenario(seed, false).network.traceHash)
+          .isEqualTo(runScenario(seed, false).network.traceHash);
     }
   }
 
-  private static SimulatedGroup runScenario(long seed) {
-    RandomScenario scenario = new RandomScenario(seed);
+  private static SimulatedGroup runScenario(long seed, boolean hasIntactIndexes) {
+    RandomScenario scenario = new RandomScenario(seed, hasIntactIndexes);
     try {
       scenario.run();
     } catch (AssertionError | RuntimeException e) {

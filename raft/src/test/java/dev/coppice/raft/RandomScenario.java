@@ -30,7 +30,11 @@ final class RandomScenario {
   private final double leaseProbability;
   private boolean isFaultPhase = true;
 
-  RandomScenario(long seed) {
+  /** Members keep their intact indexes from some time on, and move between machines. */
+  private final boolean hasIntactIndexes;
+
+  RandomScenario(long seed, boolean hasIntactIndexes) {
+    this.hasIntactIndexes = hasIntactIndexes;
     random = new SplittableRandom(seed).split();
     group =
         new SimulatedGroup(
@@ -59,6 +63,10 @@ final class RandomScenario {
     repeat(chooseElement(4, 20, 200) * MILLISECOND, this::submitLoad);
     repeat(chooseElement(100, 400, 1500) * MILLISECOND, this::injectFault);
     repeat(chooseElement(30, 300, 2000) * MILLISECOND, this::administerGroup);
+    if (hasIntactIndexes) {
+      repeat(chooseElement(10, 1000) * MILLISECOND, () -> pickTarget().keepIntactIndex());
+      repeat(chooseElement(200, 1000) * MILLISECOND, this::changeMachine);
+    }
     scheduler.runFor(FAULT_PHASE_NANOS);
     isFaultPhase = false;
     healFaults();
@@ -147,11 +155,28 @@ final class RandomScenario {
     }
   }
 
+  private void changeMachine() {
+    SimulatedMember member = pickTarget();
+    crashTemporarily(member, random.nextLong(chooseElement(5, 500) * MILLISECOND));
+    switch (random.nextInt(5)) {
+      case 0 -> member.reboot();
+      case 1 -> member.moveToCopy();
+      default -> {
+        if (mayLoseState(member)) {
+          member.returnToOtherMachine();
+        }
+      }
+    }
+  }
+
+  private boolean mayLoseState(SimulatedMember member) {
+    return member.hasLostState
+        || group.getMembers().stream().filter(other -> other.hasLostState).count() < maxLostCount;
+  }
+
   /** Empties the member's disk, or restores any of its earlier states. */
   private void loseState(SimulatedMember member, long durationNanos) {
-    if (!member.hasLostState
-        && group.getMembers().stream().filter(other -> other.hasLostState).count()
-            >= maxLostCount) {
+    if (!mayLoseState(member)) {
       return;
     }
     crashTemporarily(member, durationNanos);

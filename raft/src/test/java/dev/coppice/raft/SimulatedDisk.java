@@ -66,6 +66,16 @@ final class SimulatedDisk {
     durableWrites.forEach(Runnable::run);
   }
 
+  /** Returns an action that puts the present contents of a crashed disk back. */
+  Runnable saveContents() {
+    List<Runnable> savedWrites = List.copyOf(durableWrites);
+    return () -> {
+      durableWrites.clear();
+      durableWrites.addAll(savedWrites);
+      rollBack(savedWrites.size());
+    };
+  }
+
   /** Empties a crashed disk. */
   void erase() {
     durableWrites.add(

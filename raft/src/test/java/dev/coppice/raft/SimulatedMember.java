@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The host of one node: an event loop, a drifting clock, a disk and a checked state machine. */
 final class SimulatedMember implements RaftHost {
@@ -37,7 +38,14 @@ final class SimulatedMember implements RaftHost {
   /** The commit position survives a crash, as it does if the machine is not rebooted. */
   boolean keepsCommitPosition;
 
+  /** The same for the intact index. Such a member also appends run fences. */
+  boolean keepsIntactIndex;
+
   private LogPosition commitPosition = LogPosition.NONE;
+  private long intactIndex;
+
+  /** Puts back the disk and the memory of the machine that the member has left. */
+  private @Nullable Runnable otherMachine;
 
   private final SimulatedGroup group;
   private final Scheduler scheduler;
@@ -102,6 +110,7 @@ final class SimulatedMember implements RaftHost {
       deferredInputs.clear();
       pendingReads.clear();
       commitPosition = keepsCommitPosition ? node.getCommitPosition() : LogPosition.NONE;
+      intactIndex = keepsIntactIndex ? node.getIntactIndex() : 0;
       disk.crash();
       group.addCounts(node.getCounters());
     }
@@ -115,6 +124,10 @@ final class SimulatedMember implements RaftHost {
       node = new RaftNode(memberId, state, group.options, this, random);
       if (!state.hardState().isEmpty()) {
         node.restoreCommitPosition(commitPosition);
+        node.restoreIntactIndex(intactIndex);
+      }
+      if (keepsIntactIndex) {
+        node.enableRunFences();
       }
       isRunning = true;
       submit(_ -> {});
@@ -125,13 +138,54 @@ final class SimulatedMember implements RaftHost {
   void rollBack(int writeCount) {
     crash();
     disk.rollBack(writeCount);
+    intactIndex = 0;
     hasLostState = true;
     isRemoved = false;
+  }
+
+  /** From now on, a crash is no reboot. */
+  void keepIntactIndex() {
+    keepsIntactIndex = true;
+    submit(RaftNode::enableRunFences);
+  }
+
+  void reboot() {
+    crash();
+    intactIndex = 0;
+  }
+
+  /** Crashes, and goes on with a copy of the disk on a new machine. */
+  void moveToCopy() {
+    crash();
+    otherMachine = saveMachine();
+    intactIndex = 0;
+  }
+
+  /** Crashes, and returns to the machine that it has last left, if there is one. */
+  void returnToOtherMachine() {
+    crash();
+    if (otherMachine != null) {
+      Runnable restoreMachine = otherMachine;
+      otherMachine = saveMachine();
+      restoreMachine.run();
+      hasLostState = true;
+      isRemoved = false;
+    }
+  }
+
+  private Runnable saveMachine() {
+    Runnable restoreContents = disk.saveContents();
+    long savedIndex = intactIndex;
+    return () -> {
+      restoreContents.run();
+      intactIndex = savedIndex;
+    };
   }
 
   void eraseDisk() {
     crash();
     disk.erase();
+    intactIndex = 0;
     hasLostState = true;
     isRemoved = false;
   }

@@ -32,6 +32,7 @@ final class FaultInjector {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final Map<String, InMemoryDisk> oldDisksByAddress = new HashMap<>();
+  private final Map<String, InMemoryDisk> leftDisksByAddress = new HashMap<>();
   private final DiskLosses diskLosses;
   private long endNanos;
 
@@ -84,6 +85,41 @@ final class FaultInjector {
     environment.writeTrace(
         fault + " address=" + target.getAddress() + " durationNanos=" + durationNanos);
     return true;
+  }
+
+  /** Injects {@link Fault#OLD_DISK} on a machine that keeps its memory. */
+  void restoreWithoutReboot(SimulatedMachine target, long downtimeNanos) {
+    InMemoryDisk replaced = target.getDisk();
+    if (injectFault(Fault.OLD_DISK, target, downtimeNanos)) {
+      target.getDisk().adoptCommitPositions(replaced);
+      environment.coverage().increment("restores_without_reboot");
+    }
+  }
+
+  /** Kills the node, and starts it on a new machine with a copy of its disk. */
+  void moveToCopy(SimulatedMachine target, long downtimeNanos) {
+    if (injectFault(Fault.KILL, target, downtimeNanos)) {
+      leftDisksByAddress.put(target.getAddress(), copyWithMemory(target.getDisk()));
+      target.getDisk().eraseCommitPositions();
+    }
+  }
+
+  /** Kills the node, and starts it on the machine that it has last left, if there is one. */
+  void returnToLeftMachine(SimulatedMachine target, long downtimeNanos) {
+    InMemoryDisk original = leftDisksByAddress.get(target.getAddress());
+    InMemoryDisk current = target.getDisk();
+    if (original != null && injectFault(Fault.OLD_DISK, target, downtimeNanos)) {
+      leftDisksByAddress.put(target.getAddress(), copyWithMemory(current));
+      original.setCapacityBytes(Long.MAX_VALUE);
+      target.replaceDisk(original);
+      environment.coverage().increment("returns_to_left_machine");
+    }
+  }
+
+  private static InMemoryDisk copyWithMemory(InMemoryDisk disk) {
+    InMemoryDisk copy = disk.copy();
+    copy.adoptCommitPositions(disk);
+    return copy;
   }
 
   private boolean tryInject(Fault fault, SimulatedMachine target, long durationNanos) {

@@ -51,6 +51,9 @@ enum Scenario {
   TRUSTED_DISKS(
       15, 3, RandomFaultScripts::injectFaultsExceptRollbacks, DISK_TRUST, NO_PLANNER_CHURN),
   ABSENT_VOTER(20, 3, ReplicaScripts::restartWhileNodeIsDown, NO_PLANNER_CHURN),
+  INTACT_RESTARTS(20, 3, IntactDiskScripts::restartBeforeDemotion, NO_PLANNER_CHURN),
+  ROLLBACK_WITHOUT_REBOOT(20, 3, IntactDiskScripts::startOldDiskWithoutReboot, NO_PLANNER_CHURN),
+  CHANGING_MACHINES(20, 3, IntactDiskScripts::changeMachines),
   SINGLE_FAILURES(40, 3, AvailabilityScripts::failNodesInTurn, AVAILABILITY),
   CUT_LINKS(30, 3, AvailabilityScripts::cutLinksOfOneNode, AVAILABILITY),
   FULL_DISK(20, 3, AvailabilityScripts::fillOneDisk, AVAILABILITY),

@@ -145,6 +145,7 @@ final class SimulatedMachine {
       environment.coverage().increment("disk_operations_interrupted");
       crashWindowEndNanos = 0;
       disk = disk.copy();
+      disk.adoptCommitPositions(usedDisk);
       crash(crashDowntimeNanos, /* isPowerLoss= */ events.getRandom().nextInt(4) > 0);
     }
   }

@@ -42,6 +42,7 @@ final class LostCellWriteTest {
     cluster.await(() -> client.upsert(new long[] {1}, new float[] {0}, null));
     voters.forEach(Server::kill);
     Server restarted = voters.getLast();
+    restarted.disk.eraseCommitPositions();
     cluster.start(restarted.address, ADDRESSES, restarted.disk);
     cluster.runSeconds(90);
     // This makes the shard's replicas on the cell's nodes send Raft traffic.

@@ -111,6 +111,7 @@ final class RecoverySourceTest {
   void waitingCellIsRebuiltAlthoughDisksAreTrusted() {
     upsertPoints(0, POINT_COUNT);
     cellVoters.get(0).kill();
+    cellVoters.get(1).disk.eraseCommitPositions();
     restartServer(cellVoters.get(1));
     cluster.runSeconds(10);
 

@@ -51,7 +51,7 @@ final class RestartRuleTest {
   void restartSoonAfterAnotherFailureWaitsAndNamesTheAbsentNode(int seed) {
     startCluster(Scenario.LOST_DISK, seed);
     simulation.faults.injectFault(Fault.KILL, absent, OUTAGE_NANOS);
-    simulation.faults.injectFault(Fault.KILL, target, DOWNTIME_NANOS);
+    reboot(target);
     simulation.events.runFor(SECONDS.toNanos(10));
 
     assertThat(target.isReady()).isTrue();
@@ -190,9 +190,14 @@ final class RestartRuleTest {
 
   private void restartAllButOne() {
     simulation.faults.injectFault(Fault.KILL, absent, OUTAGE_NANOS);
-    simulation.faults.injectFault(Fault.KILL, target, DOWNTIME_NANOS);
-    simulation.faults.injectFault(Fault.KILL, other, DOWNTIME_NANOS);
+    reboot(target);
+    reboot(other);
     simulation.events.runFor(SECONDS.toNanos(3));
+  }
+
+  private void reboot(SimulatedMachine machine) {
+    simulation.faults.injectFault(Fault.KILL, machine, DOWNTIME_NANOS);
+    machine.getDisk().eraseCommitPositions();
   }
 
   private List<Problem> fetchOutages(SimulatedMachine machine) {

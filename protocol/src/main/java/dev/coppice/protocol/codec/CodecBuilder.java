@@ -81,7 +81,7 @@ final class CodecBuilder {
           buildMember(
               type.getSimpleName() + "." + component.getName(),
               component.getAnnotatedType(),
-              type.isAnnotationPresent(Added.class) || component.isAnnotationPresent(Added.class));
+              RecordCodec.isAdded(component));
     }
     return codec;
   }

@@ -3,6 +3,8 @@ package dev.coppice.protocol.codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 
 /**
  * Encodes a record, or a sealed interface of records, as its declaration describes it. Thread-safe.
@@ -71,5 +73,20 @@ public final class RecordCodec<T> {
     T value = type.cast(codec.read(input, 0));
     buffer.skipBytes(input.getPosition());
     return value;
+  }
+
+  /**
+   * Returns whether {@code component} or its record is {@link Added}. A module that does not depend
+   * on this one declares its own annotation of that name.
+   */
+  public static boolean isAdded(RecordComponent component) {
+    return component.getDeclaringRecord().isAnnotationPresent(Added.class)
+        || Arrays.stream(component.getAnnotations())
+            .anyMatch(
+                annotation ->
+                    annotation
+                        .annotationType()
+                        .getSimpleName()
+                        .equals(Added.class.getSimpleName()));
   }
 }

@@ -8,8 +8,8 @@ import java.util.List;
  *
  * @param absentNodes the addresses of the nodes that do not answer; a rebuild evicts them
  * @param groups the unavailable groups
- * @param isDataAtRisk a cell and an ID shard are both lost, or a halted ID shard differs from the
- *     cells
+ * @param isDataAtRisk both a lost cell and a lost ID shard may lack writes, or a halted ID shard
+ *     differs from the cells
  * @param steps what the recovery has done so far
  * @param error why the state is {@code FAILED}; otherwise empty
  */

@@ -23,13 +23,16 @@ public sealed interface RecoveryResult {
    * @param appliedIndex 0 if it has not received its group's state
    * @param isWaiting a majority would elect it, but the restart rule needs more voters
    * @param latestPlacement that of the last configuration in its log, which may be uncommitted
+   * @param committedPlacement that of its last committed configuration; null unless the replica has
+   *     recovered since its start and is not halted
    */
   record ReplicaState(
       long groupId,
       long appliedIndex,
       boolean isHalted,
       boolean isWaiting,
-      @Added @Nullable Placement latestPlacement) {}
+      @Added @Nullable Placement latestPlacement,
+      @Added @Nullable Placement committedPlacement) {}
 
   /**
    * The reply to {@link RecoveryCall.InspectCell}.

@@ -208,7 +208,10 @@ final class RecoveryParticipant {
                         GroupReplacer.getAppliedIndex(replica),
                         replica.isHalted(),
                         replica.getAwaitedNodeIds().length > 0,
-                        GroupReplacer.getLatestPlacement(replica)))
+                        GroupReplacer.getLatestPlacement(replica),
+                        replica.isRecovering() || replica.isHalted()
+                            ? null
+                            : GroupReplacer.getCommittedPlacement(replica)))
             .toList();
     return new NodeInspection(self, context.map().createDelta(inspect.mapVersion()), states);
   }

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -67,6 +68,7 @@ final class Survey {
   private List<NodeRecord> absentNodes = List.of();
   private List<UnavailableGroup> groups = List.of();
   private boolean mayShardsDiffer;
+  private boolean mayBothKindsLackWrites;
 
   private Survey(RecoveryCaller caller) {
     this.caller = caller;
@@ -127,7 +129,39 @@ final class Survey {
   }
 
   boolean isDataAtRisk() {
-    return mayShardsDiffer || areBothKindsLost();
+    return mayShardsDiffer || mayBothKindsLackWrites;
+  }
+
+  private boolean mayLackWrites(LongPredicate isOfKind) {
+    return !Arrays.stream(getGroupIds(Action.REBUILD))
+        .filter(isOfKind)
+        .allMatch(this::areAllCommitsPresent);
+  }
+
+  /**
+   * Returns whether the present replicas that have recovered meet every quorum of the group, as one
+   * of two active voters does. They then have all that it has committed, configurations included.
+   */
+  private boolean areAllCommitsPresent(long groupId) {
+    List<Holder> recovered =
+        getHolders(groupId).stream()
+            .filter(holder -> holder.replica().committedPlacement() != null)
+            .toList();
+    Set<Long> nodeIds =
+        recovered.stream().map(holder -> holder.node().nodeId()).collect(Collectors.toSet());
+    List<Placement> placements =
+        recovered.stream()
+            .map(Holder::replica)
+            .flatMap(replica -> Stream.of(replica.committedPlacement(), replica.latestPlacement()))
+            .filter(Objects::nonNull)
+            .toList();
+    return !recovery.isRebuilding(groupId)
+        && !isHalted(groupId)
+        && placements.stream().anyMatch(each -> each.version() >= getPlacement(groupId).version())
+        && placements.stream()
+            .map(Placement::voterNodeIds)
+            .allMatch(
+                ids -> 2 * Arrays.stream(ids).filter(nodeIds::contains).count() >= ids.length);
   }
 
   /** Returns whether a cell and an ID shard are both lost. */
@@ -255,6 +289,8 @@ final class Survey {
             || unavailableGroupIds.stream().noneMatch(Ids::isShard);
     Action waitingAction = isLossless ? Action.REBUILD : Action.TRUST_DISKS;
     groups = unavailableGroupIds.stream().map(id -> classifyGroup(id, waitingAction)).toList();
+    // Every acknowledged write is in both kinds of group, so either suffices.
+    mayBothKindsLackWrites = mayLackWrites(Ids::isCell) && mayLackWrites(Ids::isShard);
   }
 
   /** A shard that a recovery has halted was compared by that run, if it had to be. */

@@ -46,7 +46,15 @@ public final class GroupReplacer {
 
   /** Returns the voters that count in quorums under the newest configuration in the log. */
   public static Placement getLatestPlacement(Replica replica) {
-    Configuration configuration = replica.getRaft().getConfiguration();
+    return createPlacement(replica, replica.getRaft().getConfiguration());
+  }
+
+  /** The same for the newest configuration that is known to be committed. */
+  public static Placement getCommittedPlacement(Replica replica) {
+    return createPlacement(replica, replica.getRaft().getCommittedConfiguration());
+  }
+
+  private static Placement createPlacement(Replica replica, Configuration configuration) {
     return new Placement(
         replica.getGroupId(),
         configuration.version(),

@@ -26,6 +26,7 @@ import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.storage.CommitPositions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -76,7 +77,12 @@ public final class Replica {
       raft.randomizeTerms();
     }
     if (!state.hardState().isEmpty()) {
-      raft.restoreCommitPosition(owner.store.getCommitPositions().findPosition(groupId, memberId));
+      CommitPositions positions = owner.store.getCommitPositions();
+      raft.restoreCommitPosition(positions.findPosition(groupId, memberId));
+      raft.restoreIntactIndex(positions.findIntactIndex(groupId, memberId));
+    }
+    if (owner.areRunFencesEnabled()) {
+      raft.enableRunFences();
     }
     readBarrier = new ReadBarrier(context, raft, isLeaseEnabled, this::scheduleFlush);
     proposals = new ProposalQueue(context.scheduler(), raft);
@@ -379,7 +385,8 @@ public final class Replica {
     owner
         .store
         .getCommitPositions()
-        .storePosition(groupId, raft.getMemberId(), raft.getCommitPosition());
+        .storePosition(
+            groupId, raft.getMemberId(), raft.getCommitPosition(), raft.getIntactIndex());
     owner.onReplicaChanged(this);
     reportHalt();
     leadership.updateRole();

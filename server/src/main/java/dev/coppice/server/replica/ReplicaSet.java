@@ -5,6 +5,7 @@ import dev.coppice.index.PointStore;
 import dev.coppice.index.StoreManifest;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -45,6 +46,7 @@ public final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
 
   private static final long MAX_PENDING_WAL_BYTES = 128 << 20;
+  private static final int RUN_FENCE_FEATURE_LEVEL = 3;
 
   final NodeContext context;
   final NodeStore store;
@@ -75,6 +77,7 @@ public final class ReplicaSet {
   private Runnable structureListener = () -> {};
   private Consumer<Replica> changeListener = _ -> {};
   private long nextTransferNanos;
+  private boolean areRunFencesEnabled;
   private boolean isStopping;
   private boolean hadLeaseAtStop;
   private long leaseEndNanos = Long.MIN_VALUE;
@@ -119,6 +122,7 @@ public final class ReplicaSet {
             store.getWal(),
             memory::isAnyBufferFull,
             () -> context.counters().get(Counter.MAINTENANCE_TASKS));
+    enableRunFencesIfSupported();
   }
 
   /** Sets the listener for changes that the planner should hear of at once. */
@@ -375,6 +379,7 @@ public final class ReplicaSet {
 
   /** Runs the periodic work of all replicas, and keeps the WAL short. */
   public void tick() {
+    enableRunFencesIfSupported();
     long[] groupIds = uncreatedGroupIds.toLongArray();
     uncreatedGroupIds.clear();
     Arrays.stream(groupIds)
@@ -439,6 +444,18 @@ public final class ReplicaSet {
       }
     }
     return isDone;
+  }
+
+  private void enableRunFencesIfSupported() {
+    if (!areRunFencesEnabled
+        && FeatureLevel.getClusterLevel(context.map().getNodes()) >= RUN_FENCE_FEATURE_LEVEL) {
+      areRunFencesEnabled = true;
+      replicas.values().forEach(replica -> replica.updateRaft(RaftNode::enableRunFences));
+    }
+  }
+
+  boolean areRunFencesEnabled() {
+    return areRunFencesEnabled;
   }
 
   boolean isStopping() {

@@ -7,8 +7,11 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.coppice.raft.LogPosition;
+import dev.coppice.server.runtime.MachineId;
+import dev.coppice.server.storage.CommitPositions.Header;
 import dev.coppice.server.storage.CommitPositions.Slot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -24,32 +27,57 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Backs {@link CommitPositions} with a file in tmpfs. A slot is four i64: the group id, member id,
- * term and index. It lies within one page, so a killed process writes all of it or none. The node
- * runs without the file if that is unusable.
+ * Backs {@link CommitPositions} with a file in tmpfs. It consists of blocks of eight i64, which lie
+ * within one page, so that a killed process writes all of a block or none. The first has the
+ * machine's boot, the epoch, the salt and the sequence. Each other one has a group id, member id,
+ * term, index, intact index and epoch. The node runs without the file if that is unusable.
  */
 final class CommitPositionFile implements AutoCloseable {
   static final Path DEFAULT_DIRECTORY = Path.of("/dev/shm");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitPositionFile.class);
-  private static final int SLOT_BYTES = 4 * Long.BYTES;
+  private static final int BLOCK_BYTES = 8 * Long.BYTES;
 
   private final Path path;
+  private final long bootHash;
   private final CommitPositions positions;
   private @Nullable FileChannel channel;
 
-  /** Opens or creates the file of {@code dataDirectory} in {@code memoryDirectory}. */
-  CommitPositionFile(Path memoryDirectory, Path dataDirectory) {
+  /**
+   * Opens or creates the file of {@code dataDirectory} in {@code memoryDirectory}.
+   *
+   * @param bootId that of {@link #findBootId}; no sync position counts if it is empty or has
+   *     changed
+   */
+  CommitPositionFile(Path memoryDirectory, Path dataDirectory, String bootId) {
+    bootHash = UUID.nameUUIDFromBytes(bootId.getBytes(UTF_8)).getMostSignificantBits();
     byte[] name = dataDirectory.toAbsolutePath().normalize().toString().getBytes(UTF_8);
-    path = memoryDirectory.resolve("coppice-commits-1-" + UUID.nameUUIDFromBytes(name));
-    List<Slot> slots = List.of();
+    path = memoryDirectory.resolve("coppice-commits-2-" + UUID.nameUUIDFromBytes(name));
+    ByteBuffer bytes = ByteBuffer.allocate(0);
     try {
-      slots = readSlots();
+      bytes = readFile();
       LOGGER.info("The commit positions, which reveal a restored disk, are in {}", path);
     } catch (IOException | UnsupportedOperationException e) {
       disable(e);
     }
-    positions = new CommitPositions(slots, this::writeSlot);
+    positions =
+        new CommitPositions(
+            bootId.isEmpty() ? null : decodeHeader(bytes),
+            decodeSlots(bytes),
+            this::writeHeader,
+            this::writeSlot);
+  }
+
+  /**
+   * Returns the id of the machine's boot, or an empty string unless {@code memoryDirectory} is in
+   * tmpfs. Any other file system can be restored together with the data directory.
+   */
+  static String findBootId(Path memoryDirectory) {
+    try {
+      return Files.getFileStore(memoryDirectory).type().equals("tmpfs") ? MachineId.read() : "";
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   CommitPositions getPositions() {
@@ -69,7 +97,7 @@ final class CommitPositionFile implements AutoCloseable {
     }
   }
 
-  private List<Slot> readSlots() throws IOException {
+  private ByteBuffer readFile() throws IOException {
     channel =
         FileChannel.open(
             path,
@@ -79,39 +107,75 @@ final class CommitPositionFile implements AutoCloseable {
     if (!Files.getOwner(path, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
       throw new IOException("the file belongs to another user");
     }
-    ByteBuffer bytes = ByteBuffer.wrap(Channels.newInputStream(channel).readAllBytes());
+    return ByteBuffer.wrap(Channels.newInputStream(channel).readAllBytes());
+  }
+
+  private @Nullable Header decodeHeader(ByteBuffer bytes) {
+    return bytes.limit() >= BLOCK_BYTES && bytes.position(0).getLong() == bootHash
+        ? new Header(bytes.getLong(), new SyncPosition(bytes.getLong(), bytes.getLong()))
+        : null;
+  }
+
+  private static List<Slot> decodeSlots(ByteBuffer bytes) {
     var slots = new ArrayList<Slot>();
-    while (bytes.remaining() >= SLOT_BYTES) {
+    for (int offset = BLOCK_BYTES; offset + BLOCK_BYTES <= bytes.limit(); offset += BLOCK_BYTES) {
+      bytes.position(offset);
       slots.add(
           new Slot(
               slots.size(),
               bytes.getLong(),
               bytes.getLong(),
-              new LogPosition(bytes.getLong(), bytes.getLong())));
+              new LogPosition(bytes.getLong(), bytes.getLong()),
+              bytes.getLong(),
+              bytes.getLong()));
     }
     return slots;
   }
 
+  private void writeHeader(Header header) {
+    writeBlock(0, bootHash, header.epoch(), header.position().salt(), header.position().sequence());
+  }
+
   private void writeSlot(Slot slot) {
+    writeBlock(
+        slot.index() + 1,
+        slot.groupId(),
+        slot.memberId(),
+        slot.position().term(),
+        slot.position().index(),
+        slot.intactIndex(),
+        slot.epoch());
+  }
+
+  private void writeBlock(int blockIndex, long... values) {
     if (channel == null) {
       return;
     }
-    ByteBuffer bytes =
-        ByteBuffer.allocate(SLOT_BYTES)
-            .putLong(slot.groupId())
-            .putLong(slot.memberId())
-            .putLong(slot.position().term())
-            .putLong(slot.position().index());
+    ByteBuffer bytes = ByteBuffer.allocate(BLOCK_BYTES);
+    bytes.asLongBuffer().put(values);
     try {
-      channel.write(bytes.flip(), (long) slot.index() * SLOT_BYTES);
+      channel.write(bytes, (long) blockIndex * BLOCK_BYTES);
     } catch (IOException e) {
       disable(e);
+      deleteFile();
+    }
+  }
+
+  /** A sync position that no longer advances would vouch for a restored disk. */
+  private void deleteFile() {
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write or delete " + path, e);
     }
   }
 
   private void disable(Exception cause) {
     LOGGER.warn(
-        "A restored disk may go undetected, because {} is unusable: {}", path, cause.toString());
+        "A restored disk may go undetected, and a restart may wait for other nodes, because {} is"
+            + " unusable: {}",
+        path,
+        cause.toString());
     close();
   }
 }

@@ -3,22 +3,45 @@ package dev.coppice.server.storage;
 import dev.coppice.raft.LogPosition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The last committed entry that each replica of a data directory has known. The positions are kept
- * in the machine's memory, which outlives the process and is in no copy of the disk. A position may
- * be missing or too low, but never too high. Used on the owner thread.
+ * What a machine remembers of a data directory: how far its log was synced, and the last committed
+ * entry that each replica has known. This is kept in the machine's memory, which outlives the
+ * process and is in no copy of the disk. A commit position may be missing or too low, but never too
+ * high. The sync position may be missing, but never too low. Used on the owner thread.
  */
 public final class CommitPositions {
-  /** The position of the group's latest local member, and its index in the backing store. */
-  record Slot(int index, long groupId, long memberId, LogPosition position) {}
+  /**
+   * The position of the group's latest local member, and its index in the backing store.
+   *
+   * @param intactIndex is valid only in {@code epoch}
+   */
+  record Slot(
+      int index, long groupId, long memberId, LogPosition position, long intactIndex, long epoch) {}
+
+  /**
+   * The last sync of the log.
+   *
+   * @param epoch identifies a series of runs of which each found all that the previous one synced
+   */
+  record Header(long epoch, SyncPosition position) {}
 
   private final Long2ObjectMap<Slot> slotsByGroupId = new Long2ObjectOpenHashMap<>();
+  private final Consumer<Header> writeHeader;
   private final Consumer<Slot> writeSlot;
+  private @Nullable Header header;
   private int slotCount;
 
-  CommitPositions(Iterable<Slot> storedSlots, Consumer<Slot> writeSlot) {
+  CommitPositions(
+      @Nullable Header storedHeader,
+      Iterable<Slot> storedSlots,
+      Consumer<Header> writeHeader,
+      Consumer<Slot> writeSlot) {
+    header = storedHeader;
+    this.writeHeader = writeHeader;
     this.writeSlot = writeSlot;
     for (Slot slot : storedSlots) {
       slotsByGroupId.put(slot.groupId(), slot);
@@ -28,18 +51,56 @@ public final class CommitPositions {
 
   /** Returns the position of {@code memberId}, or {@link LogPosition#NONE}. */
   public LogPosition findPosition(long groupId, long memberId) {
-    Slot slot = slotsByGroupId.get(groupId);
-    return slot != null && slot.memberId() == memberId ? slot.position() : LogPosition.NONE;
+    Slot slot = findSlot(groupId, memberId);
+    return slot == null ? LogPosition.NONE : slot.position();
   }
 
-  /** Stores {@code position} before it returns. */
-  public void storePosition(long groupId, long memberId, LogPosition position) {
-    if (!position.equals(findPosition(groupId, memberId))) {
+  /** Returns the intact index of {@code memberId} if the log has lost nothing since, or else 0. */
+  public long findIntactIndex(long groupId, long memberId) {
+    Slot slot = findSlot(groupId, memberId);
+    return slot != null && header != null && slot.epoch() == header.epoch()
+        ? slot.intactIndex()
+        : 0;
+  }
+
+  /** Stores {@code position} and {@code intactIndex} before it returns. */
+  public void storePosition(long groupId, long memberId, LogPosition position, long intactIndex) {
+    if (!position.equals(findPosition(groupId, memberId))
+        || intactIndex != findIntactIndex(groupId, memberId)) {
       Slot previous = slotsByGroupId.get(groupId);
+      int index = previous == null ? slotCount++ : previous.index();
       var slot =
-          new Slot(previous == null ? slotCount++ : previous.index(), groupId, memberId, position);
+          header == null
+              ? new Slot(index, groupId, memberId, position, 0, 0)
+              : new Slot(index, groupId, memberId, position, intactIndex, header.epoch());
       slotsByGroupId.put(groupId, slot);
       writeSlot.accept(slot);
     }
+  }
+
+  /**
+   * Voids the intact indexes unless the replayed log, given by its files' ends, has the last sync.
+   */
+  void verifyLog(List<SyncPosition> fileEnds) {
+    Header stored = header;
+    if (stored != null && fileEnds.stream().noneMatch(end -> end.isAtOrAfter(stored.position()))) {
+      header = null;
+    }
+  }
+
+  /** Stores {@code position} before it returns, and so before anything relies on the sync. */
+  void storeSyncPosition(SyncPosition position) {
+    header = new Header(header == null ? position.salt() : header.epoch(), position);
+    writeHeader.accept(header);
+  }
+
+  /** Returns a copy without a backing store. */
+  CommitPositions copy() {
+    return new CommitPositions(header, slotsByGroupId.values(), _ -> {}, _ -> {});
+  }
+
+  private @Nullable Slot findSlot(long groupId, long memberId) {
+    Slot slot = slotsByGroupId.get(groupId);
+    return slot != null && slot.memberId() == memberId ? slot : null;
   }
 }

@@ -62,8 +62,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     storeDirectory = this.dataDirectory.resolve("store");
     createDirectoryDurably(storeDirectory);
     lockFile = acquireLock(this.dataDirectory);
+    Path memoryDirectory = CommitPositionFile.DEFAULT_DIRECTORY;
     commitPositionFile =
-        new CommitPositionFile(CommitPositionFile.DEFAULT_DIRECTORY, this.dataDirectory);
+        new CommitPositionFile(
+            memoryDirectory, this.dataDirectory, CommitPositionFile.findBootId(memoryDirectory));
   }
 
   @Override

@@ -80,7 +80,7 @@ public final class InMemoryDisk implements Disk {
   private CommitPositions commitPositions = createEmptyPositions();
 
   private static CommitPositions createEmptyPositions() {
-    return new CommitPositions(List.of(), _ -> {});
+    return new CommitPositions(null, List.of(), _ -> {}, _ -> {});
   }
 
   @Override
@@ -90,7 +90,12 @@ public final class InMemoryDisk implements Disk {
 
   /** Puts this disk in the place of {@code replaced} without a reboot, which a copy implies. */
   public synchronized void adoptCommitPositions(Disk replaced) {
-    commitPositions = replaced.getCommitPositions();
+    commitPositions = replaced.getCommitPositions().copy();
+  }
+
+  /** Simulates a reboot that loses no write. */
+  public synchronized void eraseCommitPositions() {
+    commitPositions = createEmptyPositions();
   }
 
   /** Sets the total size of the files beyond which an append fails. */
@@ -111,7 +116,7 @@ public final class InMemoryDisk implements Disk {
    * before it no longer affect the disk.
    */
   public synchronized long crash(RandomGenerator random) {
-    commitPositions = createEmptyPositions();
+    eraseCommitPositions();
     for (DirectoryChange change : unsyncedChanges) {
       if (random.nextBoolean()) {
         change.apply(syncedFiles);

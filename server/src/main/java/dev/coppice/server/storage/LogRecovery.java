@@ -27,8 +27,13 @@ final class LogRecovery {
    * The state of the log.
    *
    * @param fileSizes the size of each file, by its first sequence
+   * @param fileEnds the last valid record of each file
    */
-  record Result(LogRange range, NavigableMap<Long, Long> fileSizes, long lastSequence) {}
+  record Result(
+      LogRange range,
+      NavigableMap<Long, Long> fileSizes,
+      List<SyncPosition> fileEnds,
+      long lastSequence) {}
 
   private LogRecovery() {}
 
@@ -45,7 +50,7 @@ final class LogRecovery {
     if (ranges.isEmpty() && fileSizes.isEmpty() && syncedSequence == 0) {
       disk.create(LogRange.EMPTY.getFileName()).close();
       disk.syncDirectory();
-      return new Result(LogRange.EMPTY, fileSizes, 0);
+      return new Result(LogRange.EMPTY, fileSizes, List.of(), 0);
     }
     if (ranges.size() != 1) {
       // Another format version may keep its range elsewhere, and must not be reported as damage.
@@ -62,13 +67,15 @@ final class LogRecovery {
       syncAndEvict(disk, LogFormat.getFileName(fileSizes.lastKey()));
     }
     long nextSequence = range.oldestFile();
+    var fileEnds = new ArrayList<SyncPosition>();
     for (long firstSequence : fileSizes.tailMap(range.oldestFile()).keySet()) {
       if (firstSequence != nextSequence) {
         throw new CorruptLogException(
             "expected sequence=%d, but the log continues with %s"
                 .formatted(nextSequence, LogFormat.getFileName(firstSequence)));
       }
-      nextSequence = replayFile(disk, firstSequence, firstSequence == fileSizes.lastKey(), replay);
+      fileEnds.add(replayFile(disk, firstSequence, firstSequence == fileSizes.lastKey(), replay));
+      nextSequence = fileEnds.getLast().sequence() + 1;
     }
     if (nextSequence <= syncedSequence) {
       throw new CorruptLogException(
@@ -82,7 +89,7 @@ final class LogRecovery {
         .keySet()
         .forEach(firstSequence -> disk.delete(LogFormat.getFileName(firstSequence)));
     obsoleteFiles.clear();
-    return new Result(range, fileSizes, nextSequence - 1);
+    return new Result(range, fileSizes, fileEnds, nextSequence - 1);
   }
 
   /**
@@ -96,17 +103,18 @@ final class LogRecovery {
     disk.evictFromCache(name);
   }
 
-  /** Returns the sequence after the last valid record of the file. */
-  private static long replayFile(
+  /** Returns the last valid record of the file, or the sequence before its first. */
+  private static SyncPosition replayFile(
       Disk disk, long firstSequence, boolean isNewest, Consumer<WriteAheadLog.Record> replay) {
     String name = LogFormat.getFileName(firstSequence);
     long nextSequence = firstSequence;
     // The last sync marker and the records after it, which no sync is known to have covered.
     List<MemorySegment> tailParts = new ArrayList<>();
     long tailOffset = LogFormat.FILE_HEADER_BYTES;
+    LogFormat format;
     try (Disk.Mapping mapping = disk.map(name)) {
       MemorySegment file = mapping.getContents();
-      LogFormat format = LogFormat.decodeFileHeader(firstSequence, file);
+      format = LogFormat.decodeFileHeader(firstSequence, file);
       long offset = LogFormat.FILE_HEADER_BYTES;
       while (true) {
         EntryHeader header = format.decodeEntryHeader(file, offset);
@@ -139,7 +147,7 @@ final class LogRecovery {
       rewriteTail(disk, name, tailOffset, tailParts);
     }
     disk.evictFromCache(name);
-    return nextSequence;
+    return new SyncPosition(format.salt(), nextSequence - 1);
   }
 
   /** Writes replayed bytes again, so that they are durable even if their first sync has failed. */

@@ -69,6 +69,7 @@ public final class WriteAheadLog {
   private final Scheduler scheduler;
   private final Workers workers;
   private final LogWriter writer;
+  private final CommitPositions commitPositions;
   private final long maxFileBytes;
 
   /** The size of each file on the disk, by its first sequence. */
@@ -112,6 +113,8 @@ public final class WriteAheadLog {
     commitExecutor = scheduler::defer;
     this.maxFileBytes = maxFileBytes;
     writer = new LogWriter(disk, recovered.range());
+    commitPositions = disk.getCommitPositions();
+    commitPositions.verifyLog(recovered.fileEnds());
     fileSizes = recovered.fileSizes();
     totalBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
     lastSequence = recovered.lastSequence();
@@ -369,6 +372,7 @@ public final class WriteAheadLog {
     retryDelayNanos = 0;
     isWriting = false;
     durableSequence = batch.firstSequence + batch.payloads.size() - 1;
+    commitPositions.storeSyncPosition(new SyncPosition(batch.file.salt(), durableSequence));
     pendingBytes -= batch.byteCount;
     updateFileSize(batch);
     if (isCommitRequested) {

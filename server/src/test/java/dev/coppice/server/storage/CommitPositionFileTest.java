@@ -6,14 +6,18 @@ import dev.coppice.raft.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @EnabledOnOs(OS.LINUX)
 final class CommitPositionFileTest {
   private static final Path DATA_DIRECTORY = Path.of("/data");
+  private static final String BOOT_ID = "first-boot";
   private static final LogPosition POSITION = new LogPosition(3, 40);
 
   @TempDir Path memoryDirectory;
@@ -23,8 +27,8 @@ final class CommitPositionFileTest {
     storePosition(1, new LogPosition(2, 9));
     storePosition(2, new LogPosition(5, 6));
     storePosition(1, POSITION);
-    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY);
-        var otherFile = new CommitPositionFile(memoryDirectory, Path.of("/other"))) {
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID);
+        var otherFile = new CommitPositionFile(memoryDirectory, Path.of("/other"), BOOT_ID)) {
       assertThat(file.getPositions().findPosition(1, 7)).isEqualTo(POSITION);
       assertThat(file.getPositions().findPosition(2, 7)).isEqualTo(new LogPosition(5, 6));
       assertThat(file.getPositions().findPosition(1, 8)).isEqualTo(LogPosition.NONE);
@@ -48,9 +52,49 @@ final class CommitPositionFileTest {
     assertThat(target).hasBinaryContent(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "first-boot, 5, 100, 40",
+    "first-boot, 5, 101, 40",
+    "first-boot, 5, 99, 0",
+    "first-boot, 6, 100, 0",
+    "second-boot, 5, 100, 0"
+  })
+  void intactIndexNeedsTheSameBootAndTheLastSync(
+      String bootId, long salt, long sequence, long expectedIndex) {
+    storeIntactIndex(BOOT_ID);
+    assertThat(restart(bootId, new SyncPosition(salt, sequence), 8)).isEqualTo(expectedIndex);
+    // The second run has stored no slot, but its own sync position.
+    assertThat(restart(bootId, new SyncPosition(8, 200), 9)).isEqualTo(expectedIndex);
+  }
+
+  @Test
+  void intactIndexNeedsTmpfs() {
+    String bootId = CommitPositionFile.findBootId(Path.of("/proc"));
+    storeIntactIndex(bootId);
+    assertThat(restart(bootId, new SyncPosition(5, 100), 8)).isZero();
+  }
+
+  private void storeIntactIndex(String bootId) {
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, bootId)) {
+      file.getPositions().storeSyncPosition(new SyncPosition(5, 100));
+      file.getPositions().storePosition(1, 7, POSITION, POSITION.index());
+    }
+  }
+
+  /** Returns the intact index after a start on a log that ends at {@code logEnd}. */
+  private long restart(String bootId, SyncPosition logEnd, long newSalt) {
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, bootId)) {
+      file.getPositions().verifyLog(List.of(logEnd));
+      file.getPositions().storeSyncPosition(new SyncPosition(newSalt, 200));
+      assertThat(file.getPositions().findPosition(1, 7)).isEqualTo(POSITION);
+      return file.getPositions().findIntactIndex(1, 7);
+    }
+  }
+
   private void storePosition(long groupId, LogPosition position) {
-    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY)) {
-      file.getPositions().storePosition(groupId, 7, position);
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {
+      file.getPositions().storePosition(groupId, 7, position, 0);
     }
   }
 }

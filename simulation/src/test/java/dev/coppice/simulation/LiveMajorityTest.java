@@ -1,0 +1,178 @@
+package dev.coppice.simulation;
+
+import static dev.coppice.simulation.KnownIssue.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.storage.InMemoryDisk;
+import dev.coppice.simulation.ManualCluster.Server;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two of three nodes run with intact disks. A restart is no reboot unless the test says so. */
+final class LiveMajorityTest {
+  private static final List<String> SEEDS = List.of("a0:1", "a1:1", "a2:1");
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers = cluster.foundCluster(SEEDS, 3);
+  private final Server first = servers.get(0);
+  private final Server second = servers.get(1);
+  private final Server third = servers.get(2);
+
+  @BeforeEach
+  void writeFirstPoint() {
+    upsertPoint(first, 1);
+  }
+
+  @Test
+  void servesAfterOneFailsAndAnotherRestarts() {
+    third.kill();
+    cluster.runSeconds(1);
+    checkService(restartServer(second));
+  }
+
+  @Test
+  void servesAfterAllStopAndTwoRestart() {
+    servers.forEach(Server::kill);
+    restartServer(first);
+    checkService(restartServer(second));
+  }
+
+  @Test
+  void servesAfterOneLosesItsDiskAndAnotherRestarts() {
+    third.kill();
+    second.kill();
+    Server successor = cluster.start(third.address, SEEDS, new InMemoryDisk());
+    checkService(restartServer(second));
+    cluster.waitUntilRecovered(List.of(successor));
+  }
+
+  /** Its disk cannot be told from a snapshot that lacks a write of the absent node. */
+  @Test
+  void servesAfterOneFailsAndAnotherReboots() {
+    third.kill();
+    second.kill();
+    second.disk.crash(cluster.events.getRandom());
+    Server rebooted = restartServer(second);
+    cluster.runSeconds(60);
+
+    expectFailure(() -> assertThat(rebooted.node.isRecovered()).isTrue());
+  }
+
+  @Test
+  void servesAfterADemotedVoterReturnsInsteadOfAnActiveOne() {
+    Server returned = replaceActiveVoterByDemotedOne();
+    cluster.runSeconds(60);
+
+    expectFailure(() -> assertThat(returned.node.isRecovered()).isTrue());
+  }
+
+  @Test
+  void recoveryFromARunningActiveVoterNeedsNoConsent() {
+    Server returned = replaceActiveVoterByDemotedOne();
+
+    RecoveryReport report = runRecovery(returned, /* acceptsDataLoss= */ false);
+
+    assertThat(report.isDataAtRisk()).isFalse();
+    assertThat(report.state()).isEqualTo(State.SUCCEEDED);
+    ClientCore client = cluster.connect(List.of(returned.address));
+    assertThat(cluster.await(() -> client.get(1))).isEmpty();
+    assertThat(cluster.await(() -> client.get(2))).isPresent();
+  }
+
+  /** A copy of the first node's disk may have run with the second, unknown to the third. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryFromARestartedActiveVoterNeedsConsent(boolean isReboot) {
+    Server returned = replaceActiveVoterByDemotedOne();
+    first.kill();
+    if (isReboot) {
+      first.disk.eraseCommitPositions();
+    }
+    restartServer(first);
+
+    RecoveryReport report = runRecovery(returned, /* acceptsDataLoss= */ false);
+
+    assertThat(report.isDataAtRisk()).isTrue();
+    assertThat(report.state()).isEqualTo(State.FAILED);
+  }
+
+  @Test
+  void evictedMajorityServesNothingWhileTheRecoveredNodeIsDown() {
+    List<Server> evicted = restartEvictedMajority();
+
+    expectFailure(
+        () ->
+            assertThat(evicted)
+                .flatMap(server -> server.node.getReplicas())
+                .allMatch(Replica::isRecovering));
+  }
+
+  @Test
+  void evictedMajorityKeepsItsWrites() {
+    List<Server> evicted = restartEvictedMajority();
+    upsertPoint(evicted.getFirst(), 2);
+
+    restartServer(third);
+
+    cluster.waitUntil(() -> evicted.stream().allMatch(server -> server.isEvicted));
+    assertThat(evicted).allMatch(server -> server.node.mayHaveDivergedWrites());
+  }
+
+  /** The two see the same as in {@link #servesAfterAllStopAndTwoRestart}. */
+  private List<Server> restartEvictedMajority() {
+    List.of(first, second).forEach(Server::kill);
+    assertThat(runRecovery(third, /* acceptsDataLoss= */ true).state()).isEqualTo(State.SUCCEEDED);
+    third.kill();
+    List<Server> evicted = Stream.of(first, second).map(this::restartServer).toList();
+    cluster.runSeconds(30);
+    return evicted;
+  }
+
+  /** The returned node has missed the upsert of id 2 and the delete of id 1. */
+  private Server replaceActiveVoterByDemotedOne() {
+    third.kill();
+    cluster.runSeconds(20);
+    ClientCore client = upsertPoint(first, 2);
+    cluster.await(() -> client.delete(new long[] {1}, null));
+    second.kill();
+    cluster.runSeconds(10);
+    return restartServer(third);
+  }
+
+  private void checkService(Server restarted) {
+    cluster.waitUntilRecovered(List.of(restarted));
+    ClientCore client = upsertPoint(restarted, 2);
+    assertThat(cluster.await(() -> client.get(1))).isPresent();
+  }
+
+  private ClientCore upsertPoint(Server seed, long id) {
+    ClientCore client = cluster.connect(List.of(seed.address));
+    cluster.await(() -> client.upsert(new long[] {id}, new float[] {id}, null));
+    return client;
+  }
+
+  private Server restartServer(Server server) {
+    server.kill();
+    Server restarted = cluster.start(server.address, SEEDS, server.disk);
+    cluster.waitUntil(() -> restarted.node.isReady());
+    return restarted;
+  }
+
+  private RecoveryReport runRecovery(Server coordinator, boolean acceptsDataLoss) {
+    var request = new RecoverRequest(1, false, false, acceptsDataLoss);
+    cluster.await(() -> cluster.call(coordinator.address, request));
+    cluster.runSeconds(40);
+    return ((RecoverReply) cluster.await(() -> cluster.call(coordinator.address, request)))
+        .report();
+  }
+}
