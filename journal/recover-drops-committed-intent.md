@@ -11,8 +11,9 @@ cells. Their watermarks refuse an intent that was completed and overwritten. `Ro
 
 **What remains.** An unacknowledged write that only a get has returned is still undone if no present replica knows of its commit, if the
 latest survivor is damaged, or while a node runs 0.5.0. Intents from before an earlier rebuild are ignored, because no watermark need cover
-them; so are those of a shard that 0.5.0 has rebuilt, or that has had 1,000 membership changes.
+them; so are those of a shard that 0.5.0 has rebuilt, or that has had 1,000 membership changes. A get that waited for the
+intent's completion would close the rest, but would depend on the cells; that was not tried.
 
-**Tests.** `RecoveryIntentTest` and `RowSelectionTest.committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow`.
+**Tests.** `RecoveryIntentTest`, whose `writeThatNoSurvivorHasIsKept` is an expected failure, and `RowSelectionTest.committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow`.
 
 **Cost.** One call per lost shard, and one cell write per open intent.

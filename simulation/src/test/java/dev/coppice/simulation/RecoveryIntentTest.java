@@ -27,14 +27,19 @@ import org.junit.jupiter.api.Test;
 final class RecoveryIntentTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
   private static final long[] IDS = {7};
+  private static final long SHARD = Ids.getShardGroupId(0);
+
+  /** Outlasts the client's timeout. */
+  private static final long DROP_NANOS = SECONDS.toNanos(32);
 
   private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers;
   private final ClientCore client;
 
   RecoveryIntentTest() {
-    List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     client = cluster.connect(ADDRESSES);
-    separateLeaders(servers);
+    separateLeaders();
   }
 
   @Test
@@ -55,10 +60,10 @@ final class RecoveryIntentTest {
   }
 
   /** No rule of the network applies to a node's calls to itself. */
-  private void separateLeaders(List<Server> servers) {
+  private void separateLeaders() {
     var map = servers.getFirst().node.getContext().map();
     long[] voterIds = requireNonNull(map.getPlacement(Ids.FIRST_LABEL)).voterNodeIds();
-    long shardLeaderId = ReplicaFinder.findLeader(servers, Ids.getShardGroupId(0)).getNodeId();
+    long shardLeaderId = ReplicaFinder.findLeader(servers, SHARD).getNodeId();
     long leaderId = voterIds[voterIds[0] == shardLeaderId ? 1 : 0];
     var order =
         new OperationOrder(new Reconfigure(Ids.FIRST_LABEL, voterIds, new long[0], leaderId));
@@ -66,29 +71,58 @@ final class RecoveryIntentTest {
     cluster.runSeconds(1);
   }
 
+  /** Only lost replicas have the write, so no recovery can keep it. */
+  @Test
+  void writeThatNoSurvivorHasIsKept() {
+    Server shardLeader = ReplicaFinder.findLeader(servers, SHARD);
+    List<Server> survivors = ReplicaFinder.findCellMajority(servers, Ids.FIRST_LABEL, SHARD);
+    cluster.network.addRule(
+        (source, destination, type) ->
+            type.equals("RaftBatch")
+                    && source.equals(shardLeader.address)
+                    && survivors.stream().anyMatch(server -> server.address.equals(destination))
+                ? Rule.DROP
+                : 0,
+        DROP_NANOS);
+    sendUnfinishedWrite(() -> client.upsert(IDS, new float[] {2}, null), new float[] {2});
+    servers.stream().filter(server -> !survivors.contains(server)).forEach(Server::kill);
+
+    runRecovery(survivors.getFirst().address);
+
+    float[] vector = getVector();
+    KnownIssue.expectFailure(() -> assertThat(vector).containsExactly(2));
+  }
+
   /** {@code expectedVector} is empty if the id is absent after the write. */
   private void checkWriteSurvives(Supplier<CompletableFuture<?>> write, float[] expectedVector) {
-    cluster.network.addRule(
-        (_, _, type) -> type.equals("CellWrite") ? Rule.DROP : 0, SECONDS.toNanos(32));
-    boolean hasFailed = cluster.await(() -> write.get().handle((_, failure) -> failure != null));
-    assertThat(hasFailed).isTrue();
-    assertThat(getVector()).isEqualTo(expectedVector);
-    var halt = new UpdateNode(new long[] {Ids.getShardGroupId(0)}, List.of());
+    sendUnfinishedWrite(write, expectedVector);
+    var halt = new UpdateNode(new long[] {SHARD}, List.of());
     ADDRESSES.forEach(address -> call(address, new RecoveryRequest(0, 0, halt)));
-    cluster.runSeconds(5);
 
-    State state;
-    do {
-      cluster.runSeconds(1);
-      var request = new RecoverRequest(1, false, false, false);
-      state = ((RecoverReply) call(ADDRESSES.getFirst(), request)).report().state();
-    } while (state != State.SUCCEEDED && state != State.FAILED);
+    runRecovery(ADDRESSES.getFirst());
 
-    assertThat(state).isEqualTo(State.SUCCEEDED);
     assertThat(getVector()).isEqualTo(expectedVector);
     var search = new SearchRequest(new float[] {2}, 2, false, 5000);
     assertThat(((SearchReply) call(ADDRESSES.getFirst(), search)).squaredDistances())
         .containsExactly(new double[expectedVector.length]);
+  }
+
+  private void sendUnfinishedWrite(Supplier<CompletableFuture<?>> write, float[] expectedVector) {
+    cluster.network.addRule((_, _, type) -> type.equals("CellWrite") ? Rule.DROP : 0, DROP_NANOS);
+    boolean hasFailed = cluster.await(() -> write.get().handle((_, failure) -> failure != null));
+    assertThat(hasFailed).isTrue();
+    assertThat(getVector()).isEqualTo(expectedVector);
+  }
+
+  private void runRecovery(String address) {
+    cluster.runSeconds(5);
+    State state;
+    do {
+      cluster.runSeconds(1);
+      var request = new RecoverRequest(1, false, false, false);
+      state = ((RecoverReply) call(address, request)).report().state();
+    } while (state != State.SUCCEEDED && state != State.FAILED);
+    assertThat(state).isEqualTo(State.SUCCEEDED);
   }
 
   private float[] getVector() {
