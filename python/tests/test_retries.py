@@ -124,13 +124,22 @@ def test_outcome_combines_all_attempts(
 
 
 def test_unsent_batches_are_refused(server: ScriptedServer) -> None:
-    server.replies = [OK, create_write_error([10_000], [])]
+    server.replies = [OK, (503, b'{"error": {"code": "UNAVAILABLE", "message": "scripted"}}')]
     with pytest.raises(coppice.WriteError) as failure:
         server.connect_client().delete(np.arange(20_002))
-    assert failure.value.refused_ids.tolist() == [10_000, 20_000, 20_001]
+    assert failure.value.refused_ids.tolist() == list(range(10_000, 20_002))
+    assert {request["sequence"] for request in server.get_requests()} == {1, 2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write stops at its first failed batch")
+def test_only_the_first_batch_waits_for_a_lost_cell(server: ScriptedServer) -> None:
+    lost_ids = list(range(20_001))
+    server.replies = [create_write_error(lost_ids, [])]
+    with pytest.raises(coppice.WriteError) as failure:
+        server.connect_client().delete(np.arange(30_001))
+    assert failure.value.refused_ids.tolist() == lost_ids
+    assert [request["sequence"] for request in server.get_requests() if request["sequence"] > 1] == [2, 2, 3, 3, 4]
+
+
 def test_rows_after_a_lost_cell_are_sent(server: ScriptedServer) -> None:
     server.replies = [create_write_error([0], [])]
     with pytest.raises(coppice.WriteError) as failure:

@@ -16,6 +16,8 @@ from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import NODE_TIMEOUT_S, Failure, Response, TokenRenewal, Transport
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+# A node that needs this long to acknowledge no id has reached no ID shard.
+_TIMED_OUT_S = 0.8 * NODE_TIMEOUT_S
 _NO_IDS = np.empty(0, dtype=np.uint64)
 _TOKEN_POLL_INTERVAL_S = 0.1
 
@@ -38,11 +40,16 @@ class Write:
 
 @dataclass(frozen=True, eq=False)
 class _Incomplete:
-    """The ids that are not acknowledged. `error` is None if they were never sent."""
+    """The ids that are not acknowledged. `error` is None if they were never sent.
+
+    Attributes:
+        allows_further_batches: Whether the failure concerns only these ids, as with a lost cell.
+    """
 
     error: CoppiceError | None
     refused_ids: NDArray[np.uint64]
     unknown_ids: NDArray[np.uint64]
+    allows_further_batches: bool = False
 
 
 class _Stream:
@@ -102,37 +109,46 @@ class Writer:
         hashes = (write.ids * _HASH_MULTIPLIER) >> np.uint64(32)
         pool_indexes = hashes % np.uint64(len(self._pools))
         tasks = []
+        outcomes: list[_Incomplete] = []
         for index, pool in enumerate(self._pools):
             rows = _select_last_rows(write.ids, np.flatnonzero(pool_indexes == index))
             if len(rows):
-                tasks.append(partial(self._write_rows, write, pool, rows))
-        outcomes = [outcome for outcome in run_tasks(tasks, len(self._pools)) if outcome]
+                tasks.append(partial(self._write_rows, write, pool, rows, outcomes))
+        run_tasks(tasks, len(self._pools))
         if outcomes:
             raise _combine_outcomes(write.ids, outcomes)
 
     def _write_rows(
-        self, write: Write, pool: _StreamPool, rows: NDArray[np.intp], stop: StopFlag
-    ) -> _Incomplete | None:
+        self, write: Write, pool: _StreamPool, rows: NDArray[np.intp], outcomes: list[_Incomplete], stop: StopFlag
+    ) -> None:
+        """Sends `rows`, and appends their failures to `outcomes`, which all tasks of the write share."""
         for start in range(0, len(rows), write.batch_size):
             if stop.is_set():
-                return _Incomplete(None, write.ids[rows[start:]], _NO_IDS)
-            end = start + write.batch_size
+                outcomes.append(_Incomplete(None, write.ids[rows[start:]], _NO_IDS))
+                return
+            batch_rows = rows[start : start + write.batch_size]
+            ids = write.ids[batch_rows]
             with pool.acquire_stream() as stream:
                 if stream is None:
-                    stop.set()
                     error = CoppiceError("another write of this client has taken the whole timeout", "UNAVAILABLE")
-                    return _Incomplete(error, write.ids[rows[start:]], _NO_IDS)
-                stream.sequence += 1
-                body = write.encode_batch(rows[start:end], stream.client_id, stream.sequence)
-                outcome = self._send_batch(write, write.ids[rows[start:end]], body, stop)
+                    outcome: _Incomplete | None = _Incomplete(error, ids, _NO_IDS)
+                else:
+                    stream.sequence += 1
+                    body = write.encode_batch(batch_rows, stream.client_id, stream.sequence)
+                    outcome = self._send_batch(write, ids, body, stop, has_earlier_failure=bool(outcomes))
             if outcome:
-                stop.set()
-                refused_ids = np.concatenate((outcome.refused_ids, write.ids[rows[end:]]))
-                return _Incomplete(outcome.error, refused_ids, outcome.unknown_ids)
-        return None
+                outcomes.append(outcome)
+                if not outcome.allows_further_batches:
+                    stop.set()
 
-    def _send_batch(self, write: Write, ids: NDArray[np.uint64], body: bytes, stop: StopFlag) -> _Incomplete | None:
-        """Repeats one request. An id is refused only if every attempt certainly refused it."""
+    def _send_batch(
+        self, write: Write, ids: NDArray[np.uint64], body: bytes, stop: StopFlag, has_earlier_failure: bool
+    ) -> _Incomplete | None:
+        """Repeats one request. An id is refused only if every attempt certainly refused it.
+
+        After an earlier batch has waited in vain for a lost cell, this one asks only a second node.
+        """
+        id_failure_count = 0
         pending_ids = ids
         uncertain_ids = _NO_IDS
         renewal: TokenRenewal | None = None
@@ -142,6 +158,7 @@ class Writer:
             return renewal is None
 
         for _ in self._transport.generate_attempts(needs_backoff):
+            start_time = time.monotonic()
             reply = self._send_attempt(write, body, renewal)
             if isinstance(reply, Response):
                 return None
@@ -156,10 +173,16 @@ class Writer:
                 pending_ids = np.intersect1d(pending_ids, np.union1d(refused_ids, unknown_ids))
                 if len(pending_ids) == 0:
                     return None
-            if not failure.is_transient or stop.is_set():
+            concerns_only_ids = (
+                failure.is_transient
+                and "refused_ids" in failure.fields
+                and (len(pending_ids) < len(ids) or time.monotonic() - start_time < _TIMED_OUT_S)
+            )
+            id_failure_count += concerns_only_ids and renewal is None
+            if not failure.is_transient or stop.is_set() or (has_earlier_failure and id_failure_count == 2):
                 break
         is_uncertain = np.isin(pending_ids, uncertain_ids)
-        return _Incomplete(failure.error, pending_ids[~is_uncertain], pending_ids[is_uncertain])
+        return _Incomplete(failure.error, pending_ids[~is_uncertain], pending_ids[is_uncertain], concerns_only_ids)
 
     def _send_attempt(self, write: Write, body: bytes, renewal: TokenRenewal | None) -> Response | Failure:
         # A shorter timeout would turn a late refusal into an unknown outcome.
@@ -180,6 +203,8 @@ def _parse_ids(texts: list[str]) -> NDArray[np.uint64]:
 
 
 def _combine_outcomes(ids: NDArray[np.uint64], outcomes: list[_Incomplete]) -> CoppiceError:
+    # The failure that has ended the call comes first.
+    outcomes = sorted(outcomes, key=lambda outcome: outcome.allows_further_batches)
     error = next(outcome.error for outcome in outcomes if outcome.error)
     unknown_ids = np.unique(np.concatenate([outcome.unknown_ids for outcome in outcomes]))
     refused_ids = np.setdiff1d(np.concatenate([outcome.refused_ids for outcome in outcomes]), unknown_ids)

@@ -5,6 +5,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A write that exceeds the limits of one request. It is sent as consecutive requests, each with its
- * own timeout, and ends at the first that fails.
+ * own timeout, and ends early only if no ID shard answers one of them.
  */
 final class DividedWrite {
   /** Well below the limits, so that a small cluster finishes a request within the timeout. */
@@ -30,6 +31,10 @@ final class DividedWrite {
 
   /** The index of the last row of each id, so that an id has one request and one outcome. */
   private final int[] rows;
+
+  private final LongArrayList refusedIds = new LongArrayList();
+  private final LongArrayList unknownIds = new LongArrayList();
+  private @Nullable WriteException lastFailure;
 
   /** Prepares an upsert of validated points, or a delete if {@code vectors} is empty. */
   DividedWrite(
@@ -75,17 +80,7 @@ final class DividedWrite {
     var _ =
         sendRequest
             .apply(new PointBatch(streamIds(startIndex, endIndex).toArray(), requestVectors))
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure != null) {
-                    result.completeExceptionally(
-                        addUnsentIds(CoppiceException.unwrapFailure(failure), endIndex));
-                  } else if (endIndex == rows.length) {
-                    result.complete(null);
-                  } else {
-                    sendFrom(endIndex);
-                  }
-                })
+            .whenComplete((_, failure) -> handleOutcome(failure, endIndex))
             .exceptionally(
                 failure -> {
                   // Also reached if sendFrom throws, which would otherwise leave the write open.
@@ -95,16 +90,37 @@ final class DividedWrite {
                 });
   }
 
-  private Throwable addUnsentIds(Throwable failure, int startIndex) {
-    if (!(failure instanceof WriteException e) || startIndex == rows.length) {
-      return failure;
+  private void handleOutcome(@Nullable Throwable failure, int endIndex) {
+    boolean mayContinue = true;
+    if (failure != null) {
+      Throwable cause = CoppiceException.unwrapFailure(failure);
+      if (!(cause instanceof WriteException e)) {
+        result.completeExceptionally(cause);
+        return;
+      }
+      lastFailure = e;
+      refusedIds.addElements(refusedIds.size(), e.getRefusedIds());
+      unknownIds.addElements(unknownIds.size(), e.getUnknownIds());
+      mayContinue = e.hasShardReply();
     }
+    if (mayContinue && endIndex < rows.length) {
+      sendFrom(endIndex);
+    } else if (lastFailure == null) {
+      result.complete(null);
+    } else {
+      result.completeExceptionally(combineFailures(lastFailure, endIndex));
+    }
+  }
+
+  private WriteException combineFailures(WriteException last, int unsentIndex) {
+    streamIds(unsentIndex, rows.length).forEach(refusedIds::add);
     return new WriteException(
-        e.getCode(),
-        "%s; %d further ids were not sent".formatted(e.getMessage(), rows.length - startIndex),
-        LongStream.concat(Arrays.stream(e.getRefusedIds()), streamIds(startIndex, rows.length))
-            .toArray(),
-        e.getUnknownIds());
+        unknownIds.isEmpty() ? last.getCode() : ErrorCode.OUTCOME_UNKNOWN,
+        "%d ids were refused, %d of them unsent, and %d have an unknown outcome; in the last failed request, %s"
+            .formatted(
+                refusedIds.size(), rows.length - unsentIndex, unknownIds.size(), last.getMessage()),
+        refusedIds.toLongArray(),
+        unknownIds.toLongArray());
   }
 
   private LongStream streamIds(int startIndex, int endIndex) {

@@ -35,7 +35,11 @@ final class ShardWrite {
    * @param isStale some of them may have had a later write
    */
   record Result(
-      long[] refusedIds, long[] unknownIds, @Nullable ErrorReply error, boolean isStale) {}
+      long[] refusedIds,
+      long[] unknownIds,
+      @Nullable ErrorReply error,
+      boolean isStale,
+      boolean hasShardReply) {}
 
   /** What the parts of a write have in common. {@code tokens} is indexed by shard. */
   record Context(
@@ -62,6 +66,7 @@ final class ShardWrite {
 
   private WriteToken timelyToken = WriteToken.NONE;
   private boolean hasUnansweredAttempt;
+  private boolean hasShardReply;
 
   ShardWrite(
       Context context,
@@ -113,6 +118,7 @@ final class ShardWrite {
       finishWrite(pendingIds, NO_IDS, Replies.toError(outcome.reply()), /* isStale= */ false);
       return;
     }
+    hasShardReply = true;
     long[] refusedIds = retainPendingIds(reply.refusedIds());
     long[] unknownIds = retainPendingIds(reply.unknownIds());
     WriteToken token = reply.token();
@@ -146,13 +152,13 @@ final class ShardWrite {
   private void finishWrite(long[] deniedIds, long[] unknownIds, ErrorReply error, boolean isStale) {
     Result result;
     if (deniedIds.length + unknownIds.length == 0) {
-      result = new Result(NO_IDS, NO_IDS, null, /* isStale= */ false);
+      result = new Result(NO_IDS, NO_IDS, null, /* isStale= */ false, hasShardReply);
     } else if (hasUnansweredAttempt) {
       // A delayed earlier attempt may still apply what this one refused.
       long[] ids = LongStream.concat(Arrays.stream(deniedIds), Arrays.stream(unknownIds)).toArray();
-      result = new Result(NO_IDS, ids, error, isStale);
+      result = new Result(NO_IDS, ids, error, isStale, hasShardReply);
     } else {
-      result = new Result(deniedIds, unknownIds, error, isStale);
+      result = new Result(deniedIds, unknownIds, error, isStale, hasShardReply);
     }
     context.onDone().accept(result);
   }

@@ -10,6 +10,7 @@ public final class WriteException extends CoppiceException {
   private final long[] refusedIds;
   private final long[] unknownIds;
   private final boolean isStale;
+  private final boolean hasShardReply;
 
   public WriteException(ErrorCode code, String message, long[] refusedIds, long[] unknownIds) {
     this(code, message, refusedIds, unknownIds, false);
@@ -17,7 +18,18 @@ public final class WriteException extends CoppiceException {
 
   public WriteException(
       ErrorCode code, String message, long[] refusedIds, long[] unknownIds, boolean isStale) {
+    this(code, message, refusedIds, unknownIds, isStale, /* hasShardReply= */ false);
+  }
+
+  WriteException(
+      ErrorCode code,
+      String message,
+      long[] refusedIds,
+      long[] unknownIds,
+      boolean isStale,
+      boolean hasShardReply) {
     super(code, message);
+    this.hasShardReply = hasShardReply;
     this.isStale = isStale;
     this.refusedIds = refusedIds;
     this.unknownIds = unknownIds;
@@ -39,5 +51,10 @@ public final class WriteException extends CoppiceException {
    */
   public boolean isStale() {
     return isStale;
+  }
+
+  /** Returns whether any ID shard has answered, so that a write of other ids may succeed. */
+  boolean hasShardReply() {
+    return hasShardReply;
   }
 }

@@ -103,6 +103,7 @@ final class WriteSender {
     private final LongArrayList unknownIds = new LongArrayList();
     private @Nullable ErrorReply error;
     private boolean isStale;
+    private boolean hasShardReply;
     private int pendingShardCount;
 
     Write(@Nullable WriteIdentity callerIdentity, WriteCaller writeCaller, long deadlineNanos) {
@@ -146,6 +147,7 @@ final class WriteSender {
     private void recordResult(ShardWrite.Result result) {
       refusedIds.addAll(LongArrayList.wrap(result.refusedIds()));
       unknownIds.addAll(LongArrayList.wrap(result.unknownIds()));
+      hasShardReply |= result.hasShardReply();
       // Any other error outranks a stale fence, for which a retry needs no backoff.
       if (result.error() != null && (error == null || !result.isStale())) {
         error = result.error();
@@ -170,7 +172,12 @@ final class WriteSender {
       ErrorCode code = unknownIds.isEmpty() ? error.code() : ErrorCode.OUTCOME_UNKNOWN;
       future.completeExceptionally(
           new WriteException(
-              code, message, refusedIds.toLongArray(), unknownIds.toLongArray(), isStale));
+              code,
+              message,
+              refusedIds.toLongArray(),
+              unknownIds.toLongArray(),
+              isStale,
+              hasShardReply));
     }
   }
 }

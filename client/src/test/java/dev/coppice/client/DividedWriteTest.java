@@ -36,6 +36,32 @@ class DividedWriteTest {
   }
 
   @Test
+  void sendsTheRowsAfterALostCell() {
+    var requests = new ArrayList<long[]>();
+    var write =
+        new DividedWrite(
+            LongStream.range(0, 150_000).toArray(),
+            new float[0],
+            batch -> {
+              requests.add(batch.ids());
+              return requests.size() > 2
+                  ? CompletableFuture.completedFuture(null)
+                  : CompletableFuture.failedFuture(
+                      new WriteException(
+                          ErrorCode.UNAVAILABLE,
+                          "",
+                          batch.ids(),
+                          new long[0],
+                          /* isStale= */ false,
+                          /* hasShardReply= */ true));
+            });
+    var failure = (WriteException) write.start().exceptionNow();
+    assertThat(requests.getLast()).endsWith(149_999);
+    assertThat(failure.getRefusedIds())
+        .isEqualTo(LongStream.range(0, requests.get(2)[0]).toArray());
+  }
+
+  @Test
   void failureReportsUnsentIdsAsRefused() {
     long[] ids = LongStream.range(0, 150_000).toArray();
     var requests = new ArrayList<long[]>();
