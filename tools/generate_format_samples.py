@@ -5,6 +5,7 @@ with HDF5 2.0 or later.
 """
 
 import decimal
+import gzip
 import os
 import tempfile
 import zipfile
@@ -66,6 +67,7 @@ def write_bitshuffle_samples() -> None:
         ("bitshuffle-blocks.h5", "lz4", 16),
         ("bitshuffle-short.h5", "lz4", 0),
         ("bitshuffle-plain.h5", "none", 16),
+        ("bitshuffle-zstd.h5", "zstd", 16),
     ):
         options = hdf5plugin.Bitshuffle(nelems=block_size, cname=codec)
         with h5py.File(name, "w") as file:
@@ -84,6 +86,13 @@ def write_unusual_hdf5_samples() -> None:
         file["train"] = VECTORS
         file["model/labels"] = IDS
         file["labels"] = h5py.SoftLink("/model/labels")
+    with h5py.File("link-cycle.h5", "w") as file:
+        file["train"] = VECTORS
+        file["link"] = h5py.SoftLink("/link")
+    with h5py.File("group-names.h5", "w") as file:
+        for group in ("x:y", "~a"):
+            file[f"{group}/vectors"] = VECTORS
+            file[f"{group}/ids"] = IDS
     with h5py.File("long-double-distance.h5", "w") as file:
         file["train"] = VECTORS
         file.attrs["distance"] = np.longdouble(1)
@@ -139,6 +148,8 @@ def write_unusual_parquet_samples() -> None:
     index = pd.Index(IDS.astype(float), name="tile")
     pd.DataFrame({"vector": rows}, index=index).to_parquet("float-index.parquet")
     Path("concatenated.parquet").write_bytes(2 * Path("snappy.parquet").read_bytes())
+    Path("whole.parquet.gz").write_bytes(gzip.compress(Path("snappy.parquet").read_bytes()))
+    Path("pages.parquet.gz").write_bytes(Path("gzip.parquet").read_bytes())
     # Its last page starts less than 1,024 bytes before the end of the file.
     vectors = np.random.default_rng(1).random((70, 3), np.float32)
     pq.write_table(pa.table({"id": np.arange(70), "vector": list(vectors)}), "small.parquet")

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
@@ -108,7 +109,7 @@ public final class AtomicFile implements Closeable {
   /** Makes the content durable without publishing it. */
   public void sync() throws IOException {
     if (replacedAttributes != null) {
-      copyAttributes(replacedAttributes);
+      copyAttributes(replacedAttributes, temporaryPath);
     }
     syncPath(temporaryPath);
   }
@@ -125,8 +126,10 @@ public final class AtomicFile implements Closeable {
     Files.deleteIfExists(temporaryPath);
   }
 
-  private void copyAttributes(PosixFileAttributes attributes) throws IOException {
-    var view = Files.getFileAttributeView(temporaryPath, PosixFileAttributeView.class);
+  /** Gives {@code target} the permissions, and where that is allowed the owner and the group. */
+  static void copyAttributes(PosixFileAttributes attributes, Path target) throws IOException {
+    var view =
+        Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
     try {
       view.setGroup(attributes.group());
       view.setOwner(attributes.owner());
@@ -135,6 +138,9 @@ public final class AtomicFile implements Closeable {
     }
     PosixFileAttributes actual = view.readAttributes();
     Set<PosixFilePermission> permissions = new HashSet<>(attributes.permissions());
+    if (attributes.isDirectory()) {
+      permissions.removeAll(PosixFilePermissions.fromString("--x--x--x"));
+    }
     if (!actual.group().equals(attributes.group())) {
       permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
     }

@@ -1,5 +1,6 @@
 package dev.coppice.cli.format;
 
+import com.github.luben.zstd.Zstd;
 import io.jhdf.filter.BitShuffleFilter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -7,10 +8,11 @@ import net.jpountz.lz4.LZ4Factory;
 
 /**
  * Decodes a chunk of the HDF5 filter 32008. jhdf 0.13 takes the last, shorter LZ4 block for plain
- * bytes, so the blocks are decompressed here, and jhdf only transposes their bits.
+ * bytes, and has no Zstandard, so the blocks are decompressed here, and jhdf only transposes their
+ * bits.
  *
  * <pre>
- * chunk bytes u64 | block bytes u32 | per block: length u32, LZ4 data | up to 7 plain elements
+ * chunk bytes u64 | block bytes u32 | per block: length u32, its data | up to 7 plain elements
  * </pre>
  *
  * Integers are big-endian.
@@ -26,7 +28,8 @@ final class BitshuffleDecoder {
 
   static byte[] decodeChunk(byte[] encoded, int[] filterData) {
     int[] parameters = Arrays.copyOf(filterData, COMPRESSION_INDEX + 1);
-    if (parameters[COMPRESSION_INDEX] != BitShuffleFilter.LZ4_COMPRESSION) {
+    boolean isZstd = parameters[COMPRESSION_INDEX] == BitShuffleFilter.ZSTD_COMPRESSION;
+    if (!isZstd && parameters[COMPRESSION_INDEX] != BitShuffleFilter.LZ4_COMPRESSION) {
       return new BitShuffleFilter().decode(encoded, parameters);
     }
     ByteBuffer input = ByteBuffer.wrap(encoded);
@@ -39,12 +42,14 @@ final class BitshuffleDecoder {
       var block = new byte[input.getInt()];
       input.get(block);
       int expectedBytes = Math.min(blockBytes, compressedEnd - offset);
-      int actualBytes =
-          LZ4Factory.safeInstance()
-              .safeDecompressor()
-              .decompress(block, 0, block.length, shuffled, offset, expectedBytes);
+      long actualBytes =
+          isZstd
+              ? Zstd.decompressByteArray(shuffled, offset, expectedBytes, block, 0, block.length)
+              : LZ4Factory.safeInstance()
+                  .safeDecompressor()
+                  .decompress(block, 0, block.length, shuffled, offset, expectedBytes);
       checkIntact(actualBytes == expectedBytes);
-      offset += actualBytes;
+      offset += expectedBytes;
     }
     checkIntact(input.remaining() == shuffled.length - compressedEnd);
     input.get(shuffled, compressedEnd, input.remaining());

@@ -53,7 +53,8 @@ final class CsvRows {
                 .filter(value -> unquoted.indexOf(value) >= 0)
                 .findFirst()
                 .orElse(',');
-    hasSkippedRecord = blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
+    hasSkippedRecord =
+        delimiter != ' ' && blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
     parser =
         CSVFormat.DEFAULT
             .builder()

@@ -1,13 +1,16 @@
 package dev.coppice.cli.format;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
 
 /**
  * Excludes other exports from one destination. The lock file stays, because after a deletion two
@@ -17,7 +20,8 @@ final class ExportLock implements Closeable {
   private final FileChannel channel;
 
   ExportLock(Path lockPath, Path destination) throws IOException {
-    channel = FileChannel.open(lockPath, CREATE, WRITE);
+    createLockFile(lockPath);
+    channel = FileChannel.open(lockPath, WRITE);
     boolean isLocked = false;
     try {
       isLocked = channel.tryLock() != null;
@@ -37,6 +41,17 @@ final class ExportLock implements Closeable {
   static ExportLock lockFile(Path path) throws IOException {
     Path target = AtomicFile.resolveLinks(path);
     return new ExportLock(target.resolveSibling("." + target.getFileName() + ".lock"), path);
+  }
+
+  /** Whoever may replace the export, by the directory's permissions, must be able to lock it. */
+  private static void createLockFile(Path lockPath) throws IOException {
+    try {
+      Files.createFile(lockPath);
+    } catch (FileAlreadyExistsException _) {
+      return;
+    }
+    Path directory = requireNonNull(lockPath.toAbsolutePath().getParent());
+    AtomicFile.copyAttributes(Files.readAttributes(directory, PosixFileAttributes.class), lockPath);
   }
 
   @Override

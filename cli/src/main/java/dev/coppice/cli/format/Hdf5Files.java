@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
-import org.apache.commons.io.FilenameUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,11 +108,12 @@ final class Hdf5Files {
     if (idName != null && idName.contains("/")) {
       return checkIds(file.getDatasetByPath(idName), rowCount);
     }
-    String groupPath = FilenameUtils.getPathNoEndSeparator(vectorName);
+    String groupPath = vectorName.substring(0, Math.max(0, vectorName.lastIndexOf('/')));
+    String datasetName = vectorName.substring(vectorName.lastIndexOf('/') + 1);
     Group group = groupPath.isEmpty() ? file : (Group) file.getByPath(groupPath);
     List<Node> others =
         group.getChildren().values().stream()
-            .filter(node -> !node.getName().equals(FilenameUtils.getName(vectorName)))
+            .filter(node -> !node.getName().equals(datasetName))
             .toList();
     int index =
         Columns.findIdAmongFields(
@@ -147,8 +147,13 @@ final class Hdf5Files {
   }
 
   private static boolean couldHoldIds(Node node, long rowCount) {
-    Node target = node instanceof Link link && !link.isBrokenLink() ? link.getTarget() : node;
-    return target instanceof Dataset dataset && hasOneIntegerPerRow(dataset, rowCount);
+    try {
+      Node target = node instanceof Link link && !link.isBrokenLink() ? link.getTarget() : node;
+      return target instanceof Dataset dataset && hasOneIntegerPerRow(dataset, rowCount);
+    } catch (StackOverflowError _) {
+      // jhdf follows a cycle of links without a limit.
+      return false;
+    }
   }
 
   private static Dataset checkIds(Dataset ids, long rowCount) {

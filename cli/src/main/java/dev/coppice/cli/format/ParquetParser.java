@@ -1,6 +1,5 @@
 package dev.coppice.cli.format;
 
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
@@ -13,6 +12,7 @@ import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +31,8 @@ final class ParquetParser {
   /** The library announces its decoders at level INFO. A level lasts only while its logger does. */
   private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
 
+  private static final MemorySegment MAGIC = MemorySegment.ofArray(new byte[] {'P', 'A', 'R', '1'});
+
   static {
     LIBRARY_LOGGER.setLevel(Level.WARNING);
   }
@@ -38,8 +40,9 @@ final class ParquetParser {
   private ParquetParser() {}
 
   static void parseRows(Path path, ReadOptions options, RowSpool spool) throws IOException {
-    try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path))) {
-      ParquetConcatenation.checkSingleFile(InputFiles.mapFile(path), file.getFileMetaData());
+    var input = new MappedParquetFile(String.valueOf(path.getFileName()), mapContent(path));
+    try (ParquetFileReader file = ParquetFileReader.open(input)) {
+      ParquetConcatenation.checkSingleFile(input.content(), file.getFileMetaData());
       Layout layout = findLayout(file.getFileSchema().getRootNode().children(), options);
       if (layout.idField() == null && !options.ignoresIds() && options.idsFile() == null) {
         checkPandasIndex(file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"));
@@ -61,6 +64,12 @@ final class ParquetParser {
       throw new IllegalArgumentException(
           "cannot read Parquet: " + TextValues.describeRootCause(e), e);
     }
+  }
+
+  /** The extension ".gz" is also customary for a file of which only the pages are compressed. */
+  private static MemorySegment mapContent(Path path) throws IOException {
+    MemorySegment stored = InputFiles.mapFile(path);
+    return stored.mismatch(MAGIC) == MAGIC.byteSize() ? stored : InputFiles.mapContent(path);
   }
 
   private static ColumnProjection createProjection(FileSchema schema, Layout layout) {

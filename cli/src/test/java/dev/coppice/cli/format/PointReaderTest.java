@@ -208,6 +208,12 @@ class PointReaderTest {
   }
 
   @Test
+  void leadingLineOfSpacesIsNoRow() throws IOException {
+    Path path = writeText("a.txt", "  \n1.5 -2 0.25\n4 5e-3 6\n");
+    assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
+  }
+
+  @Test
   void monotonicFirstRowAboveOtherRowsCouldBeAHeader() throws IOException {
     String axis = "0.5,1.5,2.5,3.5,4.5,5.5,6.5,8.25\n";
     var options = ReadOptions.createDefault(8);

@@ -62,6 +62,15 @@ class PointWriterTest {
   }
 
   @Test
+  void lockFileIsWritableForThoseWhoMayWriteTheDirectory() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwx---"));
+    exportPoints(directory.resolve("backup.npy"), 1);
+
+    assertThat(Files.getPosixFilePermissions(directory.resolve(".backup.npy.lock")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-rw----"));
+  }
+
+  @Test
   void changedTemporaryFileIsNotCommitted() throws IOException {
     Path path = exportPoints(directory.resolve("backup.npy"), 1);
     try (PointWriter writer = PointWriter.create(path, 3)) {
