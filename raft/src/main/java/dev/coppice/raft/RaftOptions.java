@@ -59,6 +59,11 @@ public record RaftOptions(
         64 << 20);
   }
 
+  /** Returns the time between two lease requests of a member that serves reads. */
+  public long getLeaseRenewalIntervalNanos() {
+    return leaseDurationNanos / 4;
+  }
+
   /** Returns a copy with the given range of election timeouts. */
   public RaftOptions withElectionTimeout(long minNanos, long maxNanos) {
     return new RaftOptions(

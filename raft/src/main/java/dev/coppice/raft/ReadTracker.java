@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The requesting side of ReadIndex and of leases, on any member including the leader. */
 final class ReadTracker {
-  private static final int RENEWALS_PER_LEASE = 4;
-
   /** Further confirmations are merged, which bounds memory while this member lags. */
   private static final int MAX_CONFIRMATIONS = 64;
 
@@ -94,7 +92,7 @@ final class ReadTracker {
     // A lease must still be renewed long before it expires.
     long retryNanos =
         Math.clamp(
-            replica.options.leaseDurationNanos() / RENEWALS_PER_LEASE,
+            replica.options.getLeaseRenewalIntervalNanos(),
             replica.getRetryIntervalNanos(),
             replica.getRequestIntervalNanos());
     boolean hasLeaseDemand = nowNanos < leaseDemandExpiryNanos;
@@ -132,7 +130,7 @@ final class ReadTracker {
       return;
     }
     long durationNanos = replica.options.leaseDurationNanos();
-    long renewalNanos = context.sentNanos() + durationNanos / RENEWALS_PER_LEASE;
+    long renewalNanos = context.sentNanos() + replica.options.getLeaseRenewalIntervalNanos();
     if (context.isLeaseRequested() && renewalNanos > leaseRenewalNanos) {
       leaseRenewalNanos = renewalNanos;
       leaseDemandExpiryNanos = Long.MIN_VALUE;

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The virtual clock and the only source of randomness of a run. */
 final class EventQueue {
-  /** Far above the event count of a normal run; exceeding it indicates a livelock. */
-  private static final long MAX_EVENT_COUNT = 20_000_000;
-
   private static final long NEAR_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
@@ -33,6 +30,9 @@ final class EventQueue {
   private final SplittableRandom random;
   private long nowNanos = SECONDS.toNanos(1);
   private long eventCount;
+
+  /** Far above the event count of a normal run; exceeding it indicates a livelock. */
+  long maxEventCount = 20_000_000;
 
   EventQueue(long seed) {
     random = new SplittableRandom(seed);
@@ -59,8 +59,8 @@ final class EventQueue {
   }
 
   void schedule(long delayNanos, Runnable task) {
-    if (eventCount == MAX_EVENT_COUNT) {
-      throw new AssertionError("the run exceeds eventCount=" + MAX_EVENT_COUNT);
+    if (eventCount == maxEventCount) {
+      throw new AssertionError("the run exceeds eventCount=" + maxEventCount);
     }
     (delayNanos < NEAR_DELAY_NANOS ? nearEvents : farEvents)
         .add(new Event(nowNanos + Math.max(1, delayNanos), eventCount++, task));

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
@@ -102,6 +103,15 @@ final class MeteredCluster {
     network.costFactor = costFactor;
   }
 
+  /**
+   * Lets the small cells cost what production cells do: about 0.6 ms per scan, and 2 us per written
+   * point and member on the leader.
+   */
+  void useProductionCellCosts() {
+    network.scannedVectorNanos = 600;
+    network.entryByteNanos = 20;
+  }
+
   void reportTurns() {
     network.isTurnReported = true;
   }
@@ -109,6 +119,10 @@ final class MeteredCluster {
   /** Returns the sum of a counter over all nodes. */
   long getCount(Counter counter) {
     return nodes.stream().mapToLong(node -> node.getContext().counters().get(counter)).sum();
+  }
+
+  List<Node> getNodes() {
+    return nodes;
   }
 
   int chooseCluster() {
@@ -244,6 +258,20 @@ final class MeteredCluster {
     upsertPoints(drawIndexesOfOneShard(cluster), cluster);
   }
 
+  /** Sends a request that no {@link Second} includes. {@code onDone} gets whether it succeeded. */
+  void sendUnmeasured(
+      Function<ClientCore, CompletableFuture<?>> request, Consumer<Boolean> onDone) {
+    send(
+        events.chooseElement(clients),
+        request,
+        () -> onDone.accept(true),
+        () -> onDone.accept(false));
+  }
+
+  Function<ClientCore, CompletableFuture<?>> createUpsert(int cluster) {
+    return createUpsert(drawIndexesOfOneShard(cluster), cluster);
+  }
+
   private long[] drawIndexesOfOneShard(int cluster) {
     int shardIndex = events.getRandom().nextInt(SHARD_COUNT);
     return events
@@ -258,16 +286,17 @@ final class MeteredCluster {
   }
 
   private void upsertPoints(long[] indexes, int cluster) {
+    Function<ClientCore, CompletableFuture<?>> request = createUpsert(indexes, cluster);
+    send(events.chooseElement(clients), request, () -> {}, () -> failedWriteCount++);
+  }
+
+  private Function<ClientCore, CompletableFuture<?>> createUpsert(long[] indexes, int cluster) {
     long[] ids = LongStream.of(indexes).map(index -> index * centers.length + cluster).toArray();
     float[] vectors = new float[ids.length * DIMENSION];
     for (int row = 0; row < ids.length; row++) {
       System.arraycopy(drawVector(centers[cluster], 1), 0, vectors, row * DIMENSION, DIMENSION);
     }
-    send(
-        events.chooseElement(clients),
-        core -> core.upsert(ids, vectors, null),
-        () -> {},
-        () -> failedWriteCount++);
+    return core -> core.upsert(ids, vectors, null);
   }
 
   private void send(

@@ -9,9 +9,12 @@ import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.InputPacer;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.raft.RaftMessage.AppendRequest;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.loop.QueryThread;
 import dev.coppice.server.message.NodeMessage.ChunkReply;
+import dev.coppice.server.message.NodeMessage.RaftBatch;
+import dev.coppice.server.message.NodeMessage.RaftPacket;
 import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.runtime.Workers.Lane;
 import java.util.ArrayDeque;
@@ -37,7 +40,6 @@ final class MeteredHost implements Transport, Workers {
   private static final long HANDSHAKE_NANOS = MICROSECONDS.toNanos(2500);
   private static final long CHUNK_NANOS = MICROSECONDS.toNanos(2500);
   private static final long SCAN_TASK_NANOS = MICROSECONDS.toNanos(100);
-  private static final long SCANNED_VECTOR_NANOS = 50;
   private static final long LATENCY_NANOS = MICROSECONDS.toNanos(1500);
 
   /** What the hosts of one run share. */
@@ -51,6 +53,11 @@ final class MeteredHost implements Transport, Workers {
      * Nodes see the length of their turns. A large factor makes one query exceed the target delay.
      */
     boolean isTurnReported;
+
+    long scannedVectorNanos = 50;
+
+    /** What sending a byte of a log entry costs. {@link #costFactor} does not apply. */
+    long entryByteNanos;
   }
 
   final SimulatedProcess process;
@@ -114,7 +121,10 @@ final class MeteredHost implements Transport, Workers {
 
   /** Clients have as much CPU as they need. */
   private void chargeCpu(long costNanos) {
-    long nanos = role == Role.NODE ? costNanos * network.costFactor : 0;
+    chargeUnscaledCpu(role == Role.NODE ? costNanos * network.costFactor : 0);
+  }
+
+  private void chargeUnscaledCpu(long nanos) {
     cpuNanos += nanos;
     busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos()) + nanos;
     process.pauseThread(getBusyNanos());
@@ -220,7 +230,7 @@ final class MeteredHost implements Transport, Workers {
   @Override
   public long readWorkClockNanos(long vectorCount) {
     scanningCore.chargeCpu(
-        vectorCount == 0 ? 0 : SCAN_TASK_NANOS + vectorCount * SCANNED_VECTOR_NANOS);
+        vectorCount == 0 ? 0 : SCAN_TASK_NANOS + vectorCount * network.scannedVectorNanos);
     return scanningCore.cpuNanos;
   }
 
@@ -252,6 +262,9 @@ final class MeteredHost implements Transport, Workers {
           getCostNanos(envelope.message())
               + (lastWriteNanos == nowNanos ? 0 : SOCKET_CALL_NANOS)
               + (isFirst ? HANDSHAKE_NANOS : 0));
+      if (network.entryByteNanos > 0 && envelope.message() instanceof RaftBatch batch) {
+        chargeUnscaledCpu(network.entryByteNanos * countEntryBytes(batch));
+      }
       lastWriteNanos = nowNanos;
       output.add(() -> transmit(envelope, isFirst));
     }
@@ -293,6 +306,15 @@ final class MeteredHost implements Transport, Workers {
       this.isPaused = isPaused;
       process.execute(this::read);
     }
+  }
+
+  private static long countEntryBytes(RaftBatch batch) {
+    return batch.packets().stream()
+        .map(RaftPacket::message)
+        .filter(AppendRequest.class::isInstance)
+        .flatMap(message -> ((AppendRequest) message).entries().stream())
+        .mapToLong(entry -> entry.command().length)
+        .sum();
   }
 
   private static long getCostNanos(Message message) {

@@ -49,6 +49,9 @@ final class GroupModel {
 
   double leaderWriteCores;
 
+  /** The latest prediction of a leader. It outlasts an election, which an overload can cause. */
+  int maxMemberCount = Integer.MAX_VALUE;
+
   /** {@link #scanCores}, averaged over the settle time. */
   double steadyCores;
 
@@ -211,6 +214,7 @@ final class GroupModel {
         leaderReport = claim;
         leaderWriteCores = report.writeCores();
         leafCount = claim.leafCount();
+        maxMemberCount = claim.maxMemberCount() == 0 ? Integer.MAX_VALUE : claim.maxMemberCount();
         sizeReport = report;
       } else if (leader == null
           && (sizeReport == null || report.pointCount() > sizeReport.pointCount())) {

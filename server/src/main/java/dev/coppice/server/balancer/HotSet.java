@@ -76,6 +76,11 @@ final class HotSet {
         .sum();
   }
 
+  /** Returns how many members the leaders of all cells expect to keep current. */
+  int getMaxMemberCount() {
+    return cells.stream().mapToInt(cell -> cell.maxMemberCount).min().orElseThrow();
+  }
+
   int getNodeCount() {
     return nodeCounts[0];
   }

@@ -146,7 +146,7 @@ final class ReadReplicaPolicy {
       double maxNodeCount =
           Math.min(
               set.getDemandCores() / (MIN_SCAN_TO_WRITE_RATIO * set.getWriteCores()),
-              estimateMaxSize(first));
+              Math.min(set.getMaxMemberCount(), estimateMaxSize(first)));
       Map<GroupModel, Membership> targets = new LinkedHashMap<>();
       for (NodeModel node : ReadReplicaDestinations.rankNodes(model, budget, set, utilization)) {
         if (set.fitsUtilization(utilization) || set.getNodeCount() >= maxNodeCount) {

@@ -1,5 +1,7 @@
 package dev.coppice.server.membership;
 
+import static dev.coppice.server.membership.LeaderCapacity.REPLICATION_NANOS;
+import static dev.coppice.server.membership.LeaderCapacity.WRITE_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.PointStore;
@@ -35,12 +37,6 @@ import org.jspecify.annotations.Nullable;
  * too.
  */
 final class LoadSampler {
-  /** What one written point costs a replica, its segment builds included. */
-  private static final double WRITE_NANOS = 35_000;
-
-  /** What sending it to one more member costs the leader. */
-  private static final double REPLICATION_NANOS = 2_000;
-
   /** Bounds the work that is attributed to the few scans of a node that does something else. */
   private static final double MAX_MESSAGE_NANOS = 1_000_000;
 
@@ -256,12 +252,14 @@ final class LoadSampler {
 
   private double computeScanCores(Rates measured) {
     double currentNanos = measured.meanScanNanos() + messageNanos + queryLoopMessageNanos;
-    double steadyNanos =
-        measured.meanScanNanos()
-            + weightedMessageNanos.getMean() / Math.max(Double.MIN_NORMAL, steadyWeight.getMean());
+    double steadyNanos = measured.meanScanNanos() + getSteadyMessageNanos();
     double scanNanos = Math.clamp(steadyNanos, currentNanos, MAX_BATCHING_FACTOR * currentNanos);
     // A node is full when its owner thread is, however many cores it has.
     return measured.scanRate() * Math.max(scanNanos, capacityCores * messageNanos) / 1e9;
+  }
+
+  private double getSteadyMessageNanos() {
+    return weightedMessageNanos.getMean() / Math.max(Double.MIN_NORMAL, steadyWeight.getMean());
   }
 
   private void sendQuerySample(Cell cell) {
@@ -288,7 +286,7 @@ final class LoadSampler {
         coVisitSampler.getUnreported(replica.getGroupId()));
   }
 
-  private static @Nullable LeaderReport describeLeader(Replica replica) {
+  private @Nullable LeaderReport describeLeader(Replica replica) {
     if (replica.getLeaderRole() instanceof CellLeader role
         && replica.getMachine() instanceof Cell cell) {
       return new LeaderReport(
@@ -297,10 +295,15 @@ final class LoadSampler {
           cell.getRegions().leafIds().length,
           Math.max(1, cell.getRegions().plannedGroups().size()),
           cell.getLoad().getEmptyScanRatio(),
-          role.getOperations().getUnsplittablePointCount());
+          role.getOperations().getUnsplittablePointCount(),
+          LeaderCapacity.estimateMaxMemberCount(
+              getSteadyMessageNanos(),
+              context.tuning().raft().getLeaseRenewalIntervalNanos(),
+              getRates(cell.getLabel()).writeRate(),
+              context.getSettings().dimension()));
     }
     return replica.getLeaderRole() == null
         ? null
-        : new LeaderReport(replica.getTerm(), replica.isReconfiguring(), 0, 1, 0, 0);
+        : new LeaderReport(replica.getTerm(), replica.isReconfiguring(), 0, 1, 0, 0, 0);
   }
 }

@@ -98,9 +98,7 @@ final class ReportFilter {
         || current.pointCount() > Math.max(previous.pointCount(), maxCellSize);
   }
 
-  /**
-   * Returns the leader's part of {@code report} without the figure that varies with the queries.
-   */
+  /** Returns the leader's part of {@code report} without the figures that vary with the load. */
   private static ReplicaReport.@Nullable LeaderReport getStructure(ReplicaReport report) {
     ReplicaReport.LeaderReport leader = report.leader();
     return leader == null
@@ -111,6 +109,7 @@ final class ReportFilter {
             leader.leafCount(),
             leader.plannedCellCount(),
             0,
-            leader.unsplittablePointCount());
+            leader.unsplittablePointCount(),
+            0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.coppice.server.message;
 
+import dev.coppice.protocol.codec.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,8 @@ public record ReplicaReport(
    * @param emptyScanRatio the share of sampled scans for which the cell held no neighbor
    * @param unsplittablePointCount the point count at which a size split last found no predicate, or
    *     0
+   * @param maxMemberCount how many members the leader expects to keep current and under leases, or
+   *     0 if it has no estimate
    */
   public record LeaderReport(
       long term,
@@ -44,5 +47,6 @@ public record ReplicaReport(
       int leafCount,
       int plannedCellCount,
       double emptyScanRatio,
-      long unsplittablePointCount) {}
+      long unsplittablePointCount,
+      @Added int maxMemberCount) {}
 }

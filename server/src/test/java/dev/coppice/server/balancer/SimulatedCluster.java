@@ -355,7 +355,8 @@ final class SimulatedCluster implements ClusterView {
                   group.leafIds.size(),
                   group.plannedCellCount,
                   group.emptyScanRatio,
-                  group.unsplittablePointCount)
+                  group.unsplittablePointCount,
+                  group.maxMemberCount)
               : null;
       long pointCount = (long) group.pointCount;
       reports.add(

@@ -37,6 +37,7 @@ final class SimulatedGroup {
   double pointCount;
   int plannedCellCount = 1;
   long unsplittablePointCount;
+  int maxMemberCount;
   boolean hasIdenticalPoints;
   double emptyScanRatio;
 

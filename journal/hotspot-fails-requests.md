@@ -1,0 +1,25 @@
+# A sudden large hotspot fails requests to its cells (open)
+
+**Found by** the runs in [scale.md](scale.md). [The planner's part](planner-orders-too-many-replicas.md) is fixed, and has the figures of what still fails.
+
+- **Queries** wait for half of their timeout while read replicas are copied, and are then refused as overloaded. Only faster copies would help.
+- **Writes** above the leader's capacity are not refused early: they time out, with an unknown outcome. In the simulator they contend for 1,000 ids.
+- **Writes that start after the replicas were ordered** find more members than the leader can keep current, and the planner removes none for that. With 124 members,
+  5,000 writes/s for 12 s had 20,000 timeouts; no node was marked as down, and no other cell failed. More members were not tried. Removing members was not built,
+  because it would turn the failed writes into failed queries.
+- **Other cells.** With 56 of 64 nodes in the hot cell, one simulated run of two failed 10 queries to cells on other nodes. One of those nodes was saturated too; the cause was not traced.
+
+**Test.** `HotspotContainmentTest.scaleOutMarksNoNodeAsDownAndItsFailuresEnd` ends with the expected failure.
+
+## The 128-server case of `HotspotScaleOutTest`
+
+It requires an end of the failures within 12 s, which depends on the size of the first step. That size follows noisy reports, so any change of the random stream draws it again.
+On 6fc9491, seeds 1 to 8 got 41 to 70 read replicas and passed. Seed 9 got 34, since `isHotspot` turned false 0.6 s after the first order: the steady share of a
+cell that dominates the cluster follows that quickly. Its second step came 8 s later, and each step disturbs the leader.
+
+| Attempt | Result |
+|---|---|
+| A hotspot stays one until its first copy ends | 73 and 83 replicas on two seeds, whose leaders saturated |
+| The same, but adding only above the limit utilization | Three of eleven seeds failed, with 73 to 95 replicas |
+
+The leader's prediction does not bind here: a renewal costs these slow nodes over 2 ms, and the estimate stops at 1 ms.
