@@ -37,6 +37,7 @@ no leases, reads, compaction or unsynced writes; the simulators do. The searches
 | 3, 3 | 2, 2 | 2 | Without fences | | Lost write |
 | 3, 3 | 2, 2 | 2 | | 7 | No violation |
 | 3, 3 | 2, 3 | 2 | | 65 | No violation |
+| 3, 3 | 3, 2 | 2 | | 122 | No violation |
 | 3, 3 | 2, 2 | 2 | Membership changes | 24 | No violation |
 | 3, 2 | 2, 2 | 3 | Membership changes | 82 | No violation |
 | 3, 3 | 2, 2 | Any | | 106 | None until the timeout |

@@ -21,6 +21,6 @@ A restarted A proves nothing, even if intact: a copy of it may have run with B, 
 Nor does a halted one, so the repetition of an interrupted run still needs the flag.
 
 **Tests.** `LiveMajorityTest`: `recoveryFromARunningActiveVoterNeedsNoConsent`, `recoveryFromARestartedActiveVoterNeedsConsent`, and the
-expected failure `servesAfterADemotedVoterReturnsInsteadOfAnActiveOne`.
+expected failure `servesAfterADemotedVoterReturnsInsteadOfAnActiveOne`. The scenario `LOST_ACTIVE_VOTER` runs it during handoffs: 53 of 300 seeds rebuilt both kinds without the flag, and lost nothing.
 
 **Cost.** The rebuild evicts B, and the ID shards refuse writes for two minutes.

@@ -22,7 +22,7 @@ of the lost writes, the nodes can have the same state as after a power loss at t
 **Tests.** `RestartRuleTest.twoOldDisksStopTheirGroupsUntilTheyAreTrusted`, `RecoveryTest.twoOldDisksWithCommitPositionsElectNoLeader`,
 `CommitPositionFileTest`, and the [model](live-majority-waits.md). A simulated power loss erases the positions.
 
-**Cost.** One `pwrite` to tmpfs whenever a commit index advances (not measured), and 32 bytes for each group that the node has held since
+**Cost.** One `pwrite` to tmpfs whenever a commit index advances (not measured), and 64 bytes for each group that the node has held since
 the boot. The file stays until a reboot. A deliberate restore of a majority, such as a single node, needs `coppice recover --trust-disks`
 or the removal of the file. No stored format or message changes.
 

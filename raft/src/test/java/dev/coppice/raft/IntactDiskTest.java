@@ -49,6 +49,18 @@ final class IntactDiskTest {
     checkWaitForMemberOne();
   }
 
+  /** An earlier release could not store a fence, nor would it append one. */
+  @Test
+  void noVoterIsFencedOrIntactUntilFencesAreEnabled() {
+    group = SimulatedGroup.createIdle(1, 3, 0);
+    assertThat(group.getNode(1).getPersistentState().snapshot().fences()).isEmpty();
+    group.getMember(1).crash();
+    group.getMember(2).keepsIntactIndex = true;
+    group.getMember(2).crash();
+    group.getMember(2).restart();
+    checkWaitForMemberOne();
+  }
+
   /** With {@code isFenceCompacted}, member 3 restarts from a checkpoint that follows the fence. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -34,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class RecoveryScripts {
   private static final long RUN_TIMEOUT_NANOS = MINUTES.toNanos(5);
   private static final long READ_ONLY_NANOS = SECONDS.toNanos(126);
   private static final long HEALTH_DELAY_NANOS = SECONDS.toNanos(5);
+  private static final long DEMOTION_NANOS = SECONDS.toNanos(11);
   private static final int MAX_RUN_COUNT = 8;
 
   private final Simulation simulation;
@@ -139,6 +141,22 @@ final class RecoveryScripts {
     }
     script.startTraffic();
     script.recoverAndCheck(/* mayLoseWrites= */ false);
+  }
+
+  /**
+   * One node is demoted, and returns just after another has stopped. A voter that has kept running
+   * has every write, so the recovery often needs no consent, and must then lose nothing.
+   */
+  static void loseActiveVoter(Simulation simulation) {
+    var script = new RecoveryScripts(simulation);
+    var machines = new ArrayList<>(simulation.cluster.getMachines());
+    Collections.shuffle(machines, script.random);
+    SimulatedMachine demoted = machines.getFirst();
+    demoted.crash(DEMOTION_NANOS + SECONDS.toNanos(4), script.random.nextBoolean());
+    simulation.events.runFor(DEMOTION_NANOS);
+    script.runUntilStep(_ -> script.stopMachine(machines.get(1), script.random));
+    simulation.events.runUntil(demoted::isReady, DEMOTION_NANOS);
+    script.recoverAndCheck(/* mayLoseWrites= */ true);
   }
 
   private void startTraffic() {
@@ -464,7 +482,16 @@ final class RecoveryScripts {
     }
     if (report.state() == State.SUCCEEDED && report.isDataAtRisk()) {
       coverage.increment("recoveries_with_data_at_risk");
+    } else if (report.state() == State.SUCCEEDED
+        && isRebuilt(report, Ids::isCell)
+        && isRebuilt(report, Ids::isShard)) {
+      coverage.increment("lossless_recoveries_of_both_kinds");
     }
+  }
+
+  private static boolean isRebuilt(RecoveryReport report, LongPredicate isOfKind) {
+    return report.groups().stream()
+        .anyMatch(group -> group.action() == Action.REBUILD && isOfKind.test(group.groupId()));
   }
 
   /** Injects a fault shortly after the coordinator has begun a rebuild. */

@@ -63,6 +63,7 @@ enum Scenario {
   LOST_CELL(15, 5, RecoveryScripts::loseCell),
   LOST_SHARD(4, 12, RecoveryScripts::loseShardOrDirectory),
   LOST_NODES(4, 3, RecoveryScripts::loseMostNodes),
+  LOST_ACTIVE_VOTER(10, 3, RecoveryScripts::loseActiveVoter),
   HALTED_GROUP(10, 1, RecoveryScripts::haltGroup),
   /** Runs only by name, because one seed takes minutes. */
   LARGE_CLUSTER(0, 1000, RandomFaultScripts::injectAnyFaults, PRODUCTION_SIZE);

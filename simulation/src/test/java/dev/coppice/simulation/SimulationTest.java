@@ -54,6 +54,7 @@ final class SimulationTest {
     "LOST_CELL, 4, recovered_cells evictions faults_during_recovery",
     "LOST_SHARD, 1, recovered_shards",
     "LOST_NODES, 2, recoveries_with_data_at_risk recovered_directories",
+    "LOST_ACTIVE_VOTER, 2, lossless_recoveries_of_both_kinds",
     "HALTED_GROUP, 4, recovered_cells recovered_shards",
     "DIRECTORY_OUTAGE, 8, outages_of_directory_alone",
   })
