@@ -5,11 +5,11 @@ Nodes that had joined while the only survivor was down returned with their obsol
 
 **Cause.** Only the nodes in the present nodes' maps were evicted.
 
-**Fix.** The `Recovery` fact lists the nodes that took part. A node that starts with replicas and then learns of a later recovery
+**Fix.** The `Recovery` fact lists the nodes that took part. A member that learns of a later recovery
 without it sets its data aside.
 
 **Failed attempt.** Evicting every node that the list lacks also evicted nodes that had joined during an interrupted run, when no
-directory recorded them (`LOST_NODES`). So a node that starts without replicas, or during a recovery, is exempt until its next start.
+directory recorded them (`LOST_NODES`). So a node is exempt [until it is admitted](diverged-writes-not-kept-after-growth.md) outside a recovery.
 
 **Test.** `RecoverySourceTest.nodeThatNoSurvivorKnewIsEvictedButALaterOneIsNot`.
 

@@ -126,7 +126,9 @@ public final class Node {
   /** The same for a stopped node that has run {@code onEvicted}. It rejoins only its cluster. */
   public void setDataAside() {
     resetDisk(disk);
-    ClusterJoiner.createRejoinMarker(disk, clusterId);
+    NodeServices current = services;
+    ClusterJoiner.createRejoinMarkers(
+        disk, clusterId, current == null ? 0 : current.recovery.getMinRecoveryVersion());
   }
 
   /**
@@ -292,7 +294,8 @@ public final class Node {
       case Announcement announcement when announcer != null -> {
         announcer.learnAnnouncement(announcement);
         if (services != null) {
-          services.recovery.notifyIfEvicted(announcement.node());
+          services.recovery.checkAnnouncer(
+              announcement.node(), services.health.getClusterHealth().isComplete());
           services.replicas.getSoleVoterCheck().checkAnnouncer(announcement.node());
         }
       }

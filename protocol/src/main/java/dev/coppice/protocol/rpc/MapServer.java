@@ -69,9 +69,12 @@ public final class MapServer {
     long sinceMergeCount = cursor.sourceId() == sourceId ? cursor.mergeCount() : 0;
     boolean isLarge = isLarge(map.streamFacts(request.sinceVersion(), sinceMergeCount));
     if (isLarge && scheduler.nanoTime() < nextLargeDeltaNanos) {
-      List<Fact> evictedNodes =
-          List.copyOf(map.getNodes().stream().filter(NodeRecord::isEvicted).toList());
-      return new SyncReply(map.createDelta(evictedNodes, 0), cursor);
+      var evictions = new ArrayList<Fact>();
+      map.getNodes().stream().filter(NodeRecord::isEvicted).forEach(evictions::add);
+      if (map.getRecovery().memberNodeIds().length > 0) {
+        evictions.add(map.getRecovery());
+      }
+      return new SyncReply(map.createDelta(evictions, 0), cursor);
     }
     MapDelta delta = map.createDelta(request.sinceVersion(), sinceMergeCount);
     if (isLarge) {

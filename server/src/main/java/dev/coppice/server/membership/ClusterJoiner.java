@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.MapDelta;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.MapDownload;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,9 @@ public final class ClusterJoiner {
   /** Precedes the cluster id in the name of a file on a disk whose contents were set aside. */
   private static final String REJOIN_MARKER_PREFIX = "rejoin-";
 
+  /** Precedes the lowest recovery version of a map that such a disk's node may join with. */
+  private static final String RECOVERY_MARKER_PREFIX = "recovery-";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterJoiner.class);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -64,6 +69,9 @@ public final class ClusterJoiner {
 
   /** The cluster that the node was a member of before its data was set aside, or 0. */
   private final long formerClusterId;
+
+  /** A map with a lower version is from a node that has yet to learn of its own eviction. */
+  private final long minRecoveryVersion;
 
   /** The seeds of announcers that belong to a cluster which this disk has not founded. */
   private final Set<List<String>> foreignSeedLists = new HashSet<>();
@@ -89,6 +97,7 @@ public final class ClusterJoiner {
     this.onJoined = onJoined;
     startNanos = rpc.getScheduler().nanoTime();
     formerClusterId = findMarkerIds(REJOIN_MARKER_PREFIX).findFirst().orElse(0);
+    minRecoveryVersion = findMarkerIds(RECOVERY_MARKER_PREFIX).findFirst().orElse(0);
   }
 
   /**
@@ -101,16 +110,23 @@ public final class ClusterJoiner {
         + HexFormat.of().toHexDigits(random.nextInt(1, Integer.MAX_VALUE));
   }
 
-  /** Makes the node of an empty {@code disk} join no other cluster than {@code clusterId}. */
-  public static void createRejoinMarker(Disk disk, long clusterId) {
+  /**
+   * Makes the node of an empty {@code disk} join no other cluster than {@code clusterId}, and take
+   * no map below {@code minRecoveryVersion}.
+   */
+  public static void createRejoinMarkers(Disk disk, long clusterId, long minRecoveryVersion) {
     disk.create(REJOIN_MARKER_PREFIX + Ids.formatClusterId(clusterId)).close();
+    disk.create(RECOVERY_MARKER_PREFIX + HexFormat.of().toHexDigits(minRecoveryVersion)).close();
     disk.syncDirectory();
   }
 
   /** Call it once the node's map is durable. */
   public static void deleteMarkers(Disk disk) {
     disk.list().stream()
-        .filter(name -> name.startsWith(FOUNDING_MARKER) || name.startsWith(REJOIN_MARKER_PREFIX))
+        .filter(
+            name ->
+                Stream.of(FOUNDING_MARKER, REJOIN_MARKER_PREFIX, RECOVERY_MARKER_PREFIX)
+                    .anyMatch(name::startsWith))
         .forEach(disk::delete);
   }
 
@@ -154,6 +170,10 @@ public final class ClusterJoiner {
     emptySeeds.remove(seed);
     if (!(reply instanceof JoinReply join)) {
       retryJoin(seed, "it is unreachable");
+    } else if (join.map() != null
+        && join.map().clusterId() == formerClusterId
+        && lacksRecovery(join.map())) {
+      retryJoin(seed, "it does not know the recovery that has evicted this node");
     } else if (join.map() != null && formerClusterId == 0) {
       joinIfMostSeedsAgree(seed, ClusterMap.create(join.map()));
     } else if (join.map() != null && join.map().clusterId() == formerClusterId) {
@@ -215,11 +235,16 @@ public final class ClusterJoiner {
             isAskingMember = false;
             if (reply instanceof JoinReply join
                 && join.map() != null
-                && isExpected.test(join.map().clusterId())) {
+                && isExpected.test(join.map().clusterId())
+                && !lacksRecovery(join.map())) {
               finishJoin(ClusterMap.create(join.map()));
             }
           });
     }
+  }
+
+  private boolean lacksRecovery(MapDelta map) {
+    return ClusterMap.create(map).getRecovery().version() < minRecoveryVersion;
   }
 
   private void foundCluster(List<NodeRecord> nodes) {

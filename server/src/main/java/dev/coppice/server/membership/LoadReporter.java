@@ -140,7 +140,8 @@ public final class LoadReporter {
             selection.replicas(),
             selection.isComplete(),
             map.getVersion(),
-            isLarge && !isMapCurrent ? List.of() : facts);
+            isLarge && !isMapCurrent ? List.of() : facts,
+            map.getRecovery().version());
     isInFlight = true;
     sampler.onReportSent();
     context

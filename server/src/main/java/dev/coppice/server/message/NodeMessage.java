@@ -50,8 +50,16 @@ public sealed interface NodeMessage extends Message {
   /** A member's current record, and the seeds with which it was started. It has no reply. */
   record Announcement(NodeRecord node, List<String> seeds) implements NodeMessage {}
 
-  /** The evicted nodes and the other nodes of the sender's map. It has no reply. */
-  record EvictionNotice(long senderNodeId, long[] evictedNodeIds, long[] memberNodeIds)
+  /**
+   * The evicted nodes and the other nodes of the sender's map. It has no reply.
+   *
+   * @param recovery evicts the nodes that the sender has never known; null from 0.5.0
+   */
+  record EvictionNotice(
+      long senderNodeId,
+      long[] evictedNodeIds,
+      long[] memberNodeIds,
+      @Added Fact.@Nullable Recovery recovery)
       implements NodeMessage {}
 
   /** The seed's identity, and its map unless it has no cluster yet. */
@@ -286,6 +294,7 @@ public sealed interface NodeMessage extends Message {
    *
    * @param isComplete whether {@code replicas} lists every replica, or only those that changed
    * @param facts what the node knows and the directory has not published
+   * @param recoveryVersion that of the node's map
    */
   record NodeReport(
       NodeRecord node,
@@ -294,7 +303,8 @@ public sealed interface NodeMessage extends Message {
       List<ReplicaReport> replicas,
       boolean isComplete,
       long mapVersion,
-      List<Fact> facts)
+      List<Fact> facts,
+      @Added long recoveryVersion)
       implements LeaderRequest {
     @Override
     public long groupId() {

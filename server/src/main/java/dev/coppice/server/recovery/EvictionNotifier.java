@@ -3,11 +3,14 @@ package dev.coppice.server.recovery;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.message.NodeMessage.EvictionNotice;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -36,11 +39,16 @@ final class EvictionNotifier {
 
   private final NodeContext context;
   private final ClusterMap map;
+  private final RecoveryFence fence;
   private long nextSendNanos;
   private long nextLogNanos;
 
-  EvictionNotifier(NodeContext context) {
+  /** The members that the notice of this node's eviction has listed, or none. */
+  private long[] remainingNodeIds = {};
+
+  EvictionNotifier(NodeContext context, RecoveryFence fence) {
     this.context = context;
+    this.fence = fence;
     map = context.map();
     nextSendNanos = context.nanoTime();
     nextLogNanos = context.nanoTime();
@@ -72,7 +80,8 @@ final class EvictionNotifier {
         new EvictionNotice(
             context.nodeId(),
             findNodeIds(NodeRecord::isEvicted),
-            findNodeIds(node -> !node.isEvicted()));
+            findNodeIds(node -> !node.isEvicted()),
+            map.getRecovery());
     context.rpc().send(address, notice);
   }
 
@@ -89,11 +98,19 @@ final class EvictionNotifier {
             ? !members.isEmpty() && members.stream().allMatch(NodeRecord::isEvicted)
             : sender.isEvicted();
     if (!isSenderEvicted) {
-      map.learnFacts(
-          evictedNodes.stream()
-              .filter(node -> !node.isEvicted())
-              .map(NodeRecord::createEvicted)
-              .toList());
+      var facts = new ArrayList<Fact>();
+      evictedNodes.stream()
+          .filter(node -> !node.isEvicted())
+          .forEach(node -> facts.add(node.createEvicted()));
+      Recovery recovery = notice.recovery();
+      boolean isOmitted = recovery != null && fence.isOmitted(recovery, context.nodeId());
+      if (isOmitted) {
+        facts.add(recovery);
+      }
+      if (isOmitted || LongArrayList.wrap(notice.evictedNodeIds()).contains(context.nodeId())) {
+        remainingNodeIds = notice.memberNodeIds();
+      }
+      map.learnFacts(facts);
     } else if (context.nanoTime() >= nextLogNanos
         && evictedNodes.stream().anyMatch(node -> node.nodeId() == context.nodeId())) {
       nextLogNanos = context.nanoTime() + LOG_INTERVAL_NANOS;
@@ -102,6 +119,13 @@ final class EvictionNotifier {
               + " Stop the nodes of one of the two clusters, and erase their data directories.",
           notice.senderNodeId());
     }
+  }
+
+  /**
+   * Returns whether a notice has evicted this node, and its sender had no member {@code nodeId}.
+   */
+  boolean isUnlisted(long nodeId) {
+    return remainingNodeIds.length > 0 && !LongArrayList.wrap(remainingNodeIds).contains(nodeId);
   }
 
   private long[] findNodeIds(Predicate<NodeRecord> filter) {

@@ -100,6 +100,7 @@ final class Rebuild {
   }
 
   CompletableFuture<Void> run() {
+    survey.checkVotersAreKnown();
     caller.recoveryVersion =
         RecoveryVersions.createFirst(survey.getRecovery().version(), caller.scheduler.getRandom());
     return haltLostGroups()
@@ -127,11 +128,13 @@ final class Rebuild {
 
   /** Stops a node that has returned since the survey, and has passed its eviction check. */
   private CompletableFuture<?> notifyAbsentNode(NodeRecord node) {
-    // The other evictions tell the node whether it has to keep its data.
-    var call =
-        new UpdateNode(
-            new long[0],
-            survey.getAbsentNodes().stream().<Fact>map(NodeRecord::createEvicted).toList());
+    // The other evictions and the members tell the node whether it has to keep its data.
+    var facts = new ArrayList<Fact>();
+    survey.getAbsentNodes().forEach(absent -> facts.add(absent.createEvicted()));
+    facts.add(
+        new Recovery(
+            caller.recoveryVersion, lostIds, readOnlyIds, findMemberNodeIds(), new long[0]));
+    var call = new UpdateNode(new long[0], facts);
     return node.state() == NodeState.REPLACED
         ? Futures.createCompleted()
         : caller.callAddress(node.address(), 0, call, caller.context.nanoTime());
@@ -158,6 +161,7 @@ final class Rebuild {
   }
 
   private CompletableFuture<Boolean> fenceNewNodes() {
+    survey.checkVotersAreKnown();
     Set<Long> nodeIds = nodes.stream().map(NodeRecord::nodeId).collect(Collectors.toSet());
     List<NodeRecord> newNodes =
         map.getNodes().stream()
@@ -173,9 +177,13 @@ final class Rebuild {
   }
 
   private void listMembers() {
-    if (FeatureLevel.getClusterLevel(map.getNodes()) >= MEMBER_LIST_FEATURE_LEVEL) {
-      memberNodeIds = nodes.stream().mapToLong(NodeRecord::nodeId).toArray();
-    }
+    memberNodeIds = findMemberNodeIds();
+  }
+
+  private long[] findMemberNodeIds() {
+    return FeatureLevel.getClusterLevel(map.getNodes()) >= MEMBER_LIST_FEATURE_LEVEL
+        ? nodes.stream().mapToLong(NodeRecord::nodeId).toArray()
+        : new long[0];
   }
 
   /** The merge that has filled an unreconciled cell has already decided on the intents for it. */

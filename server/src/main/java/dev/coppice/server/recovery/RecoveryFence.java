@@ -54,22 +54,19 @@ final class RecoveryFence {
   private long observedSinceNanos;
 
   /** That of the latest recovery which this node took part in, or knew at its start. */
-  private long memberRunCount;
+  private long memberVersion;
 
   /**
-   * Whether the node started with replicas, and outside a recovery. One that has just joined can be
-   * unknown to a recovery too, but gets only current replicas.
+   * Whether the node has been a member outside a recovery. One that has just joined can be unknown
+   * to a recovery too, but has neither data nor facts of its own.
    */
-  private final boolean mayHaveOldReplicas;
+  private boolean isEstablished;
 
   RecoveryFence(NodeContext context) {
     this.context = context;
     map = context.map();
-    memberRunCount = RecoveryVersions.getRunCount(map.getRecovery().version());
-    mayHaveOldReplicas =
-        !map.getRecovery().isRunning()
-            && map.getActivePlacements().stream()
-                .anyMatch(placement -> placement.hasNode(context.nodeId()));
+    memberVersion = map.getRecovery().version();
+    isEstablished = !map.getRecovery().isRunning() && isAdmitted();
   }
 
   /** Returns the reply that refuses {@code message}, or null if it may proceed. */
@@ -92,7 +89,9 @@ final class RecoveryFence {
                   .formatted(write.recoveryVersion(), recovery.version()));
       case HandoffStage stage -> checkDonor(stage.attempt());
       case HandoffActivate activate -> checkDonor(activate.attempt());
-      case NodeReport report when isEvicted(report.node().nodeId()) ->
+      case NodeReport report
+          when isEvicted(report.node().nodeId())
+              || isOmitted(recovery, report.node().nodeId(), report.recoveryVersion()) ->
           new ErrorReply(
               ErrorCode.UNAVAILABLE,
               "a recovery has evicted the node at " + report.node().address());
@@ -109,17 +108,38 @@ final class RecoveryFence {
     return (node != null && node.isEvicted()) || (nodeId == context.nodeId() && checkOmission());
   }
 
+  /** Returns whether {@code recovery} is news to this node, and went on without {@code nodeId}. */
+  boolean isOmitted(Recovery recovery, long nodeId) {
+    return isOmitted(recovery, nodeId, memberVersion);
+  }
+
+  /** A node that has joined since {@code recovery} has known it from the start. */
+  private static boolean isOmitted(Recovery recovery, long nodeId, long knownVersion) {
+    return RecoveryVersions.getRunCount(recovery.version())
+            > RecoveryVersions.getRunCount(knownVersion)
+        && recovery.memberNodeIds().length > 0
+        && !LongArrayList.wrap(recovery.memberNodeIds()).contains(nodeId);
+  }
+
   /** Returns whether a recovery went on without this node, because no present node knew of it. */
   private boolean checkOmission() {
     Recovery recovery = map.getRecovery();
-    long runCount = RecoveryVersions.getRunCount(recovery.version());
-    if (!mayHaveOldReplicas || runCount <= memberRunCount || recovery.memberNodeIds().length == 0) {
-      return false;
+    if (isEstablished && isOmitted(recovery, context.nodeId())) {
+      return true;
     }
-    if (LongArrayList.wrap(recovery.memberNodeIds()).contains(context.nodeId())) {
-      memberRunCount = runCount;
+    if (recovery.memberNodeIds().length > 0) {
+      memberVersion = recovery.version();
     }
-    return runCount > memberRunCount;
+    isEstablished = isEstablished || (!recovery.isRunning() && isAdmitted());
+    return false;
+  }
+
+  private boolean isAdmitted() {
+    NodeRecord node = map.getNode(context.nodeId());
+    return node != null
+        && (map.isPublished(node)
+            || map.getActivePlacements().stream()
+                .anyMatch(placement -> placement.hasNode(node.nodeId())));
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.message.NodeMessage.EvictionNotice;
+import dev.coppice.server.message.NodeMessage.NodeReport;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.replica.Replica;
@@ -30,6 +31,7 @@ public final class RecoveryService {
   private final RecoveryFence fence;
   private final EvictionCheck evictionCheck;
   private final EvictionNotifier evictionNotifier;
+  private final AnnouncerCheck announcerCheck;
   private final RecoveryParticipant participant;
   private final Runnable onEvicted;
 
@@ -54,7 +56,8 @@ public final class RecoveryService {
     this.onEvicted = onEvicted;
     fence = new RecoveryFence(context);
     evictionCheck = new EvictionCheck(context, dispatcher);
-    evictionNotifier = new EvictionNotifier(context);
+    evictionNotifier = new EvictionNotifier(context, fence);
+    announcerCheck = new AnnouncerCheck(context, evictionNotifier);
     participant = new RecoveryParticipant(context, store, self, replicas);
   }
 
@@ -70,6 +73,9 @@ public final class RecoveryService {
     Message refusal = fence.findRefusal(request.getMessage());
     if (refusal != null) {
       request.reply(refusal);
+      if (request.getMessage() instanceof NodeReport report) {
+        evictionNotifier.sendNotice(report.node().address());
+      }
       return true;
     }
     switch (request.getMessage()) {
@@ -105,13 +111,27 @@ public final class RecoveryService {
         .map(Replica::getVoterNodeIds)
         .anyMatch(
             nodeIds ->
-                2 * Arrays.stream(nodeIds).filter(fence::isEvicted).count() > nodeIds.length);
+                2 * Arrays.stream(nodeIds).filter(this::isExcluded).count() > nodeIds.length);
   }
 
-  /** Notifies {@code node} if it is evicted; its address may be unknown to the map. */
-  public void notifyIfEvicted(NodeRecord node) {
+  /** Returns the version below which a map lacks the latest recovery that this node knows. */
+  public long getMinRecoveryVersion() {
+    return RecoveryVersions.getLowestOfRunCount(context.map().getRecovery().version());
+  }
+
+  /** The recovery cannot evict a node by name that has joined without its knowledge. */
+  private boolean isExcluded(long nodeId) {
+    return fence.isEvicted(nodeId)
+        || fence.isOmitted(context.map().getRecovery(), nodeId)
+        || evictionNotifier.isUnlisted(nodeId);
+  }
+
+  /** Call it for each announcement. The map may lack {@code node}, or its address. */
+  public void checkAnnouncer(NodeRecord node, boolean isDirectoryAvailable) {
     if (fence.isEvicted(node.nodeId())) {
       evictionNotifier.sendNotice(node.address());
+    } else {
+      announcerCheck.checkAnnouncer(node, isDirectoryAvailable);
     }
   }
 

@@ -23,6 +23,11 @@ final class RecoveryVersions {
     return version >>> COUNT_SHIFT;
   }
 
+  /** Returns the lowest version with the run count of {@code version}. */
+  static long getLowestOfRunCount(long version) {
+    return getRunCount(version) << COUNT_SHIFT;
+  }
+
   static int getIntervalCount(long version) {
     return Math.max(0, (int) (version & STEP_MASK) - FIRST_INTERVAL_STEP);
   }

@@ -179,6 +179,29 @@ final class Survey {
         .toList();
   }
 
+  /**
+   * Fails if the map has since learned of a voter of a lost group that this survey has not asked.
+   * The plan was then made from an outdated map, and the group may be running.
+   */
+  void checkVotersAreKnown() {
+    List<String> addresses =
+        Arrays.stream(getGroupIds(Action.REBUILD))
+            .flatMap(groupId -> Arrays.stream(getPlacement(groupId).voterNodeIds()))
+            .filter(
+                nodeId ->
+                    !presentNodesById.containsKey(nodeId)
+                        && absentNodes.stream().noneMatch(node -> node.nodeId() == nodeId))
+            .mapToObj(map::getAddress)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    if (!addresses.isEmpty()) {
+      throw RecoveryCaller.createFailure(
+          "the plan did not know the voters %s; run the command again"
+              .formatted(String.join(", ", addresses)));
+    }
+  }
+
   /** Asks the nodes that have not been asked. Yields true if their maps may name others. */
   private CompletableFuture<Boolean> findNodes() {
     var addresses = new TreeSet<>(Set.of(requireNonNull(caller.context.rpc().getLocalAddress())));
