@@ -7,7 +7,7 @@
 | Incomplete frames | *H*/8, at least 64 MiB; once for nodes, once for clients | The connection is closed |
 | Decoded writes, also relayed ones | 3*H*/16; *H*/16 each | `OVERLOADED`; `TOO_LARGE` |
 | `WriteQueue` (part of the above) | 3*W*/8 for small and for large writes | Wait, then `OVERLOADED` |
-| Intents | *W*, plus *W*/4 proposed per leading node | Admission waits |
+| Intents | *W*, and [a reserve](lost-cell-intents-block-writes.md) of *W* | Admission waits |
 | Sessions | 2*W*; 11/8 of that for established clients | Writes are refused |
 | Unflushed rows; retained log entries | *W* each | Writes wait; logs are trimmed |
 | Unsent replies (direct) | *H*/8; once for nodes, once for clients | The largest queue's connection is closed |

@@ -81,7 +81,6 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;
 import dev.coppice.server.replica.SnapshotServer;
 import dev.coppice.server.replica.StateMachine;
-import dev.coppice.server.replica.WriteAdmission;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.Disk;
 import java.util.List;
@@ -134,9 +133,7 @@ final class NodeServices implements GroupFactory {
     health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
     statusSurvey = new StatusSurvey(context);
     cellWriter = new CellWriter(context, replicas.getContacts());
-    WriteAdmission writeAdmission = replicas.getWriteAdmission();
-    shardMemory =
-        new ShardMemory(context, writeAdmission::isMemoryFull, writeAdmission::countShardReplicas);
+    shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
     var scanScheduler = new ScanScheduler(context, replicas.getScrubber()::removeUsers);
     admission = new Admission(context.scheduler(), scanScheduler);
     scanService = new ScanService(context, replicas, scanScheduler, admission);

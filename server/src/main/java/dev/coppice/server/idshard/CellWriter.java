@@ -55,6 +55,7 @@ public final class CellWriter {
   private final NodeContext context;
   private final CellMonitor monitor;
   private final RejectedLeaves rejectedLeaves;
+  private final IntentBacklog backlog;
   private final int maxChangeCount;
   private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>();
 
@@ -62,6 +63,7 @@ public final class CellWriter {
     this.context = context;
     monitor = new CellMonitor(context.scheduler(), new LeaderProber(contacts));
     rejectedLeaves = new RejectedLeaves(context.scheduler());
+    backlog = new IntentBacklog(context.scheduler());
     maxChangeCount =
         PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
   }
@@ -74,12 +76,17 @@ public final class CellWriter {
     return rejectedLeaves;
   }
 
+  IntentBacklog getBacklog() {
+    return backlog;
+  }
+
   /** Queues the task's current step. */
   void submitTask(IntentTask task) {
     if (task.owner.isClosed()) {
       return;
     }
     long label = task.routeSteps(context.map().getTree());
+    backlog.recordStep(task);
     Destination destination = destinations.computeIfAbsent(label, (long _) -> new Destination());
     destination.tasks.add(task);
     scheduleSend(label, destination);

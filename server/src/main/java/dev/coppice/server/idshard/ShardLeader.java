@@ -123,6 +123,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   public void close() {
     isClosed = true;
     shard.setIntentListener(_ -> {});
+    openTasks.values().forEach(cellWriter.getBacklog()::removeTask);
     var unknown = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the ID shard's leader changed");
     admittedWrites.forEach(write -> write.sendReply(unknown));
     for (PendingWrite write : waitingWrites) {
@@ -178,7 +179,8 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
 
   @Override
   public Health checkLeafHealth(TreeNode leaf) {
-    return cellWriter.getRejectedLeaves().checkHealth(leaf);
+    Health health = cellWriter.getRejectedLeaves().checkHealth(leaf);
+    return health == Health.AVAILABLE && !memory.hasRoom(leaf) ? Health.UNDECIDED : health;
   }
 
   @Override
@@ -205,6 +207,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public void onTaskDone(IntentTask task) {
     openTasks.remove(task.intent.id());
+    cellWriter.getBacklog().removeTask(task);
     context.counters().increment(Counter.POINTS_WRITTEN);
     if (completedVersions.isEmpty()) {
       completionTimer =

@@ -2,26 +2,36 @@ package dev.coppice.server.idshard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.server.replica.WriteAdmission;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 
 /**
  * Divides a node's heap among the ID shards that it leads. The size of a request says little about
  * that of its intents, which hold the old vectors, so each round of admissions needs room.
+ *
+ * <p>The intents of a lost cell can neither end nor be aborted, and may fill the write memory.
+ * Beyond it is a reserve, of which a node has little in flight, and only for leaves without an
+ * overdue intent. See journal/lost-cell-intents-block-writes.md.
  */
 public final class ShardMemory {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
-  private static final int PROPOSAL_LIMIT_DIVISOR = 4;
+
+  /** A proposed byte counts this often, for the other leaders' entries that are not applied yet. */
+  private static final int PROPOSAL_WEIGHT = 4;
+
+  /** The fraction of the write memory that may be in flight while the reserve is in use. */
+  private static final int RESERVE_WINDOW_DIVISOR = 16;
+
   private static final int SESSION_LIMIT_FACTOR = 2;
   private static final long MIN_SESSION_LIMIT_BYTES = 16 << 20;
 
   private final NodeContext context;
-  private final BooleanSupplier isWriteMemoryFull;
-  private final IntSupplier localShardCount;
+  private final WriteAdmission admission;
+  private final IntentBacklog backlog;
   private final Set<Runnable> listeners = new LinkedHashSet<>();
 
   /** An upper bound on the intents of the entries that are proposed and not applied. */
@@ -29,23 +39,19 @@ public final class ShardMemory {
 
   private boolean isPollScheduled;
 
-  /**
-   * @param isWriteMemoryFull whether the applied intents or the buffered rows are at their limit
-   * @param localShardCount the number of ID shards with a replica on this node
-   */
-  public ShardMemory(
-      NodeContext context, BooleanSupplier isWriteMemoryFull, IntSupplier localShardCount) {
+  public ShardMemory(NodeContext context, WriteAdmission admission, CellWriter cellWriter) {
     this.context = context;
-    this.isWriteMemoryFull = isWriteMemoryFull;
-    this.localShardCount = localShardCount;
+    this.admission = admission;
+    backlog = cellWriter.getBacklog();
   }
 
   /**
    * Returns whether a round may admit rows. If not, {@code onRetry} runs once, when it may help.
    */
   boolean checkRoom(Runnable onRetry) {
-    if (proposedBytes <= context.tuning().writeMemoryBytes() / PROPOSAL_LIMIT_DIVISOR
-        && !isWriteMemoryFull.getAsBoolean()) {
+    long windowBytes = context.tuning().writeMemoryBytes() / RESERVE_WINDOW_DIVISOR;
+    if (!admission.isMemoryFull()
+        && (!needsReserve() || proposedBytes + backlog.getRecentBytes() <= windowBytes)) {
       return true;
     }
     listeners.add(onRetry);
@@ -61,6 +67,11 @@ public final class ShardMemory {
               });
     }
     return false;
+  }
+
+  /** Returns whether a round that has room may open an intent that needs {@code leaf}. */
+  boolean hasRoom(TreeNode leaf) {
+    return !needsReserve() || !backlog.hasOverdueTask(leaf);
   }
 
   boolean hasWaitingShards() {
@@ -84,7 +95,12 @@ public final class ShardMemory {
     long minShareBytes = nodeBytes / context.getSettings().shardCount();
     return usedBytes < minShareBytes
         ? minShareBytes
-        : nodeBytes / Math.max(1, localShardCount.getAsInt());
+        : nodeBytes / Math.max(1, admission.countShardReplicas());
+  }
+
+  private boolean needsReserve() {
+    return admission.getIntentBytes() + PROPOSAL_WEIGHT * proposedBytes
+        > context.tuning().writeMemoryBytes();
   }
 
   private void runListeners() {

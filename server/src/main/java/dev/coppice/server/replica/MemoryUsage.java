@@ -12,6 +12,9 @@ import java.util.Map;
 final class MemoryUsage {
   private static final int REPLICA_LIMIT_DIVISOR = 16;
 
+  /** The ID shards use the part beyond the limit only for the leaves that keep up. */
+  private static final int INTENT_LIMIT_FACTOR = 2;
+
   private static final class Usage {
     long bufferedBytes;
     long intentBytes;
@@ -104,6 +107,10 @@ final class MemoryUsage {
     return totalBufferedBytes;
   }
 
+  long getTotalIntentBytes() {
+    return totalIntentBytes;
+  }
+
   /** Returns whether {@code replica} alone has too many buffered rows for a checkpoint. */
   boolean hasOversizedBuffer(Replica replica) {
     Usage usage = usageByReplica.get(replica);
@@ -112,6 +119,6 @@ final class MemoryUsage {
 
   /** Returns whether the node must start no client write until flushes or open writes end. */
   boolean isFull() {
-    return totalIntentBytes > limitBytes || totalBufferedBytes > limitBytes;
+    return totalIntentBytes > INTENT_LIMIT_FACTOR * limitBytes || totalBufferedBytes > limitBytes;
   }
 }

@@ -96,6 +96,11 @@ public final class WriteAdmission {
     return memory.isFull();
   }
 
+  /** Returns the heap that the open intents of this node's replicas take. */
+  public long getIntentBytes() {
+    return memory.getTotalIntentBytes();
+  }
+
   /** Returns the number of ID shards that have a replica on this node. */
   public int countShardReplicas() {
     return (int)
