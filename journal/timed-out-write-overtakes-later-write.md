@@ -14,7 +14,8 @@ The rule: a shard admits a row only if every admitted write of its id started be
   token was issued before the call ended, so before any write that started later arrived. That needs no agreement of clocks.
 - Each replica records, per id, the log index of the last write and a time by which it had started (`WriteOrder`). A new leader can
   therefore check the old one's tokens by index. The table is shared by a node's shards and bounded (`RecentWrites`). What a node has
-  dropped or never applied counts as one write of every id, at the latest time that is possible.
+  dropped or never applied counts as one write of every id, at the latest time that is possible, [unless the stored row rules that
+  out](new-ids-refused-as-stale.md).
 - The check is made at admission, after deduplication. A stale row is refused, and the Java client repeats it with the reply's token.
   `cancel` and `orTimeout` end that; a `get` that times out ends the caller's wait.
 - A stale write keeps its turn for 300 ms while it fetches a token (`IdReservations`). Without that, a near client that wrote one id in a
@@ -44,7 +45,7 @@ before every write that starts after its call, so all simulations and chaos runs
 - A late write whose caller has gone delays other writes of its id by up to 375 ms.
 - Each replica updates a hash table per row. It takes at most 1/32 of the heap, and 64 MiB.
 - A plain HTTP write gets 503 for an id if a write that was read over 10 ms later overtook it. So does one that was pipelined behind a
-  slow write of its id, or that waited while the node dropped its table. In a failover it can happen if another gateway wrote the id within
+  slow write of its id. In a failover it can happen if another gateway wrote the id within
   6% of the failover's duration before, the margin for drift. While followers dated a write by when they applied it, not appended it, that was
   frequent.
 - Added components in `WriteRequest` and `WriteReply`. Writes that pass through a client or node of 0.5.0 have no fence.

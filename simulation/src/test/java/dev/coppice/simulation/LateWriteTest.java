@@ -38,21 +38,6 @@ final class LateWriteTest {
   private final ClientCore first = cluster.connect(ADDRESSES);
   private final ClientCore second = cluster.connect(ADDRESSES);
 
-  /** The caller of a gateway, which is known to wait only at the instant of its request. */
-  private final class RemoteCaller implements WriteCaller {
-    private final long startNanos = cluster.events.getNowNanos();
-
-    @Override
-    public long getNanosSinceWaiting() {
-      return cluster.events.getNowNanos() - startNanos;
-    }
-
-    @Override
-    public boolean isAbandoned() {
-      return false;
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void attemptThatArrivesAfterItsTimeoutDoesNotUndoALaterDelete(boolean restartsNodes) {
@@ -211,7 +196,7 @@ final class LateWriteTest {
   void gatewayWritesThatQueueForOneIdAreNotRefused() {
     var writes = new ArrayList<CompletableFuture<Void>>();
     for (int index = 0; index < 40; index++) {
-      writes.add(startUpsert(index % 2 == 0 ? first : second, index, new RemoteCaller()));
+      writes.add(startUpsert(index % 2 == 0 ? first : second, index, cluster.createRemoteCaller()));
       cluster.events.runFor(MILLISECONDS.toNanos(12));
     }
     cluster.waitUntil(() -> writes.stream().allMatch(CompletableFuture::isDone));
@@ -257,7 +242,7 @@ final class LateWriteTest {
   }
 
   private CompletableFuture<Void> startRemoteUpsert(float value) {
-    return startUpsert(first, value, new RemoteCaller());
+    return startUpsert(first, value, cluster.createRemoteCaller());
   }
 
   private CompletableFuture<Void> startUpsert(ClientCore client, float value, WriteCaller caller) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.client.WriteCaller;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Rpc;
@@ -85,6 +86,19 @@ final class ManualCluster {
     clientProcess = new SimulatedProcess(environment);
   }
 
+  /** Gives the nodes that start from now on little write memory, and chunks that fit into it. */
+  void limitWriteMemory(long writeMemoryBytes) {
+    tuning =
+        new NodeTuning(
+            tuning.raft(),
+            tuning.store(),
+            tuning.walFileBytes(),
+            tuning.minWalBytes(),
+            4 << 10,
+            tuning.scrubIntervalNanos(),
+            writeMemoryBytes);
+  }
+
   static InMemoryDisk createFoundingDisk() {
     var disk = new InMemoryDisk();
     disk.create(ClusterJoiner.FOUNDING_MARKER).close();
@@ -140,6 +154,22 @@ final class ManualCluster {
   ClientCore connect(List<String> seeds) {
     Transport transport = createClientTransport();
     return await(() -> ClientCore.connect(clientProcess, transport, seeds, Duration.ofSeconds(30)));
+  }
+
+  /** Returns the caller of a gateway, which is known to wait only at the present instant. */
+  WriteCaller createRemoteCaller() {
+    long startNanos = events.getNowNanos();
+    return new WriteCaller() {
+      @Override
+      public long getNanosSinceWaiting() {
+        return events.getNowNanos() - startNanos;
+      }
+
+      @Override
+      public boolean isAbandoned() {
+        return false;
+      }
+    };
   }
 
   /** Sends {@code request} to one node, without retries. */

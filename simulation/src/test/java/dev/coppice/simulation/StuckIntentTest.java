@@ -8,7 +8,6 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.idshard.IdShard;
-import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,26 +22,18 @@ final class StuckIntentTest {
   private static final long SHARD_ID = Ids.getShardGroupId(0);
   private static final long WRITE_MEMORY_BYTES = 128 << 10;
   private static final int POINT_COUNT = 2000;
+  private static final int DIMENSION = 64;
 
   private final ManualCluster cluster = new ManualCluster(1);
 
   @Test
   void writeThatNeedsNoLostCellSucceeds() {
-    cluster.settings = new ClusterSettings(1, 1, 100_000, true, true);
-    NodeTuning defaults = cluster.tuning;
-    cluster.tuning =
-        new NodeTuning(
-            defaults.raft(),
-            defaults.store(),
-            defaults.walFileBytes(),
-            defaults.minWalBytes(),
-            4 << 10,
-            defaults.scrubIntervalNanos(),
-            WRITE_MEMORY_BYTES);
+    cluster.settings = new ClusterSettings(DIMENSION, 1, 100_000, true, true);
+    cluster.limitWriteMemory(WRITE_MEMORY_BYTES);
     List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     ClientCore client = cluster.connect(ADDRESSES);
     long[] ids = LongStream.range(0, POINT_COUNT).toArray();
-    cluster.await(() -> client.upsert(ids, new float[POINT_COUNT], null));
+    cluster.await(() -> client.upsert(ids, new float[POINT_COUNT * DIMENSION], null));
     cluster.runSeconds(2);
     var shard =
         (IdShard)

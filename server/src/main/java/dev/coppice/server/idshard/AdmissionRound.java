@@ -187,6 +187,9 @@ final class AdmissionRound {
       }
     }
     Row old = view.getShard().getRows().find(id);
+    if (write.checkDroppedWrite(row, old)) {
+      return Health.UNAVAILABLE;
+    }
     if (old == null) {
       return Health.AVAILABLE;
     }

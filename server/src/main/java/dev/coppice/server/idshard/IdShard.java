@@ -15,6 +15,7 @@ import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class IdShard implements StateMachine {
     if (encodedMetadata.length > 0) {
       Metadata metadata = METADATA_CODEC.decode(encodedMetadata);
       lastVersion = metadata.lastVersion();
+      order.recordRestoredRows(lastVersion);
       metadata.openIntents().forEach(this::openIntent);
       sessions.load(metadata.sessions());
     }
@@ -112,6 +114,7 @@ public final class IdShard implements StateMachine {
     Refill refill = batch.refill();
     if (refill != null) {
       lastVersion = Math.max(lastVersion, refill.maxVersion());
+      order.recordRestoredRows(lastVersion);
       sessions.recordRebuild();
       return ShardRecovery.applyRefill(refill.changes(), rows);
     }
@@ -122,17 +125,23 @@ public final class IdShard implements StateMachine {
       openById.remove(intent.id());
       intentBytes -= intent.estimateHeapBytes();
     }
+    var deletedIds = new LongArrayList();
+    var unchangedIds = new LongArrayList();
     for (ShardBatch.Admission admission : batch.admissions()) {
       sessions.recordAdmission(admission);
       boolean isDelete = admission.vectors().length == 0;
       for (int row = 0; row < admission.ids().length; row++) {
-        writePoint(
-            admission.ids()[row],
-            isDelete
-                ? null
-                : Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension));
+        long id = admission.ids()[row];
+        if (isDelete) {
+          writePoint(id, null);
+          deletedIds.add(id);
+        } else if (!writePoint(
+            id, Arrays.copyOfRange(admission.vectors(), row * dimension, (row + 1) * dimension))) {
+          unchangedIds.add(id);
+        }
       }
     }
+    order.recordEffects(index, lastVersion, deletedIds.toLongArray(), unchangedIds.toLongArray());
     return OK;
   }
 
@@ -175,14 +184,15 @@ public final class IdShard implements StateMachine {
     return intentBytes;
   }
 
-  private void writePoint(long id, float @Nullable [] vector) {
+  /** Returns whether the write changes the point. */
+  private boolean writePoint(long id, float @Nullable [] vector) {
     if (openById.containsKey(id)) {
       checkState(false, "an id has two open intents (shardIndex, id)", shardIndex, id);
     }
     Row old = rows.find(id);
     float[] oldVector = old == null ? null : old.vector();
     if (Arrays.equals(vector, oldVector)) {
-      return;
+      return false;
     }
     var intent = new Intent(id, ++lastVersion, vector, old == null ? 0 : old.version(), oldVector);
     if (old != null) {
@@ -193,6 +203,7 @@ public final class IdShard implements StateMachine {
     }
     openIntent(intent);
     intentListener.accept(intent);
+    return true;
   }
 
   private void openIntent(Intent intent) {

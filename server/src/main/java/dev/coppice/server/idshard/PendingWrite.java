@@ -3,6 +3,7 @@ package dev.coppice.server.idshard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
@@ -51,6 +52,10 @@ final class PendingWrite {
 
   private static final String STALE_REASON =
       "the ids may have been written again since the caller was last known to wait";
+
+  private static final String DROPPED_WRITES_REASON =
+      "the node admitted more writes than it can track while this one waited, and cannot rule out"
+          + " a later write of the ids; repeat the write, lower the rate, or raise the heap size";
 
   final WriteRequest message;
 
@@ -222,6 +227,36 @@ final class PendingWrite {
       view.getReservations().releaseId(id, this);
     }
     return true;
+  }
+
+  /**
+   * Returns whether the row must be refused, because it would change {@code old}, which may be the
+   * result of a later write that the node no longer tracks.
+   */
+  boolean checkDroppedWrite(int row, @Nullable Row old) {
+    WriteFence fence = message.fence();
+    long id = message.ids()[row];
+    if (fence == null
+        || !view.getShard().getOrder().mayHaveDroppedWrite(fence, id, old)
+        || isUnchanged(row, old)) {
+      return false;
+    }
+    hasStaleRow = true;
+    view.getReservations().releaseId(id, this);
+    if (refusalReason.isEmpty()) {
+      refusalReason = DROPPED_WRITES_REASON;
+    }
+    return true;
+  }
+
+  private boolean isUnchanged(int row, @Nullable Row old) {
+    float[] vectors = message.vectors();
+    if (old == null || vectors.length == 0) {
+      return old == null && vectors.length == 0;
+    }
+    int dimension = old.vector().length;
+    return Arrays.equals(
+        old.vector(), 0, dimension, vectors, row * dimension, (row + 1) * dimension);
   }
 
   /** Returns whether the row must be refused, because it may not replace {@code oldVector}. */

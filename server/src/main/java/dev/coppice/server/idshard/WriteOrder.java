@@ -1,14 +1,17 @@
 package dev.coppice.server.idshard;
 
+import dev.coppice.index.Row;
 import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.raft.ClockDrift;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.runtime.RecentWrites;
+import dev.coppice.server.runtime.WriteTable;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one replica of an ID shard knows of the times at which the admitted writes started. It
@@ -18,8 +21,10 @@ import java.util.TreeMap;
 final class WriteOrder {
   private final NodeContext context;
   private final RecentWrites recentWrites;
-  private List<RecentWrites.Entry> lastBatchEntries = List.of();
+  private final VersionHistory versions;
+  private List<WriteTable.Entry> lastBatchEntries = List.of();
   private long lastLogIndex;
+  private long lastAppendNanos;
 
   /** When the entries from each index on were appended. A follower may apply them much later. */
   private final NavigableMap<Long, Long> appendNanosByIndex = new TreeMap<>();
@@ -38,6 +43,7 @@ final class WriteOrder {
     this.recentWrites = recentWrites;
     hasUnrecordedWrites = isRestored;
     creationNanos = context.nanoTime();
+    versions = new VersionHistory(context);
   }
 
   void recordAppend(long firstIndex) {
@@ -57,11 +63,30 @@ final class WriteOrder {
       appendNanosByIndex.headMap(append.getKey()).clear();
     }
     // Any other entry was in the log when the replica started.
-    long startNanos = append == null ? creationNanos : append.getValue();
+    lastAppendNanos = append == null ? creationNanos : append.getValue();
     lastBatchEntries =
         admissions.stream()
-            .map(admission -> recentWrites.recordAdmission(logIndex, startNanos, admission.ids()))
+            .map(
+                admission ->
+                    recentWrites.recordAdmission(logIndex, lastAppendNanos, admission.ids()))
             .toList();
+  }
+
+  /** Records the rows that this replica did not get from a batch, up to {@code lastVersion}. */
+  void recordRestoredRows(long lastVersion) {
+    // The last rule of isStale covers them.
+    versions.addSample(new VersionHistory.Sample(lastVersion, Long.MIN_VALUE, -1));
+  }
+
+  /** Follows {@link #recordBatch} with what the batch did. */
+  void recordEffects(long logIndex, long lastVersion, long[] deletedIds, long[] unchangedIds) {
+    if (logIndex == 0) {
+      return;
+    }
+    versions.addSample(new VersionHistory.Sample(lastVersion, lastAppendNanos, logIndex));
+    // Every earlier write of these ids had started by the append, also one that has been dropped.
+    recentWrites.getDeletes().recordAdmission(logIndex, lastAppendNanos, deletedIds);
+    recentWrites.getUnchangedUpserts().recordAdmission(logIndex, lastAppendNanos, unchangedIds);
   }
 
   /**
@@ -81,7 +106,7 @@ final class WriteOrder {
 
   /** Returns a time by which the recorded writes of {@code id} had started. */
   long getLastStartNanos(long id) {
-    RecentWrites.Entry entry = recentWrites.findEntry(id);
+    WriteTable.Entry entry = recentWrites.findEntry(id);
     return entry == null ? Long.MIN_VALUE : entry.startNanos;
   }
 
@@ -94,29 +119,56 @@ final class WriteOrder {
         lastLogIndex);
   }
 
-  /** Returns whether {@code id} may have had a write that started after the fence. */
+  /**
+   * Returns whether {@code id} may have had a write that started after the fence. For a final
+   * fence, which no new token can help, {@link #mayHaveDroppedWrite} must be checked too.
+   */
   boolean isStale(WriteFence fence, long id) {
-    if (hasLaterEntry(fence, id)) {
-      return true;
-    }
-    long fenceNanos = getFenceNanos(fence);
-    long fenceIndex = getFenceIndex(fence);
-    long horizonNanos = recentWrites.getHorizonNanos();
-    if (horizonNanos != Long.MIN_VALUE && horizonNanos >= fenceNanos && lastLogIndex > fenceIndex) {
+    if (hasLaterEntry(fence, id) || (!fence.isFinal() && precedesHorizon(fence, recentWrites))) {
       return true;
     }
     // A rebuilt shard starts with an empty log, although its predecessor had writes.
     return (hasUnrecordedWrites || getRecoveryVersion() > 0)
-        && creationNanos >= fenceNanos
-        && unrecordedLogIndex > fenceIndex;
+        && followsFence(fence, creationNanos, unrecordedLogIndex);
+  }
+
+  /**
+   * Returns whether {@code id}, whose stored state is {@code row}, may have had a write that
+   * started after the fence and that the table of all writes has dropped. The last write of an
+   * absent id was a delete. That of a present one left its version or changed nothing.
+   */
+  boolean mayHaveDroppedWrite(WriteFence fence, long id, @Nullable Row row) {
+    if (!precedesHorizon(fence, recentWrites)) {
+      return false;
+    }
+    WriteTable table = row == null ? recentWrites.getDeletes() : recentWrites.getUnchangedUpserts();
+    return hasLaterEntry(fence, id, table)
+        || precedesHorizon(fence, table)
+        || (row != null && isLaterVersion(fence, row.version()));
+  }
+
+  private boolean isLaterVersion(WriteFence fence, long version) {
+    VersionHistory.Sample sample = versions.findSample(version);
+    return sample == null || followsFence(fence, sample.nanos(), sample.logIndex());
+  }
+
+  private boolean followsFence(WriteFence fence, long nanos, long logIndex) {
+    return nanos >= getFenceNanos(fence) && logIndex > getFenceIndex(fence);
   }
 
   /** Returns whether a recorded write of {@code id} may have started after the fence. */
   boolean hasLaterEntry(WriteFence fence, long id) {
-    RecentWrites.Entry entry = recentWrites.findEntry(id);
-    return entry != null
-        && entry.startNanos >= getFenceNanos(fence)
-        && entry.logIndex > getFenceIndex(fence);
+    return hasLaterEntry(fence, id, recentWrites);
+  }
+
+  private boolean precedesHorizon(WriteFence fence, WriteTable table) {
+    long horizonNanos = table.getHorizonNanos();
+    return horizonNanos != Long.MIN_VALUE && followsFence(fence, horizonNanos, lastLogIndex);
+  }
+
+  private boolean hasLaterEntry(WriteFence fence, long id, WriteTable table) {
+    WriteTable.Entry entry = table.findEntry(id);
+    return entry != null && followsFence(fence, entry.startNanos, entry.logIndex);
   }
 
   /** Returns a time on this node's clock at which the caller had not stopped waiting. */
