@@ -11,3 +11,15 @@ a write that has a `client_id` that it does not know and no token. Copying the s
 
 **Cost.** Such callers, including the Python client of 0.5.0, get 503 from a rebuilt shard for 30 minutes instead of 2. The shard commits an
 empty batch each minute meanwhile, to advance its clock.
+
+**Open.** A model tester found that `recover` and `status` announced only the two minutes. Both now name the 30, but `status` is healthy after the first
+two. The refusal itself stays. The shard cannot tell a delayed sequence 1, whose caller has since had sequence 2 acknowledged, from a new write:
+
+| Considered | Why not |
+|---|---|
+| Admit writes of ids that are unchanged since the rebuild, or absent | Sequence 2 precedes the rebuild, and may be a delete, which leaves no row. |
+| Admit a request whose `Coppice-Time` follows the rebuild | Write order would depend on the caller's wall clock. |
+| Admit a repeated request, or a higher sequence | Several attempts and sequences can be delayed. |
+| Take over the sessions of the survivors | Safe only if they provably have every commit, so a lost majority usually excludes it. Not built. |
+
+`RebuiltShardClientTest.callerWritesOnceTheReadOnlyPeriodHasEnded` is expected to fail.

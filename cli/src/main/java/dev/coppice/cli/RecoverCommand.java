@@ -16,6 +16,7 @@ import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -119,10 +120,14 @@ final class RecoverCommand implements Callable<Integer> {
       out.println(
           "Releasing a group can lose writes if a present voter's disk was restored from a copy.");
     }
-    boolean isCellRebuilt =
-        report.groups().stream()
-            .anyMatch(group -> group.action() == Action.REBUILD && Ids.isCell(group.groupId()));
-    if (report.isDataAtRisk() && isCellRebuilt) {
+    if (isRebuilt(report, Ids::isShard)) {
+      out.println(
+          """
+          A rebuilt ID shard refuses all writes for two minutes, and those with a client_id but no
+          write token, as from the Python client of 0.5.0, for 30 minutes.\
+          """);
+    }
+    if (report.isDataAtRisk() && isRebuilt(report, Ids::isCell)) {
       out.println(
           """
           DATA AT RISK: each point that belongs both to a lost cell and to a lost ID shard gets its
@@ -149,6 +154,11 @@ final class RecoverCommand implements Callable<Integer> {
     return Ids.isShard(group.groupId())
         ? "rebuild it from the cells"
         : "rebuild it from the nodes' maps";
+  }
+
+  private static boolean isRebuilt(RecoveryReport report, LongPredicate isOfKind) {
+    return report.groups().stream()
+        .anyMatch(group -> group.action() == Action.REBUILD && isOfKind.test(group.groupId()));
   }
 
   private static boolean hasAction(RecoveryReport report, Action action) {

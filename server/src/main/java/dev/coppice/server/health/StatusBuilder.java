@@ -265,7 +265,8 @@ final class StatusBuilder {
           new Problem(
               Kind.SHARDS_READ_ONLY,
               recovery.readOnlyGroupIds().length,
-              "%s refuses writes for two minutes after its rebuild"
+              ("%s refuses writes for two minutes after its rebuild, and those with a client_id"
+                      + " but no write token for 30 minutes")
                   .formatted(Ids.formatGroup(recovery.readOnlyGroupIds()[0]))));
     }
   }

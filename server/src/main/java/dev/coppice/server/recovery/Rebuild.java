@@ -257,7 +257,8 @@ final class Rebuild {
         .thenAccept(
             rowCount ->
                 onStep.accept(
-                    "Copied %d rows to the new ID shards, which refuse writes for %d s"
+                    ("Copied %d rows to the new ID shards, which refuse writes for %d s, and"
+                            + " those with a client_id but no write token for 30 minutes")
                         .formatted(
                             rowCount, NANOSECONDS.toSeconds(RecoveryFence.READ_ONLY_NANOS))));
   }
