@@ -7,7 +7,15 @@
 - **Writes that start after the replicas were ordered** find more members than the leader can keep current, and the planner removes none for that. With 124 members,
   5,000 writes/s for 12 s had 20,000 timeouts; no node was marked as down, and no other cell failed. More members were not tried. Removing members was not built,
   because it would turn the failed writes into failed queries.
-- **Other cells.** With 56 of 64 nodes in the hot cell, one simulated run of two failed 10 queries to cells on other nodes. One of those nodes was saturated too; the cause was not traced.
+- **Other cells.** With nearly all of 64 nodes in the hot cell, two of six simulated runs failed a few queries to cells on other nodes (10 in one). The cause was not traced.
+
+16 real nodes and their generator shared three cores, so no node was isolated from the load. One run per row, of `hotspot-ending` with 200,000 points and
+90% hot queries. No node died or was marked as down, no write was lost, and no checked answer was wrong.
+
+| Load | During it | Afterwards |
+|---|---|---|
+| Steps from 1,000 to 15,000 queries/s and back, 580 hot writes/s | About 80% of the queries were refused or dropped by the generator; no write failed | 193 and 54 of 10,000 queries were refused |
+| 1,000 queries/s and 5,000 hot writes/s, which saturate the machine | 116,000 of 240,000 requests failed, 66,000 of them writes with an unknown outcome. `status` twice showed a node as not answering, for about a second. | **Failures continued for about 20 s**, while the cells split and the generator's queued writes ended: 12,300 requests |
 
 **Test.** `HotspotContainmentTest.scaleOutMarksNoNodeAsDownAndItsFailuresEnd` ends with the expected failure.
 
