@@ -40,6 +40,7 @@ no leases, reads, compaction or unsynced writes; the simulators do. The searches
 | 3, 3 | 3, 2 | 2 | | 122 | No violation |
 | 3, 3 | 2, 2 | 2 | Membership changes | 24 | No violation |
 | 3, 2 | 2, 2 | 3 | Membership changes | 82 | No violation |
+| 3, 3 | 2, 3 | 2 | Membership changes | 130 | None until the timeout |
 | 3, 3 | 2, 2 | Any | | 106 | None until the timeout |
 | 4, 4 | 2, 2 | 2 | Two losses | 142 | None until the timeout |
 
@@ -58,6 +59,13 @@ In the first, which must serve, C was killed with them. In the second, C ran `re
 disks, memory and messages in both, so they serve in both, as they do [across a partition](recover-during-partition.md). Their writes are kept and
 reported in the same way (`evictedMajorityKeepsItsWrites`). It takes a rebuild of nodes whose machines never rebooted, and a start that reaches
 no remaining node. A lossless rebuild cannot cause it on three nodes: the absent nodes are then no quorum.
+
+**Two empty disks, or an old and an empty one,** are no intact majority. The third voter sees the same whether or not it missed a write of
+the other two, so the group waits for `recover` (`RestartRuleTest.oldAndEmptyDiskTogetherStopTheirGroups`).
+
+**While a node runs 0.4.0, one lost disk can still block a new cell.** That release cannot answer the
+[inquiry](restart-rule.md#new-groups), and starts splits without it. Pausing the splits of upgraded nodes would leave those, and stop all
+splits for as long as one old node is down. It was not tried (`NewGroupTest.newCellToleratesALostDiskWhileANodeRunsAnOldRelease`).
 
 **Two cases escape the fence.** A memory snapshot restores tmpfs together with the disk, even if the node was stopped in it. And
 `recover --trust-disks` ends a copy's recovery without a quorum, so the original must not start afterwards.

@@ -16,7 +16,8 @@ separate runs 1 and 2, because a firewall also refuses. Without demotion, run 3 
 [The model](intact-disk.pml) with `RULE=DEMOTED_VOTES`, two initial voters and one restart finds a violation.
 
 **Change.** If the present replicas that have recovered are half of the active voters, they meet every quorum, and so have every commit.
-If that holds for all lost cells or all lost ID shards, `recover` reports no risk and needs no flag (`Survey.areAllCommitsPresent`).
+If that holds for all lost cells or all lost ID shards, `recover` reports no risk and needs no flag (`Survey.areAllCommitsPresent`). Waiting
+groups of the other kind are then rebuilt too, instead of trusted.
 A restarted A proves nothing, even if intact: a copy of it may have run with B, and C would not have the [fence](live-majority-waits.md).
 Nor does a halted one, so the repetition of an interrupted run still needs the flag.
 

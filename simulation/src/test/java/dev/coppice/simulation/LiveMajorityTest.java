@@ -1,16 +1,21 @@
 package dev.coppice.simulation;
 
 import static dev.coppice.simulation.KnownIssue.expectFailure;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +92,29 @@ final class LiveMajorityTest {
     ClientCore client = cluster.connect(List.of(returned.address));
     assertThat(cluster.await(() -> client.get(1))).isEmpty();
     assertThat(cluster.await(() -> client.get(2))).isPresent();
+  }
+
+  /** Only the busy groups have demoted the third node, so the directory waits for the second. */
+  @Test
+  void recoveryFromARunningActiveVoterRebuildsWaitingGroupsToo() {
+    ClientCore client = cluster.connect(List.of(first.address));
+    ClusterMap map = first.node.getContext().map();
+    cluster.network.addRule(
+        (_, destination, type) ->
+            destination.equals(third.address) && type.equals("RaftBatch") ? Rule.DROP : 0,
+        SECONDS.toNanos(10));
+    cluster.await(() -> client.delete(new long[] {999}, null));
+    cluster.waitUntil(() -> map.getPlacement(Ids.getShardGroupId(0)).demotedNodeIds().length > 0);
+    second.kill();
+    third.disk.eraseCommitPositions();
+    Server returned = restartServer(third);
+    cluster.runSeconds(20);
+
+    RecoveryReport report = runRecovery(returned, /* acceptsDataLoss= */ false);
+
+    assertThat(report.groups()).anyMatch(UnavailableGroup::isWaiting);
+    assertThat(report.state()).isEqualTo(State.SUCCEEDED);
+    assertThat(cluster.await(() -> client.get(1))).isPresent();
   }
 
   /** A copy of the first node's disk may have run with the second, unknown to the third. */

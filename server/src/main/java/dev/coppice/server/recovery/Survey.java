@@ -132,6 +132,14 @@ final class Survey {
     return mayShardsDiffer || mayBothKindsLackWrites;
   }
 
+  /** A release that cannot merge halted replicas needs every group of the kind to be available. */
+  private boolean hasAllWrites(LongPredicate isOfKind) {
+    boolean canMerge = findOutdatedAddresses().isEmpty();
+    return unavailableGroupIds.stream()
+        .filter(isOfKind::test)
+        .allMatch(groupId -> canMerge && areAllCommitsPresent(groupId));
+  }
+
   private boolean mayLackWrites(LongPredicate isOfKind) {
     return !Arrays.stream(getGroupIds(Action.REBUILD))
         .filter(isOfKind)
@@ -307,9 +315,7 @@ final class Survey {
 
   /** A waiting group that can be rebuilt without loss needs no trust in its disks. */
   private void classifyGroups() {
-    boolean isLossless =
-        unavailableGroupIds.stream().noneMatch(Ids::isCell)
-            || unavailableGroupIds.stream().noneMatch(Ids::isShard);
+    boolean isLossless = hasAllWrites(Ids::isCell) || hasAllWrites(Ids::isShard);
     Action waitingAction = isLossless ? Action.REBUILD : Action.TRUST_DISKS;
     groups = unavailableGroupIds.stream().map(id -> classifyGroup(id, waitingAction)).toList();
     // Every acknowledged write is in both kinds of group, so either suffices.
