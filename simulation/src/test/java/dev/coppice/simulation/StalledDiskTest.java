@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The log of one node of three stops completing writes, while the node answers its peers. */
+/** The log of one node stops completing writes, while the node answers its peers. */
 final class StalledDiskTest {
   private static final long STALL_NANOS = SECONDS.toNanos(60);
 
@@ -52,11 +52,29 @@ final class StalledDiskTest {
     simulation.workload.requireSuccess("with a stalled disk, after a restart");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void replicasMoveToOtherNodesWhileTheDiskIsStalled(int seed) {
+    stallShardLeader(seed, 6);
+    simulation.events.runFor(SECONDS.toNanos(30));
+
+    assertThat(getPlacements())
+        .allSatisfy(
+            placement ->
+                assertThat(placement.voterNodeIds())
+                    .hasSizeGreaterThanOrEqualTo(3)
+                    .doesNotContain(stalled.getNodeId()));
+  }
+
   private void stallShardLeader(int seed) {
+    stallShardLeader(seed, 3);
+  }
+
+  private void stallShardLeader(int seed, int nodeCount) {
     long candidateSeed = 1000L * seed;
     do {
       simulation = new Simulation(Scenario.STEADY_STATE, candidateSeed++, _ -> {});
-    } while (simulation.cluster.getMachines().size() != 3);
+    } while (simulation.cluster.getMachines().size() != nodeCount);
     simulation.convergence.waitUntilConverged();
     stalled =
         simulation.cluster.getMachines().stream()

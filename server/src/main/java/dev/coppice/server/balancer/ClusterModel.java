@@ -86,7 +86,7 @@ final class ClusterModel {
   int eligibleZoneCount;
   int eligibleMachineCount;
 
-  /** The number of nodes that are voters of some group but are not live, and may return. */
+  /** The number of nodes that are voters of some group but are not writable, and may return. */
   int downNodeCount;
 
   private final Long2ObjectMap<NodeModel> nodesById = new Long2ObjectOpenHashMap<>();
@@ -242,7 +242,7 @@ final class ClusterModel {
     return Math.clamp(relativeSize, expectsData ? PLANNED_CELL_WEIGHT : MIN_CELL_WEIGHT, 1);
   }
 
-  private NodeModel getOrCreateNode(long nodeId) {
+  NodeModel getOrCreateNode(long nodeId) {
     NodeModel node = nodesById.get(nodeId);
     if (node == null) {
       node = new NodeModel(nodeId, nodes.size(), nowNanos);
@@ -274,7 +274,7 @@ final class ClusterModel {
       boolean wasLive = node.isLive;
       node.isLive =
           (node.state == NodeState.UP || node.state == NodeState.DRAINING) && node.load != null;
-      if (node.isLive) {
+      if (node.isWritable()) {
         node.lastLiveNanos = nowNanos;
       } else if (wasLive || node.state == NodeState.DOWN) {
         node.suspectUntilNanos = nowNanos + options.settleTimeNanos() / 4;
@@ -355,7 +355,7 @@ final class ClusterModel {
       if (node.isEligible()) {
         eligibleNodes.add(node);
       }
-      if (node.isLive) {
+      if (node.isWritable()) {
         liveNodeCount++;
       } else if (node.state != NodeState.REPLACED && !node.votedGroups.isEmpty()) {
         downNodeCount++;

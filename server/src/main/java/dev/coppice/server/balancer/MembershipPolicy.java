@@ -21,6 +21,7 @@ final class MembershipPolicy {
   /** Why a member has to leave its group. The text completes a sentence about its node. */
   private enum Defect {
     DOWN("is down"),
+    STALLED("has a stalled disk"),
     REPLACED("was replaced"),
     DRAINING("is draining"),
     BROKEN("has no working replica");
@@ -74,7 +75,7 @@ final class MembershipPolicy {
   /** A second loss does not wait for the copy of the first, which can take minutes. */
   private boolean hasLostAnotherVoter(GroupModel group) {
     return group.target.voters().stream()
-            .anyMatch(voter -> !voter.node.isLive && findDefect(voter) != null)
+            .anyMatch(voter -> !voter.node.isWritable() && findDefect(voter) != null)
         && model.eligibleNodes.stream()
             .anyMatch(node -> !group.members.includes(node) && !group.target.includes(node));
   }
@@ -108,11 +109,12 @@ final class MembershipPolicy {
       return Defect.DRAINING;
     }
     long delayNanos = model.options.repairDelayNanos();
-    if (!node.isLive) {
+    if (!node.isWritable()) {
       // After a mass failure most nodes return, and copying all their data would not help.
       long limitNanos =
           model.isMassFailure() ? Math.max(delayNanos, model.options.cooldownNanos()) : delayNanos;
-      return model.nowNanos - node.lastLiveNanos > limitNanos ? Defect.DOWN : null;
+      Defect defect = node.isLive ? Defect.STALLED : Defect.DOWN;
+      return model.nowNanos - node.lastLiveNanos > limitNanos ? defect : null;
     }
     if (member.isServing() || !node.hasCompleteReport) {
       return null;
@@ -125,23 +127,23 @@ final class MembershipPolicy {
   }
 
   /**
-   * Returns whether a voter is removed even if no node can take over. One that is down stays, since
+   * Returns whether a voter is removed even if no node can take over. One that is down or stalled stays, since
    * it may return. So does one that exists but is not serving: a slow or cut link may be the cause.
    * One that its node lacks goes if the others serve, so that the node can rejoin. One that is
    * draining goes if three that are not draining serve.
    */
   private boolean canLeaveUnreplaced(Defect defect, ReplicaModel member, Membership members) {
     return switch (defect) {
-      case DOWN -> false;
+      case DOWN, STALLED -> false;
       case DRAINING ->
           members.voters().stream()
-                  .filter(voter -> voter.node.state == NodeState.UP && voter.isServing())
+                  .filter(voter -> voter.node.state == NodeState.UP && voter.isHealthy())
                   .count()
               >= CELL_VOTER_COUNT;
       case BROKEN ->
           member.report == null
               && members.voters().stream()
-                  .allMatch(voter -> voter.equals(member) || voter.isServing());
+                  .allMatch(voter -> voter.equals(member) || voter.isHealthy());
       case REPLACED -> true;
     };
   }
@@ -260,7 +262,7 @@ final class MembershipPolicy {
   private static ReplicaModel findLeastUsefulVoter(Membership members) {
     return Collections.max(
         members.voters(),
-        Comparator.<ReplicaModel, Boolean>comparing(voter -> !voter.isServing())
+        Comparator.<ReplicaModel, Boolean>comparing(voter -> !voter.isHealthy())
             .thenComparingInt(voter -> Allocator.countConflicts(members.voters(), voter.node))
             .thenComparingDouble(voter -> voter.node.cellWeight + voter.node.shardCount));
   }

@@ -31,6 +31,10 @@ final class NodeModel {
   /** Whether the node has reported to this planner, and the directory has it as up or draining. */
   boolean isLive;
 
+  /** Whether the node's last report says that its disk stores no writes. */
+  boolean isDiskStalled;
+
+  /** The last round in which the node was {@linkplain #isWritable writable}. */
   long lastLiveNanos;
 
   /** Until this time the node is a destination of last resort, because it has just failed. */
@@ -76,9 +80,14 @@ final class NodeModel {
     return load == null ? 1 : load.capacityCores();
   }
 
+  /** Returns whether the node's replicas can store new entries. */
+  boolean isWritable() {
+    return isLive && !isDiskStalled;
+  }
+
   /** Returns whether the node may receive new replicas. */
   boolean isEligible() {
-    return isLive && state == NodeState.UP && !isDedicatedToDirectory;
+    return isWritable() && state == NodeState.UP && !isDedicatedToDirectory;
   }
 
   int getLeaderCount(GroupModel groupOfKind) {

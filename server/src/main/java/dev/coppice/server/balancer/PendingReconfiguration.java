@@ -16,7 +16,7 @@ final class PendingReconfiguration extends PendingOperation {
   /** The members that the operation adds. */
   final List<ReplicaModel> addedMembers;
 
-  /** The voters that the operation replaces because their nodes are down. */
+  /** The voters that the operation replaces because their nodes are down or stalled. */
   private final List<ReplicaModel> downVoters;
 
   PendingReconfiguration(
@@ -27,7 +27,7 @@ final class PendingReconfiguration extends PendingOperation {
     lastSendNanos = nowNanos;
     downVoters =
         group.members.voters().stream()
-            .filter(voter -> !voter.node.isLive && !group.target.includes(voter.node))
+            .filter(voter -> !voter.node.isWritable() && !group.target.includes(voter.node))
             .toList();
     addedMembers =
         group
@@ -51,7 +51,7 @@ final class PendingReconfiguration extends PendingOperation {
   boolean wouldRemoveRecoveredVoter() {
     List<ReplicaModel> voters = group.members.voters();
     return group.target.voters().size() < Math.min(voters.size(), group.getDesiredVoterCount())
-        && voters.stream().allMatch(voter -> voter.isServing() && voter.node.state == NodeState.UP);
+        && voters.stream().allMatch(voter -> voter.isHealthy() && voter.node.state == NodeState.UP);
   }
 
   /** Returns whether the replaced voters have returned before any copy has finished. */
@@ -60,7 +60,7 @@ final class PendingReconfiguration extends PendingOperation {
         && !addedMembers.isEmpty()
         && group.members.voters().containsAll(downVoters)
         && group.members.voters().stream()
-            .allMatch(voter -> voter.isServing() && voter.node.state == NodeState.UP)
+            .allMatch(voter -> voter.isHealthy() && voter.node.state == NodeState.UP)
         && addedMembers.stream().noneMatch(ReplicaModel::isServing);
   }
 

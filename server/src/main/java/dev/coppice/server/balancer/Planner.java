@@ -71,6 +71,11 @@ public final class Planner {
         replicas.stream().mapToDouble(ReplicaReport::scanCores).sum() > load.capacityCores();
   }
 
+  /** Records whether the disk of a node that has reported stores no writes. */
+  public void recordDiskState(long nodeId, boolean isDiskStalled) {
+    model.getOrCreateNode(nodeId).isDiskStalled = isDiskStalled;
+  }
+
   /** Returns the operations to send now. Call it every 100 ms. */
   public List<Decision> planRound(ClusterView view, long nowNanos) {
     long modelNanos = toModelTime(nowNanos);

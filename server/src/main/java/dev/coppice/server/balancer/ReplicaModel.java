@@ -31,6 +31,11 @@ final class ReplicaModel {
     return node.isLive && report != null && report.isServing();
   }
 
+  /** Returns whether the replica has the group's state and can keep it current. */
+  boolean isHealthy() {
+    return isServing() && node.isWritable();
+  }
+
   double getScanCores() {
     return report != null && isServing() ? report.scanCores() + hiddenScanCores : 0;
   }

@@ -127,9 +127,11 @@ public final class DirectoryLeader implements LeaderRole {
     status.recordReport(nodeId, report.load(), report.health());
     long nowNanos = context.nanoTime();
     plannerRunner.runBetweenRounds(
-        planner ->
-            planner.recordReport(
-                nodeId, report.load(), report.replicas(), report.isComplete(), nowNanos));
+        planner -> {
+          planner.recordReport(
+              nodeId, report.load(), report.replicas(), report.isComplete(), nowNanos);
+          planner.recordDiskState(nodeId, report.health().isDiskStalled());
+        });
     if (report.isComplete()) {
       completelyReportedNodeIds.add(nodeId);
     }
