@@ -9,11 +9,18 @@ committed move whose old row an available cell still had.
 **Fix.** Before it rebuilds anything, `IntentReplay` applies the committed open intents of each lost shard's latest survivor to the live
 cells. Their watermarks refuse an intent that was completed and overwritten. `RowSelection` keeps a committed move into a lost cell.
 
-**What remains.** An unacknowledged write that only a get has returned is still undone if no present replica knows of its commit, if the
-latest survivor is damaged, or while a node runs 0.5.0. Intents from before an earlier rebuild are ignored, because no watermark need cover
-them; so are those of a shard that 0.5.0 has rebuilt, or that has had 1,000 membership changes. A get that waited for the
-intent's completion would close the rest, but would depend on the cells; that was not tried.
+That left writes of whose commit no present replica knows. A read therefore waits until a cell has each open intent that it reflects
+(`IntentBarrier`). A follower asks the leader, because a completion is logged up to 500 ms after the acknowledgment. A get fails if the cell
+is unavailable, or after 3 s. An export goes on in those cases, provided that the shard still has its majority.
 
-**Tests.** `RecoveryIntentTest`, whose `writeThatNoSurvivorHasIsKept` is an expected failure, and `RowSelectionTest.committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow`.
+**Rejected.** Returning the old value: no replica knows whether an earlier leader has acknowledged the write, or a search has returned it.
 
-**Cost.** One call per lost shard, and one cell write per open intent.
+**What remains.** For the same reason, an export that works without the cell must return the write. That write is still undone if the
+shard is rebuilt before the cell has it, and no present replica knows of its commit, the latest survivor is damaged, or a node runs 0.5.0. Intents from before an earlier rebuild are ignored, because no watermark need cover
+them; so are those of a shard that 0.5.0 has rebuilt, or that has had 1,000 membership changes.
+
+**Tests.** `RecoveryIntentTest`, whose `exportedWriteThatNoSurvivorHasIsKept` is an expected failure, and `RowSelectionTest.committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow`.
+
+**Cost.** One call per lost shard, and one cell write per open intent. A get waits for a concurrent write of its id, and needs a second
+hop on a follower for up to 500 ms after one. It fails while that write's cell is lost, also if the write was acknowledged just before
+the shard's leader failed too. The export of a shard starts up to 3 s later.

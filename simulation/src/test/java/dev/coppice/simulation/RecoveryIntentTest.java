@@ -1,11 +1,18 @@
 package dev.coppice.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.ExportReply;
+import dev.coppice.protocol.message.ClientMessage.ExportRequest;
+import dev.coppice.protocol.message.ClientMessage.GetReply;
+import dev.coppice.protocol.message.ClientMessage.GetRequest;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
@@ -23,14 +30,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-/** An ID shard is rebuilt after a get has returned a write that its cell has not received. */
+/** An ID shard is rebuilt after a read of a write that its cell has not received. */
 final class RecoveryIntentTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
   private static final long[] IDS = {7};
   private static final long SHARD = Ids.getShardGroupId(0);
 
-  /** Outlasts the client's timeout. */
-  private static final long DROP_NANOS = SECONDS.toNanos(32);
+  /** Outlasts the client's timeout and a read's wait for the write. */
+  private static final long DROP_NANOS = SECONDS.toNanos(40);
 
   private final ManualCluster cluster = new ManualCluster(1);
   private final List<Server> servers;
@@ -71,9 +78,76 @@ final class RecoveryIntentTest {
     cluster.runSeconds(1);
   }
 
-  /** Only lost replicas have the write, so no recovery can keep it. */
   @Test
-  void writeThatNoSurvivorHasIsKept() {
+  void getReturnsNoWriteThatNoSurvivorHas() {
+    List<Server> survivors = isolateShardSurvivors();
+    sendUnfinishedWrite(() -> client.upsert(IDS, new float[] {2}, null));
+
+    assertThat(call(ReplicaFinder.findLeader(servers, SHARD).address, new GetRequest(IDS[0])))
+        .isInstanceOfSatisfying(
+            ErrorReply.class,
+            error -> assertThat(error.message()).contains("id=7 has an unfinished write"));
+
+    recoverFrom(survivors);
+    assertThat(getVector()).isEmpty();
+  }
+
+  /** An export does not need the cells, and cannot know whether a search has returned the write. */
+  @Test
+  void exportedWriteThatNoSurvivorHasIsKept() {
+    List<Server> survivors = isolateShardSurvivors();
+    sendUnfinishedWrite(() -> client.upsert(IDS, new float[] {2}, null));
+    assertThat(exportVectors()).containsExactly(2);
+
+    recoverFrom(survivors);
+
+    float[] vector = getVector();
+    KnownIssue.expectFailure(() -> assertThat(vector).containsExactly(2));
+  }
+
+  @Test
+  void getOfAnotherIdDoesNotWait() {
+    cluster.await(() -> client.upsert(new long[] {8}, new float[] {1}, null));
+    sendUnfinishedWrite(() -> client.upsert(IDS, new float[] {2}, null));
+
+    assertThat(cluster.await(() -> client.get(8)).orElseThrow()).containsExactly(1);
+  }
+
+  @Test
+  void readsWaitUntilTheCellHasTheWrite() {
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("CellWrite") ? SECONDS.toNanos(2) : 0, DROP_NANOS);
+    cluster.await(() -> completedFuture(client.upsert(IDS, new float[] {2}, null)));
+    cluster.runSeconds(1);
+    String leaderAddress = ReplicaFinder.findLeader(servers, SHARD).address;
+    CompletableFuture<Message> export = cluster.call(leaderAddress, new ExportRequest(0, 0));
+    CompletableFuture<Message> get = cluster.call(leaderAddress, new GetRequest(IDS[0]));
+
+    cluster.waitUntil(() -> export.isDone() || get.isDone());
+
+    var search = new SearchRequest(new float[] {2}, 1, false, 5000);
+    assertThat(((SearchReply) call(leaderAddress, search)).ids()).containsExactly(IDS);
+    assertThat(((GetReply) cluster.await(() -> get)).vector()).containsExactly(2);
+    assertThat(((ExportReply) cluster.await(() -> export)).vectors()).containsExactly(2);
+  }
+
+  @Test
+  void followersReturnAnAcknowledgedWriteBeforeItsCompletionIsLogged() {
+    cluster.await(() -> client.upsert(IDS, new float[] {2}, null));
+    var context = servers.getFirst().node.getContext();
+    long startNanos = context.nanoTime();
+
+    for (long nodeId : requireNonNull(context.map().getPlacement(SHARD)).voterNodeIds()) {
+      Message reply =
+          call(requireNonNull(context.map().getAddress(nodeId)), new GetRequest(IDS[0]));
+      assertThat(((GetReply) reply).vector()).containsExactly(2);
+    }
+
+    assertThat(context.nanoTime() - startNanos).isLessThan(MILLISECONDS.toNanos(100));
+  }
+
+  /** Returns a majority of the cell, which the shard's entries no longer reach. */
+  private List<Server> isolateShardSurvivors() {
     Server shardLeader = ReplicaFinder.findLeader(servers, SHARD);
     List<Server> survivors = ReplicaFinder.findCellMajority(servers, Ids.FIRST_LABEL, SHARD);
     cluster.network.addRule(
@@ -84,18 +158,18 @@ final class RecoveryIntentTest {
                 ? Rule.DROP
                 : 0,
         DROP_NANOS);
-    sendUnfinishedWrite(() -> client.upsert(IDS, new float[] {2}, null), new float[] {2});
+    return survivors;
+  }
+
+  private void recoverFrom(List<Server> survivors) {
     servers.stream().filter(server -> !survivors.contains(server)).forEach(Server::kill);
-
     runRecovery(survivors.getFirst().address);
-
-    float[] vector = getVector();
-    KnownIssue.expectFailure(() -> assertThat(vector).containsExactly(2));
   }
 
   /** {@code expectedVector} is empty if the id is absent after the write. */
   private void checkWriteSurvives(Supplier<CompletableFuture<?>> write, float[] expectedVector) {
-    sendUnfinishedWrite(write, expectedVector);
+    sendUnfinishedWrite(write);
+    assertThat(exportVectors()).isEqualTo(expectedVector);
     var halt = new UpdateNode(new long[] {SHARD}, List.of());
     ADDRESSES.forEach(address -> call(address, new RecoveryRequest(0, 0, halt)));
 
@@ -107,11 +181,15 @@ final class RecoveryIntentTest {
         .containsExactly(new double[expectedVector.length]);
   }
 
-  private void sendUnfinishedWrite(Supplier<CompletableFuture<?>> write, float[] expectedVector) {
+  private void sendUnfinishedWrite(Supplier<CompletableFuture<?>> write) {
     cluster.network.addRule((_, _, type) -> type.equals("CellWrite") ? Rule.DROP : 0, DROP_NANOS);
     boolean hasFailed = cluster.await(() -> write.get().handle((_, failure) -> failure != null));
     assertThat(hasFailed).isTrue();
-    assertThat(getVector()).isEqualTo(expectedVector);
+  }
+
+  private float[] exportVectors() {
+    String address = ReplicaFinder.findLeader(servers, SHARD).address;
+    return ((ExportReply) call(address, new ExportRequest(0, 0))).vectors();
   }
 
   private void runRecovery(String address) {

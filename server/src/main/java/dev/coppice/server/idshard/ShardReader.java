@@ -3,16 +3,17 @@ package dev.coppice.server.idshard;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.index.CorruptSegmentException;
-import dev.coppice.index.PointStore;
 import dev.coppice.index.Row;
 import dev.coppice.index.RowCursor;
 import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.ExportReply;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.GetReply;
 import dev.coppice.protocol.message.ClientMessage.GetRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.replica.Replica;
@@ -23,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Serves gets and exports from the local replicas of ID shards. */
@@ -38,7 +40,7 @@ public final class ShardReader {
   /** Each page gets a new cursor id, so a request whose reply was lost cannot skip a page. */
   private final Long2ObjectMap<Export> exports = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** The pages that are queued for a worker or being read. Their cursors are not in the map. */
+  /** The pages that wait for intents or a worker, or are being read. Their cursors are not in the map. */
   private int openPageCount;
 
   public ShardReader(NodeContext context, ReplicaSet replicas) {
@@ -48,15 +50,69 @@ public final class ShardReader {
 
   public void getPoint(GetRequest message, Request request) {
     int shardIndex = Ids.findShardIndex(message.id(), context.getSettings().shardCount());
-    Consumer<PointStore> replyWithRow =
-        rows -> {
-          Row row = rows.find(message.id());
-          request.reply(new GetReply(row == null ? null : row.vector()));
-        };
     replicas.runAfterPrefetch(
         Ids.getShardGroupId(shardIndex),
         () -> new long[] {message.id()},
-        () -> readShard(shardIndex, request, replyWithRow));
+        () -> readShard(shardIndex, request, replica -> readPoint(replica, message, request)));
+  }
+
+  private void readPoint(Replica replica, GetRequest message, Request request) {
+    var shard = (IdShard) replica.getMachine();
+    Intent intent =
+        shard.getOpenIntents().stream()
+            .filter(open -> open.id() == message.id())
+            .findFirst()
+            .orElse(null);
+    if (intent == null) {
+      Row row = shard.getRows().find(message.id());
+      request.reply(new GetReply(row == null ? null : row.vector()));
+      return;
+    }
+    var barrier =
+        new IntentBarrier(
+            context.scheduler(),
+            replica,
+            List.of(intent),
+            isApplied ->
+                request.reply(
+                    isApplied ? new GetReply(intent.newVector()) : createFailure(replica, intent)));
+    // Deferred, because a read may complete inside a call of the Raft node.
+    context.scheduler().defer(barrier::start);
+    forwardToLeader(replica, message, request, barrier);
+  }
+
+  private static Message createFailure(Replica replica, Intent intent) {
+    return replica.isClosed()
+        ? replica.createReadFailure()
+        : new ErrorReply(
+            ErrorCode.UNAVAILABLE,
+            "id=%s has an unfinished write, whose cell is unavailable or has not answered in time"
+                .formatted(Long.toUnsignedString(intent.id())));
+  }
+
+  /** A follower learns of a completion up to 500 ms after the write's acknowledgment. */
+  private void forwardToLeader(
+      Replica replica, GetRequest message, Request request, IntentBarrier barrier) {
+    long leaderNodeId = replicas.createRedirect(replica.getGroupId()).leaderNodeId();
+    String address = context.map().getAddress(leaderNodeId);
+    if (address == null || leaderNodeId == context.nodeId()) {
+      return;
+    }
+    context
+        .rpc()
+        .call(
+            address,
+            message,
+            IntentBarrier.TIMEOUT_NANOS,
+            reply -> {
+              boolean isFinal =
+                  reply instanceof GetReply
+                      || (reply instanceof ErrorReply error
+                          && error.code() == ErrorCode.UNAVAILABLE);
+              if (isFinal && barrier.tryCancel()) {
+                request.reply(reply);
+              }
+            });
   }
 
   public void exportPage(ExportRequest message, Request request) {
@@ -68,18 +124,44 @@ public final class ShardReader {
         readPage(export.snapshot(), export.cursor(), request);
       }
     } else {
-      readShard(message.shardIndex(), request, rows -> startExport(rows, request));
+      readShard(message.shardIndex(), request, replica -> startExport(replica, request));
     }
   }
 
-  private void startExport(PointStore rows, Request request) {
+  private void startExport(Replica replica, Request request) {
     int exportCount = exports.size() + openPageCount;
     if (exportCount >= MAX_CURSOR_COUNT) {
       request.replyError(
           ErrorCode.OVERLOADED, "the node already serves %d exports".formatted(exportCount));
     } else {
-      Snapshot snapshot = rows.acquireSnapshot();
+      var shard = (IdShard) replica.getMachine();
+      Snapshot snapshot = shard.getRows().acquireSnapshot();
+      openPageCount++;
+      Consumer<Boolean> onDone = isReady -> finishWait(isReady, replica, snapshot, request);
+      // An export must work without the cells. It then needs the shard to have kept its majority.
+      var barrier =
+          new IntentBarrier(
+              context.scheduler(),
+              replica,
+              shard.getOpenIntents(),
+              isApplied -> {
+                if (isApplied) {
+                  onDone.accept(true);
+                } else {
+                  replica.read(onDone);
+                }
+              });
+      context.scheduler().defer(barrier::start);
+    }
+  }
+
+  private void finishWait(boolean isReady, Replica replica, Snapshot snapshot, Request request) {
+    openPageCount--;
+    if (isReady) {
       readPage(snapshot, snapshot.openCursor(), request);
+    } else {
+      snapshot.release();
+      request.reply(replica.createReadFailure());
     }
   }
 
@@ -91,7 +173,7 @@ public final class ShardReader {
     }
   }
 
-  private void readShard(int shardIndex, Request request, Consumer<PointStore> onReady) {
+  private void readShard(int shardIndex, Request request, Consumer<Replica> onReady) {
     long groupId = Ids.getShardGroupId(shardIndex);
     Replica replica = replicas.getServing(groupId);
     if (replica == null) {
@@ -101,7 +183,7 @@ public final class ShardReader {
           request,
           () -> {
             try {
-              onReady.accept(((IdShard) replica.getMachine()).getRows());
+              onReady.accept(replica);
             } catch (CorruptSegmentException corruption) {
               reportCorruption(corruption, request);
             }
