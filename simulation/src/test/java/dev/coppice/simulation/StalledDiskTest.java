@@ -76,6 +76,9 @@ final class StalledDiskTest {
       simulation = new Simulation(Scenario.STEADY_STATE, candidateSeed++, _ -> {});
     } while (simulation.cluster.getMachines().size() != nodeCount);
     simulation.convergence.waitUntilConverged();
+    simulation.events.runUntil(
+        () -> simulation.cluster.getMachines().stream().anyMatch(StalledDiskTest::leadsFirstShard),
+        SECONDS.toNanos(5));
     stalled =
         simulation.cluster.getMachines().stream()
             .filter(StalledDiskTest::leadsFirstShard)
