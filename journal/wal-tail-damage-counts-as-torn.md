@@ -7,8 +7,12 @@ Both cases were accepted limits of 0.5.0, found by reading. They lose acknowledg
 | Damage that covers the last batch and its sync marker, such as one zeroed sector or a truncation, counted as a torn write | After each sync, the empty file `synced-SEQUENCE` is renamed. A log that ends before that sequence is corrupt. | `detectsLossOfTheLastBatchTogetherWithItsSyncMarker` |
 | After a failed sync, replay counted cached pages as durable if the kernel did not evict them | Replay writes the last marker and the records after it again, and syncs them | `persistsRecordsOfAFailedSyncThatThePageCacheDoesNotEvict` |
 
-**Cost.** One unsynced rename per batch. Earlier releases ignore the file.
+**Cost.** One rename per batch. Earlier releases ignore the file.
 
-**What remains.** The rename is not synced. A power loss that undoes it, together with damage to the batch and its marker, leaves exactly the
-disk of a crash before that batch. A second sync before each acknowledgment would only require damage in one more place. With several voters,
-the restart rule treats such a disk as an old one.
+## After a power loss
+
+A model that reviewed the fix noted that a power loss could undo the rename. One damage to the batch and its marker then left the disk of a
+crash before that batch. A batch with an entry of a sole voter, or any Raft record under `--trust-disks`, now syncs the directory before
+it counts as durable (`SoleVoterLogTest`). With several voters, the restart rule treats such a disk as an old one, so they do not pay.
+
+**Cost.** COST

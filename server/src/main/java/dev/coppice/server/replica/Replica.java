@@ -466,6 +466,12 @@ public final class Replica {
       }
       long sequence =
           owner.store.appendRecord(new ReplicaAppend(groupId, hardState, entries), isDeferrable);
+      if (context.getSettings().isDiskTrusted()
+          || (!entries.isEmpty()
+              && Scrubber.isSoleVoter(raft.getConfiguration(), raft.getMemberId()))) {
+        // No other voter would reveal the loss of this record.
+        owner.store.getWal().requireDurableBound();
+      }
       notifyWhenDurable(sequence);
       return sequence;
     }

@@ -77,6 +77,11 @@ final class LogWriter {
     return Optional.empty();
   }
 
+  /** See {@link WriteAheadLog#requireDurableBound}. */
+  void syncBound() {
+    disk.syncDirectory();
+  }
+
   /**
    * Ends the current file before the batch that has failed, and makes the next one take the blocks
    * of an {@linkplain Disk#allocate allocated} file.

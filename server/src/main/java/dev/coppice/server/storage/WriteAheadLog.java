@@ -59,6 +59,7 @@ public final class WriteAheadLog {
     final List<byte[]> payloads = new ArrayList<>();
     LogFormat file;
     long byteCount;
+    boolean needsDurableBound;
 
     Batch(LogFormat file, long firstSequence) {
       this.file = file;
@@ -163,6 +164,15 @@ public final class WriteAheadLog {
           });
     }
     return lastSequence;
+  }
+
+  /**
+   * Makes the record that was just appended count as durable only with a durable {@link
+   * SyncedSequence}, so that its loss is an error even after a power loss. That costs a second
+   * sync.
+   */
+  public void requireDurableBound() {
+    queuedBatches.getLast().needsDurableBound = true;
   }
 
   /**
@@ -298,7 +308,14 @@ public final class WriteAheadLog {
   private void submitBatch(Batch batch) {
     workers.submit(
         Lane.LOG,
-        () -> writer.writeBatch(batch.file, batch.firstSequence, batch.payloads),
+        () -> {
+          Optional<UncheckedIOException> failure =
+              writer.writeBatch(batch.file, batch.firstSequence, batch.payloads);
+          if (failure.isEmpty() && batch.needsDurableBound) {
+            writer.syncBound();
+          }
+          return failure;
+        },
         (Optional<UncheckedIOException> failure) ->
             failure.ifPresentOrElse(cause -> retryBatch(batch, cause), () -> completeBatch(batch)));
   }
@@ -357,6 +374,7 @@ public final class WriteAheadLog {
     if (!laterPayloads.isEmpty()) {
       var remainder = new Batch(batch.file, batch.firstSequence + recordCount);
       remainder.payloads.addAll(laterPayloads);
+      remainder.needsDurableBound = batch.needsDurableBound;
       remainder.byteCount = batch.byteCount - byteCount;
       laterPayloads.clear();
       batch.byteCount = byteCount;
