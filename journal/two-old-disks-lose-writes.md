@@ -16,14 +16,18 @@ replicas, until `coppice recover` rebuilds it or trusts the disks. The rule also
 | Record the WAL position, and start an old node as empty | One old disk and a restart of the others would wait, where they now serve |
 | Record the end of each log | An uncommitted entry that only the restored disk had would block every election |
 
-**What remains.** A reboot, a new container or another path of the data directory loses the position. If that happens to the leader
+**Another path.** A model that reviewed the fix noted that a disk restored under another path lost the positions. They are now also
+stored in a file named after the node's address. The sync position stays with the path, so that a copy counts as one that ran elsewhere.
+The node id alone would be the wrong key: a copy that is started on other ports for an inspection would stop its original.
+
+**What remains.** A reboot, a new container, or a change of both the path and the address loses the position. If that happens to the leader
 of the lost writes, the nodes can have the same state as after a power loss at the time of the copies, when they must serve.
 
 **Tests.** `RestartRuleTest.twoOldDisksStopTheirGroupsUntilTheyAreTrusted`, `RecoveryTest.twoOldDisksWithCommitPositionsElectNoLeader`,
 `CommitPositionFileTest`, and the [model](live-majority-waits.md). A simulated power loss erases the positions.
 
-**Cost.** One `pwrite` to tmpfs whenever a commit index advances (not measured), and 64 bytes for each group that the node has held since
-the boot. The file stays until a reboot. A deliberate restore of a majority, such as a single node, needs `coppice recover --trust-disks`
-or the removal of the file. No stored format or message changes.
+**Cost.** Two `pwrite` calls to tmpfs whenever a commit index advances (not measured), and 128 bytes for each group that the node has held since
+the boot. The files stay until a reboot. A deliberate restore of a majority, such as a single node, needs `coppice recover --trust-disks`
+or the removal of both files. No stored format or message changes.
 
-Checked by a model that did not write it: the argument holds after a reboot or in a new container. It does not cover another path of the data directory, where the positions still exist.
+Checked by a model that did not write it: the argument holds after a reboot or in a new container.

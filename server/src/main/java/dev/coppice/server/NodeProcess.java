@@ -82,7 +82,7 @@ public final class NodeProcess implements AutoCloseable {
         credentials == null
             ? TransportSecurity.createPlaintext()
             : TransportSecurity.forNode(credentials);
-    disk = new FileDisk(options.dataDirectory());
+    disk = new FileDisk(options.dataDirectory(), options.advertiseAddress());
     divergedStores = new DivergedStores(options.dataDirectory());
     warmUpScans();
     run = startRun();

@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import dev.coppice.raft.LogPosition;
 import dev.coppice.server.runtime.MachineId;
@@ -42,6 +43,7 @@ final class CommitPositionFile implements AutoCloseable {
   private final long bootHash;
   private final CommitPositions positions;
   private @Nullable FileChannel channel;
+  private @Nullable CommitPositionFile addressFile;
 
   /**
    * Opens or creates the file of {@code dataDirectory} in {@code memoryDirectory}.
@@ -50,8 +52,12 @@ final class CommitPositionFile implements AutoCloseable {
    *     changed
    */
   CommitPositionFile(Path memoryDirectory, Path dataDirectory, String bootId) {
+    this(memoryDirectory, dataDirectory.toAbsolutePath().normalize().toString(), bootId);
+  }
+
+  private CommitPositionFile(Path memoryDirectory, String key, String bootId) {
     bootHash = UUID.nameUUIDFromBytes(bootId.getBytes(UTF_8)).getMostSignificantBits();
-    byte[] name = dataDirectory.toAbsolutePath().normalize().toString().getBytes(UTF_8);
+    byte[] name = key.getBytes(UTF_8);
     path = memoryDirectory.resolve("coppice-commits-2-" + UUID.nameUUIDFromBytes(name));
     ByteBuffer bytes = ByteBuffer.allocate(0);
     try {
@@ -80,12 +86,26 @@ final class CommitPositionFile implements AutoCloseable {
     }
   }
 
+  /** Keeps the commit positions in a second file, which any path of the data directory finds. */
+  void addAddressFile(String address) {
+    String key = System.getProperty("user.name") + "@" + address;
+    addressFile = new CommitPositionFile(requireNonNull(path.getParent()), key, "");
+    positions.setAddressPositions(addressFile.positions);
+  }
+
   CommitPositions getPositions() {
     return positions;
   }
 
   @Override
   public void close() {
+    closeChannel();
+    if (addressFile != null) {
+      addressFile.close();
+    }
+  }
+
+  private void closeChannel() {
     FileChannel closedChannel = channel;
     channel = null;
     if (closedChannel != null) {
@@ -176,6 +196,6 @@ final class CommitPositionFile implements AutoCloseable {
             + " unusable: {}",
         path,
         cause.toString());
-    close();
+    closeChannel();
   }
 }

@@ -3,7 +3,9 @@ package dev.coppice.server.storage;
 import dev.coppice.raft.LogPosition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +31,17 @@ public final class CommitPositions {
    */
   record Header(long epoch, SyncPosition position) {}
 
+  private static final Comparator<LogPosition> POSITION_ORDER =
+      Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
+
   private final Long2ObjectMap<Slot> slotsByGroupId = new Long2ObjectOpenHashMap<>();
   private final Consumer<Header> writeHeader;
   private final Consumer<Slot> writeSlot;
   private @Nullable Header header;
   private int slotCount;
+
+  /** The positions of the nodes that have had this node's address, in any data directory. */
+  private @Nullable CommitPositions addressPositions;
 
   CommitPositions(
       @Nullable Header storedHeader,
@@ -51,6 +59,13 @@ public final class CommitPositions {
 
   /** Returns the position of {@code memberId}, or {@link LogPosition#NONE}. */
   public LogPosition findPosition(long groupId, long memberId) {
+    LogPosition position = findOwnPosition(groupId, memberId);
+    LogPosition other =
+        addressPositions == null ? position : addressPositions.findPosition(groupId, memberId);
+    return BinaryOperator.maxBy(POSITION_ORDER).apply(position, other);
+  }
+
+  private LogPosition findOwnPosition(long groupId, long memberId) {
     Slot slot = findSlot(groupId, memberId);
     return slot == null ? LogPosition.NONE : slot.position();
   }
@@ -65,7 +80,10 @@ public final class CommitPositions {
 
   /** Stores {@code position} and {@code intactIndex} before it returns. */
   public void storePosition(long groupId, long memberId, LogPosition position, long intactIndex) {
-    if (!position.equals(findPosition(groupId, memberId))
+    if (addressPositions != null) {
+      addressPositions.storePosition(groupId, memberId, position, 0);
+    }
+    if (!position.equals(findOwnPosition(groupId, memberId))
         || intactIndex != findIntactIndex(groupId, memberId)) {
       Slot previous = slotsByGroupId.get(groupId);
       int index = previous == null ? slotCount++ : previous.index();
@@ -92,6 +110,14 @@ public final class CommitPositions {
   void storeSyncPosition(SyncPosition position) {
     header = new Header(header == null ? position.salt() : header.epoch(), position);
     writeHeader.accept(header);
+  }
+
+  /**
+   * Also reads and stores the commit positions in {@code other}. It gets no sync position, because
+   * two copies of a data directory could then vouch for each other.
+   */
+  void setAddressPositions(CommitPositions other) {
+    addressPositions = other;
   }
 
   /** Returns a copy without a backing store. */

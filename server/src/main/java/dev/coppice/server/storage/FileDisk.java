@@ -68,6 +68,12 @@ public final class FileDisk implements Disk, AutoCloseable {
             memoryDirectory, this.dataDirectory, CommitPositionFile.findBootId(memoryDirectory));
   }
 
+  /** Opens the data directory of the node at {@code address}, whose commit positions it shares. */
+  public FileDisk(Path dataDirectory, String address) {
+    this(dataDirectory);
+    commitPositionFile.addAddressFile(address);
+  }
+
   @Override
   public CommitPositions getCommitPositions() {
     return commitPositionFile.getPositions();

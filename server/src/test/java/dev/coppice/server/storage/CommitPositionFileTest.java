@@ -36,6 +36,23 @@ final class CommitPositionFileTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"/other, a:1, 40", "/data, b:1, 40", "/other, b:1, 0"})
+  void positionFollowsThePathOrTheAddress(Path dataDirectory, String address, long expectedIndex) {
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {
+      file.addAddressFile("a:1");
+      file.getPositions().storeSyncPosition(new SyncPosition(5, 100));
+      file.getPositions().storePosition(1, 7, POSITION, 40);
+    }
+    try (var file = new CommitPositionFile(memoryDirectory, dataDirectory, BOOT_ID)) {
+      file.addAddressFile(address);
+      assertThat(file.getPositions().findPosition(1, 7).index()).isEqualTo(expectedIndex);
+      assertThat(file.getPositions().findPosition(1, 8)).isEqualTo(LogPosition.NONE);
+      assertThat(file.getPositions().findIntactIndex(1, 7))
+          .isEqualTo(dataDirectory.equals(DATA_DIRECTORY) ? 40 : 0);
+    }
+  }
+
   @Test
   void followsNoLinkAndWorksWithoutAFile() throws IOException {
     storePosition(1, POSITION);
