@@ -19,6 +19,7 @@ import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,25 @@ final class IdentityTest {
     cluster.waitUntil(next.node::isReady);
 
     assertThat(next.node.getClusterId() == founder.node.getClusterId()).isEqualTo(isOriginal);
+  }
+
+  @Test
+  void usedInitMarkerFoundsNoClusterUntilInitIsRepeated() {
+    List<String> seeds = createAddresses("a", 1);
+    InMemoryDisk image = createInitializedDisk();
+    Server founder = cluster.start(seeds.getFirst(), seeds, image.copy());
+    cluster.waitUntil(founder.node::isReady);
+    founder.kill();
+    image.adoptCommitPositions(founder.disk);
+
+    Server restored = cluster.start(founder.address, seeds, image);
+    cluster.runSeconds(30);
+    assertThat(restored.node.isReady()).isFalse();
+
+    image.create(ClusterJoiner.createFoundingMarkerName(new SplittableRandom(2))).close();
+    cluster.waitUntil(restored.node::isReady);
+    assertThat(restored.node.getClusterId() >>> Integer.SIZE)
+        .isNotEqualTo(founder.node.getClusterId() >>> Integer.SIZE);
   }
 
   @Test

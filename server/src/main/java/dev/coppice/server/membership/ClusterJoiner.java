@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * <p>Only the first seed founds one, and only with {@link #FOUNDING_MARKER}, because an empty disk
  * may be a replaced one. The marker may be from a restored disk, so every seed must have answered
  * that it has no cluster, and no member with the same seeds, or of the marker's own cluster, may
- * have announced itself.
+ * have announced itself. Until a reboot, the machine also remembers which markers were used.
  */
 public final class ClusterJoiner {
   /** Starts the name of the file by which an operator asks for a new cluster. */
@@ -122,6 +122,8 @@ public final class ClusterJoiner {
 
   /** Call it once the node's map is durable. */
   public static void deleteMarkers(Disk disk) {
+    findMarkerIds(disk, FOUNDING_MARKER_PREFIX)
+        .forEach(markerId -> disk.getCommitPositions().storeUsedMarker((int) markerId));
     disk.list().stream()
         .filter(
             name ->
@@ -215,6 +217,11 @@ public final class ClusterJoiner {
           "a cluster",
           "no seed has one. If this is a new cluster, run `coppice init --data-dir DIR` with this"
               + " node's data directory. Otherwise start a member, or add one to --seeds.");
+    } else if (!disk.list().contains(FOUNDING_MARKER) && findUnusedMarkerIds().findAny().isEmpty()) {
+      logWaiting(
+          "a member",
+          "this data directory is a copy from before its node had a cluster. Start a member of that"
+              + " cluster, or run `coppice init --data-dir DIR` again for a new one.");
     } else if (!isAskingMember
         && rpc.getScheduler().nanoTime() - startNanos >= NodeAnnouncer.LISTEN_NANOS) {
       foundCluster(
@@ -251,14 +258,23 @@ public final class ClusterJoiner {
     LOGGER.info("Creating a new cluster on the seeds {}", seeds);
     long randomId = rpc.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE);
     long clusterId =
-        findMarkerIds(FOUNDING_MARKER_PREFIX)
+        findUnusedMarkerIds()
             .map(upperHalf -> upperHalf << Integer.SIZE | Integer.toUnsignedLong((int) randomId))
             .findFirst()
             .orElse(randomId);
     finishJoin(Genesis.createMap(clusterId, foundingSettings, nodes));
   }
 
+  private LongStream findUnusedMarkerIds() {
+    return findMarkerIds(FOUNDING_MARKER_PREFIX)
+        .filter(markerId -> !disk.getCommitPositions().isMarkerUsed((int) markerId));
+  }
+
   private LongStream findMarkerIds(String prefix) {
+    return findMarkerIds(disk, prefix);
+  }
+
+  private static LongStream findMarkerIds(Disk disk, String prefix) {
     return disk.list().stream()
         .filter(name -> name.startsWith(prefix))
         .mapToLong(name -> HexFormat.fromHexDigitsToLong(name.substring(prefix.length())));
