@@ -92,6 +92,10 @@ public final class IdShard implements StateMachine {
     return openByVersion.values();
   }
 
+  @Nullable Intent findOpenIntent(long id) {
+    return openById.get(id);
+  }
+
   boolean isOpen(Intent intent) {
     return openByVersion.containsKey(intent.version());
   }

@@ -58,11 +58,7 @@ public final class ShardReader {
 
   private void readPoint(Replica replica, GetRequest message, Request request) {
     var shard = (IdShard) replica.getMachine();
-    Intent intent =
-        shard.getOpenIntents().stream()
-            .filter(open -> open.id() == message.id())
-            .findFirst()
-            .orElse(null);
+    Intent intent = shard.findOpenIntent(message.id());
     if (intent == null) {
       Row row = shard.getRows().find(message.id());
       request.reply(new GetReply(row == null ? null : row.vector()));
