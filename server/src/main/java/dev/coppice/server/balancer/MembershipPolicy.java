@@ -127,10 +127,10 @@ final class MembershipPolicy {
   }
 
   /**
-   * Returns whether a voter is removed even if no node can take over. One that is down or stalled stays, since
-   * it may return. So does one that exists but is not serving: a slow or cut link may be the cause.
-   * One that its node lacks goes if the others serve, so that the node can rejoin. One that is
-   * draining goes if three that are not draining serve.
+   * Returns whether a voter is removed even if no node can take over. One that is down or stalled
+   * stays, since it may return. So does one that exists but is not serving: a slow or cut link may
+   * be the cause. One that its node lacks goes if the others serve, so that the node can rejoin.
+   * One that is draining goes if three that are not draining serve.
    */
   private boolean canLeaveUnreplaced(Defect defect, ReplicaModel member, Membership members) {
     return switch (defect) {

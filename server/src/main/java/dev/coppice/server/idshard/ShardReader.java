@@ -40,7 +40,10 @@ public final class ShardReader {
   /** Each page gets a new cursor id, so a request whose reply was lost cannot skip a page. */
   private final Long2ObjectMap<Export> exports = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** The pages that wait for intents or a worker, or are being read. Their cursors are not in the map. */
+  /**
+   * The pages that wait for intents or a worker, or are being read. Their cursors are not in the
+   * map.
+   */
   private int openPageCount;
 
   public ShardReader(NodeContext context, ReplicaSet replicas) {

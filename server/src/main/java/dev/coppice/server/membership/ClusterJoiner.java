@@ -217,7 +217,8 @@ public final class ClusterJoiner {
           "a cluster",
           "no seed has one. If this is a new cluster, run `coppice init --data-dir DIR` with this"
               + " node's data directory. Otherwise start a member, or add one to --seeds.");
-    } else if (!disk.list().contains(FOUNDING_MARKER) && findUnusedMarkerIds().findAny().isEmpty()) {
+    } else if (!disk.list().contains(FOUNDING_MARKER)
+        && findUnusedMarkerIds().findAny().isEmpty()) {
       logWaiting(
           "a member",
           "this data directory is a copy from before its node had a cluster. Start a member of that"
