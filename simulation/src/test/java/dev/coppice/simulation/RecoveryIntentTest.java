@@ -117,7 +117,11 @@ final class RecoveryIntentTest {
   void readsWaitUntilTheCellHasTheWrite() {
     cluster.network.addRule(
         (_, _, type) -> type.equals("CellWrite") ? SECONDS.toNanos(2) : 0, DROP_NANOS);
-    cluster.await(() -> completedFuture(client.upsert(IDS, new float[] {2}, null)));
+    cluster.await(
+        () -> {
+          var _ = client.upsert(IDS, new float[] {2}, null);
+          return completedFuture(true);
+        });
     cluster.runSeconds(1);
     String leaderAddress = ReplicaFinder.findLeader(servers, SHARD).address;
     CompletableFuture<Message> export = cluster.call(leaderAddress, new ExportRequest(0, 0));
