@@ -8,4 +8,4 @@
 - **Fix:** A cell's leader rejects the changes of read-only leaves before it proposes the rest. `RejectedLeaves` tracks for how long a leaf
   has been rejected: retries wait a sixteenth of that time, up to 1 s; new rows wait after 400 ms, and are refused after 10 s.
 - **Test:** `FrozenHandoffTest`.
-- **Cost:** Writes resume up to a sixteenth of a long freeze later. The first writes that a node admits for a frozen leaf still end as unknown.
+- **Cost:** Writes resume up to a sixteenth of a long freeze later. [A later fix](frozen-leaf-write-not-refused.md) covers the first write to a frozen leaf.

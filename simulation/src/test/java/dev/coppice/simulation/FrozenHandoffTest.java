@@ -1,6 +1,7 @@
 package dev.coppice.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,10 +11,12 @@ import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.message.Operation.Split;
 import dev.coppice.server.message.Operation.SplitCause;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -23,22 +26,23 @@ final class FrozenHandoffTest {
   private static final int BATCH_SIZE = 40;
 
   private final Simulation simulation = startCluster();
-  private long sequence;
+  private long sequence = 1;
   private int raftBatchCount;
 
   @Test
   void writesToFrozenLeavesAreRefusedAndStayOutOfTheLogs() {
-    simulation.workload.upsertAll();
-    simulation.workload.requireSuccess("before the split");
+    dropActivations();
+    separateLeaders();
+    // The write is admitted before the freeze, and reaches the cell after it.
     simulation.faults.addRule(
-        (_, _, type) -> {
-          raftBatchCount += type.equals("RaftBatch") ? 1 : 0;
-          return type.equals("HandoffActivate") ? Rule.DROP : 0;
-        },
-        SECONDS.toNanos(40));
-    freezeDonor();
+        (_, _, type) -> type.equals("CellWrite") ? SECONDS.toNanos(2) : 0, SECONDS.toNanos(1));
     float[] vectors = simulation.workload.createVectors(BATCH_SIZE);
-    long[] frozenIds = upsertPoints(1_000_000, vectors).unknownIds();
+    startUpsert(1_000_000, vectors);
+    simulation.events.runFor(MILLISECONDS.toNanos(100));
+    freezeDonor();
+    // The planner may move the shard's leadership, so a retry fetches the outcome.
+    simulation.events.runFor(SECONDS.toNanos(3));
+    long[] frozenIds = waitForReply(startUpsert(1_000_000, vectors)).unknownIds();
     assertThat(frozenIds.length).isBetween(1, BATCH_SIZE - 1);
     simulation.events.runFor(SECONDS.toNanos(10));
 
@@ -55,6 +59,50 @@ final class FrozenHandoffTest {
     reply = upsertPoints(1_000_000, simulation.workload.createVectors(BATCH_SIZE));
     assertThat(reply.refusedIds()).isEmpty();
     assertThat(reply.unknownIds()).isEmpty();
+  }
+
+  @Test
+  void firstWriteToAFrozenLeafIsRefused() {
+    dropActivations();
+    freezeDonor();
+    float[] vectors = simulation.workload.createVectors(BATCH_SIZE);
+    simulation.events.runFor(SECONDS.toNanos(12));
+
+    WriteReply reply = upsertPoints(1_000_000, vectors);
+
+    assertThat(reply.unknownIds()).isEmpty();
+    assertThat(reply.refusedIds().length).isBetween(1, BATCH_SIZE - 1);
+    assertThat(reply.reason()).contains("read-only");
+  }
+
+  private void dropActivations() {
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("before the split");
+    simulation.faults.addRule(
+        (_, _, type) -> {
+          raftBatchCount += type.equals("RaftBatch") ? 1 : 0;
+          return type.equals("HandoffActivate") ? Rule.DROP : 0;
+        },
+        SECONDS.toNanos(40));
+  }
+
+  /** A fault rule delays no write within a node. */
+  private void separateLeaders() {
+    long shardId = Ids.getShardGroupId(0);
+    SimulatedMachine cellLeader = requireNonNull(simulation.cluster.findLeader(Ids.FIRST_LABEL));
+    long[] voters =
+        requireNonNull(cellLeader.getNode().getContext().map().getPlacement(shardId))
+            .voterNodeIds();
+    long successor =
+        Arrays.stream(voters)
+            .filter(voter -> voter != cellLeader.getNodeId())
+            .findFirst()
+            .orElseThrow();
+    simulation.operator.call(
+        requireNonNull(simulation.cluster.findLeader(shardId)).getAddress(),
+        new OperationOrder(new Reconfigure(shardId, voters, new long[0], successor)),
+        _ -> {});
+    simulation.events.runFor(MILLISECONDS.toNanos(100));
   }
 
   private void freezeDonor() {
@@ -77,14 +125,23 @@ final class FrozenHandoffTest {
   }
 
   private WriteReply upsertPoints(long firstId, float[] vectors) {
-    long[] ids = LongStream.range(firstId, firstId + BATCH_SIZE).toArray();
     sequence++;
+    return waitForReply(startUpsert(firstId, vectors));
+  }
+
+  private List<Message> startUpsert(long firstId, float[] vectors) {
+    long[] ids = LongStream.range(firstId, firstId + BATCH_SIZE).toArray();
     List<Message> replies = new ArrayList<>();
     simulation.operator.call(
         requireNonNull(simulation.cluster.findLeader(Ids.getShardGroupId(0))).getAddress(),
         new WriteRequest(0, "test", sequence, sequence, ids, vectors, 3000),
         replies::add);
+    return replies;
+  }
+
+  private WriteReply waitForReply(List<Message> replies) {
     simulation.events.runUntil(() -> !replies.isEmpty(), SECONDS.toNanos(10));
+    assertThat(replies).singleElement().isInstanceOf(WriteReply.class);
     return (WriteReply) replies.getFirst();
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.WriteException;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.status.ClusterHealth.Kind;
+import dev.coppice.server.runtime.Workers.Lane;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,6 +54,33 @@ final class LostCellWriteTest {
     assertWriteIsRefused();
 
     cluster.await(() -> client.delete(IDS, null));
+  }
+
+  @Test
+  void firstWriteToACellWhoseMajorityHasStalledDisksIsRefused() {
+    cluster.await(() -> client.upsert(new long[] {1}, new float[] {0}, null));
+    Server leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL);
+    List<Server> followers =
+        servers.stream()
+            .filter(
+                server ->
+                    server != leader
+                        && ReplicaFinder.findReplica(server, Ids.FIRST_LABEL).isPresent())
+            .toList();
+    followers.forEach(follower -> follower.workers.stallLane(Lane.LOG, SECONDS.toNanos(60)));
+    // This writes only to the shard's log, by which the nodes notice their stalls.
+    cluster.await(() -> client.delete(new long[] {999}, null));
+    cluster.runSeconds(20);
+
+    assertThat(requireNonNull(leader.node.getClusterHealth()).problems())
+        .filteredOn(problem -> problem.kind() == Kind.GROUPS_UNAVAILABLE)
+        .singleElement()
+        .matches(problem -> problem.message().startsWith("cell 1 cannot store writes"));
+    assertWriteIsRefused();
+
+    cluster.runSeconds(60);
+    assertThat(cluster.await(() -> client.get(IDS[0]))).isEmpty();
+    cluster.await(() -> client.upsert(IDS, new float[] {1}, null));
   }
 
   private void assertWriteIsRefused() {

@@ -319,7 +319,11 @@ public final class Cell implements StateMachine {
     accepted.applyTo(points);
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);
-    return new CellWriteReply(unownedLeafIds.toLongArray(), fencedIds.toLongArray());
+    return createWriteReply(unownedLeafIds.toLongArray(), fencedIds.toLongArray());
+  }
+
+  CellWriteReply createWriteReply(long[] unownedLeafIds, long[] fencedIds) {
+    return new CellWriteReply(unownedLeafIds, fencedIds, handoffs.getReadOnlyLeafIds());
   }
 
   boolean isWritable(long leafId) {

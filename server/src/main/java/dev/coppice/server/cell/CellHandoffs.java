@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,17 @@ final class CellHandoffs {
   boolean isReadOnly(long leafId) {
     return (outgoing != null && outgoing.isFrozen() && outgoing.movesLeaf(leafId))
         || (incoming != null && Arrays.binarySearch(incoming.readOnlyLeafIds(), leafId) >= 0);
+  }
+
+  /** Returns the leaves for which {@link #isReadOnly} holds, sorted. */
+  long[] getReadOnlyLeafIds() {
+    return LongStream.concat(
+            outgoing != null && outgoing.isFrozen()
+                ? Arrays.stream(outgoing.movedLeafIds())
+                : LongStream.empty(),
+            incoming != null ? Arrays.stream(incoming.readOnlyLeafIds()) : LongStream.empty())
+        .sorted()
+        .toArray();
   }
 
   void freezeHandoff() {

@@ -2,11 +2,13 @@ package dev.coppice.server.cell;
 
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.CellCommand.Write;
 import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.CellWriteReply;
 import dev.coppice.server.message.NodeMessage.QuerySampleUpdate;
+import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.PointChanges.Removal;
@@ -58,6 +60,13 @@ public final class CellLeader implements LeaderRole {
   }
 
   @Override
+  public Message createProbeReply(QuorumProbe probe) {
+    return probe.acceptsCellWriteReply()
+        ? cell.createWriteReply(new long[0], new long[0])
+        : new OkReply();
+  }
+
+  @Override
   public void tick() {
     operations.tick();
   }
@@ -81,7 +90,7 @@ public final class CellLeader implements LeaderRole {
             selectWritable(write.changes().insertions(), Insertion::leafId, rejectedLeafIds),
             selectWritable(write.changes().removals(), Removal::leafId, rejectedLeafIds));
     if (changes.getCount() == 0 && !rejectedLeafIds.isEmpty()) {
-      request.reply(new CellWriteReply(rejectedLeafIds.toLongArray(), new long[0]));
+      request.reply(cell.createWriteReply(rejectedLeafIds.toLongArray(), new long[0]));
       return;
     }
     replica.propose(
@@ -89,7 +98,8 @@ public final class CellLeader implements LeaderRole {
         reply -> {
           if (reply instanceof CellWriteReply applied) {
             rejectedLeafIds.addAll(LongList.of(applied.unownedLeafIds()));
-            request.reply(new CellWriteReply(rejectedLeafIds.toLongArray(), applied.fencedIds()));
+            request.reply(
+                cell.createWriteReply(rejectedLeafIds.toLongArray(), applied.fencedIds()));
           } else {
             request.reply(reply);
           }

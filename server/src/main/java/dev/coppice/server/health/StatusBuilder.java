@@ -204,7 +204,8 @@ final class StatusBuilder {
             ? !hasLeader && !isElectionDeferred && view.hasElectionTimedOut().test(groupId)
             : groupId == Ids.DIRECTORY || outagesByGroupId.containsKey(groupId);
     GroupState state;
-    if (liveCount <= activeVoters.length / 2 || isLeaderLost) {
+    if (liveCount - findStalledVoters(placement).length <= activeVoters.length / 2
+        || isLeaderLost) {
       state = GroupState.UNAVAILABLE;
     } else if (!hasLeader && (isElectionDeferred || !view.isWarm())) {
       state = GroupState.UNKNOWN;
@@ -215,6 +216,19 @@ final class StatusBuilder {
     }
     boolean isNewCell = view.isWarm() && state == GroupState.HEALTHY;
     return new Group(placement, load, state, hasLeader || load.pointCount() > 0 || isNewCell);
+  }
+
+  /** Returns the active voters that answer but cannot store an entry. */
+  private long[] findStalledVoters(Placement placement) {
+    return Arrays.stream(placement.getActiveVoterNodeIds())
+        .filter(
+            nodeId -> {
+              Observation observation = observations.byNodeId().get(nodeId);
+              return liveNodeIds.contains(nodeId)
+                  && observation != null
+                  && observation.health().isDiskStalled();
+            })
+        .toArray();
   }
 
   private ClusterHealth evaluateHealth(@Nullable Problem directoryProblem) {
@@ -295,6 +309,11 @@ final class StatusBuilder {
 
   private String describeOutage(long groupId) {
     NodeHealth.Outage reported = outagesByGroupId.get(groupId);
+    long[] stalledNodeIds = findStalledVoters(groups.get(groupId).placement());
+    if (reported == null && stalledNodeIds.length > 0) {
+      return "%s cannot store writes: it needs the stalled disk of %s"
+          .formatted(Ids.formatGroup(groupId), String.join(" or ", getAddresses(stalledNodeIds)));
+    }
     return reported != null
         ? Outages.createWaitingError(map, groupId, reported.awaitedNodeIds()).message()
         : Outages.describeOutage(map, groupId, this::isUnresponsive);

@@ -8,6 +8,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.server.idshard.CellMonitor.Health;
 import dev.coppice.server.idshard.CellMonitor.ProbeResult;
 import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.CellWriteReply;
@@ -26,6 +27,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,7 @@ public final class CellWriter {
   private final NodeContext context;
   private final CellMonitor monitor;
   private final RejectedLeaves rejectedLeaves;
+  private final ReadOnlyLeaves readOnlyLeaves;
   private final IntentBacklog backlog;
   private final int maxChangeCount;
   private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>();
@@ -63,6 +66,7 @@ public final class CellWriter {
     this.context = context;
     monitor = new CellMonitor(context.scheduler(), new LeaderProber(contacts));
     rejectedLeaves = new RejectedLeaves(context.scheduler());
+    readOnlyLeaves = new ReadOnlyLeaves(context.scheduler(), this::pollCell);
     backlog = new IntentBacklog(context.scheduler());
     maxChangeCount =
         PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
@@ -72,8 +76,11 @@ public final class CellWriter {
     return monitor;
   }
 
-  RejectedLeaves getRejectedLeaves() {
-    return rejectedLeaves;
+  /** See {@link ReadOnlyLeaves#checkHealth} and {@link RejectedLeaves#checkHealth}. */
+  Health checkLeafHealth(TreeNode leaf, Runnable onPolled) {
+    Health health = rejectedLeaves.checkHealth(leaf);
+    Health reported = readOnlyLeaves.checkHealth(leaf, onPolled);
+    return health == Health.UNAVAILABLE || reported == Health.AVAILABLE ? health : reported;
   }
 
   IntentBacklog getBacklog() {
@@ -149,6 +156,7 @@ public final class CellWriter {
       long label, long sentNanos, List<IntentTask> tasks, GroupCaller.Outcome outcome) {
     var failedTasksByDelay = new TreeMap<Long, List<IntentTask>>();
     if (outcome.reply() instanceof CellWriteReply reply) {
+      readOnlyLeaves.recordAnswer(label, outcome.address(), sentNanos, reply.readOnlyLeafIds());
       monitor.recordWriteAnswered(label, sentNanos);
       var unownedLeafIds = new LongOpenHashSet(reply.unownedLeafIds());
       var fencedIds = new LongOpenHashSet(reply.fencedIds());
@@ -180,6 +188,17 @@ public final class CellWriter {
         });
   }
 
+  private void pollCell(long label, @Nullable String address, long delayNanos, Runnable onDone) {
+    repairMap(
+        address,
+        delayNanos,
+        () -> {
+          if (monitor.checkHealth(label, context.nanoTime(), onDone) == Health.AVAILABLE) {
+            onDone.run();
+          }
+        });
+  }
+
   /** Learns where the leaves went. The delay gives a recipient time to activate them. */
   private void repairMap(@Nullable String address, long delayNanos, Runnable onDone) {
     context
@@ -198,15 +217,22 @@ public final class CellWriter {
 
     @Override
     public void probeCell(long label, long timeoutNanos, Consumer<ProbeResult> onDone) {
+      long sentNanos = context.nanoTime();
+      BiConsumer<GroupCaller.Outcome, long[]> onConfirmed =
+          (outcome, leafIds) -> {
+            readOnlyLeaves.recordAnswer(label, outcome.address(), sentNanos, leafIds);
+            onDone.accept(ProbeResult.CONFIRMED);
+          };
       context
           .caller()
           .callLeader(
               label,
-              () -> new QuorumProbe(label),
-              context.nanoTime() + timeoutNanos,
+              () -> new QuorumProbe(label, /* acceptsCellWriteReply= */ true),
+              sentNanos + timeoutNanos,
               outcome -> {
                 switch (outcome.reply()) {
-                  case OkReply _ -> onDone.accept(ProbeResult.CONFIRMED);
+                  case CellWriteReply reply -> onConfirmed.accept(outcome, reply.readOnlyLeafIds());
+                  case OkReply _ -> onConfirmed.accept(outcome, new long[0]);
                   case RedirectReply _ ->
                       repairMap(
                           outcome.address(),

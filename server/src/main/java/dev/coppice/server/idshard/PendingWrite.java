@@ -75,6 +75,9 @@ final class PendingWrite {
 
   private String refusalReason = "";
 
+  /** The last leaf for which a row has waited although its cell answers. */
+  private @Nullable TreeNode awaitedLeaf;
+
   /** The leader has started to rule out that it is the one that is cut off. */
   private boolean isConfirmingOutage;
 
@@ -332,6 +335,9 @@ final class PendingWrite {
   /** Returns whether the leaf's cell, which may have its majority, takes writes for it. */
   Health checkLeaf(TreeNode leaf) {
     Health health = view.checkLeafHealth(leaf);
+    if (health == Health.UNDECIDED) {
+      awaitedLeaf = leaf;
+    }
     isRowBlocked |= health != Health.AVAILABLE;
     isWaitingForCell |= health != Health.AVAILABLE;
     if (health == Health.UNAVAILABLE && refusalReason.isEmpty()) {
@@ -539,9 +545,17 @@ final class PendingWrite {
         createReply(
             Arrays.stream(getUnadmittedIds()).filter(id -> !unknownIds.contains(id)).toArray(),
             unknownIds.toLongArray(),
-            refusalReason.isEmpty()
-                ? "a cell or the ID shard did not answer before the deadline"
-                : refusalReason));
+            refusalReason.isEmpty() ? describeTimeout() : refusalReason));
+  }
+
+  private String describeTimeout() {
+    return awaitedLeaf == null
+            || !isWaitingForCell
+            || !probedLabels.isEmpty()
+            || isAdmissionFinished
+        ? "a cell or the ID shard did not answer before the deadline"
+        : "a region of cell %d is read-only for a handoff, or behind with earlier writes"
+            .formatted(awaitedLeaf.owner());
   }
 
   private void replyIfDone() {

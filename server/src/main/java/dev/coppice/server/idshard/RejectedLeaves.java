@@ -23,10 +23,10 @@ final class RejectedLeaves {
   private static final int RETRY_DELAY_DIVISOR = 16;
 
   /** How long a rejection counts, which covers the next retry. */
-  private static final long VALIDITY_NANOS = 3 * MAX_RETRY_DELAY_NANOS;
+  static final long VALIDITY_NANOS = 3 * MAX_RETRY_DELAY_NANOS;
 
   /** A slow handoff is not a stuck one, so writes wait for a request's default timeout. */
-  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(10);
+  static final long MAX_WAIT_NANOS = SECONDS.toNanos(10);
 
   private record Rejections(long label, long firstNanos, long lastNanos) {}
 
@@ -45,6 +45,11 @@ final class RejectedLeaves {
     long durationNanos = getDurationNanos(leaf);
     rejectionsByLeafId.put(
         leaf.id(), new Rejections(leaf.owner(), nowNanos - durationNanos, nowNanos));
+    return computeRetryDelayNanos(durationNanos);
+  }
+
+  /** Returns the delay for a leaf that has been read-only for {@code durationNanos}. */
+  static long computeRetryDelayNanos(long durationNanos) {
     // Powers of two, so that the steps of many leaves still share batches.
     return Math.clamp(
         Long.highestOneBit(durationNanos / RETRY_DELAY_DIVISOR),

@@ -179,7 +179,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
 
   @Override
   public Health checkLeafHealth(TreeNode leaf) {
-    Health health = cellWriter.getRejectedLeaves().checkHealth(leaf);
+    Health health = cellWriter.checkLeafHealth(leaf, admissionTrigger);
     return health == Health.AVAILABLE && !memory.hasRoom(leaf) ? Health.UNDECIDED : health;
   }
 

@@ -23,7 +23,7 @@ interface ShardView {
   /** See {@link CellMonitor#checkHealth}. A new round follows the end of a probe. */
   Health checkCellHealth(long label, long arrivalNanos);
 
-  /** See {@link RejectedLeaves#checkHealth} and {@link ShardMemory#hasRoom}. */
+  /** See {@link CellWriter#checkLeafHealth} and {@link ShardMemory#hasRoom}. */
   Health checkLeafHealth(TreeNode leaf);
 
   /** Passes to {@code onDone} whether the shard has its quorum, and then starts a new round. */

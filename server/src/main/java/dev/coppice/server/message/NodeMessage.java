@@ -202,8 +202,16 @@ public sealed interface NodeMessage extends Message {
       long delayNanos)
       implements NodeMessage {}
 
-  /** Succeeds if the group has a leader with a majority. */
-  record QuorumProbe(long groupId) implements LeaderRequest {}
+  /**
+   * Succeeds if the group has a leader with a majority.
+   *
+   * @param acceptsCellWriteReply a cell may answer with its read-only leaves
+   */
+  record QuorumProbe(long groupId, @Added boolean acceptsCellWriteReply) implements LeaderRequest {
+    public QuorumProbe(long groupId) {
+      this(groupId, false);
+    }
+  }
 
   /**
    * Applies the changes whose leaves the cell owns. It is safe to repeat.
@@ -218,8 +226,11 @@ public sealed interface NodeMessage extends Message {
    * The changes of all leaves except {@code unownedLeafIds} are durable and visible.
    *
    * @param fencedIds the insertions that were ignored, because a watermark has them as completed
+   * @param readOnlyLeafIds all leaves to which a handoff of the cell forbids writes, sorted
    */
-  record CellWriteReply(long[] unownedLeafIds, @Added long[] fencedIds) implements NodeMessage {}
+  record CellWriteReply(
+      long[] unownedLeafIds, @Added long[] fencedIds, @Added long[] readOnlyLeafIds)
+      implements NodeMessage {}
 
   /** Starts one attempt to copy a handoff's points, and discards those of earlier attempts. */
   record HandoffStage(long groupId, HandoffAttempt attempt) implements LeaderRequest {}

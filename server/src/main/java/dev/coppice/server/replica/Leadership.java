@@ -1,6 +1,5 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
@@ -58,10 +57,14 @@ final class Leadership {
     if (role == null || !canAccept(message)) {
       replica.probeLeader();
       request.reply(owner.createRedirect(replica.getGroupId()));
-    } else if (message instanceof QuorumProbe) {
+    } else if (message instanceof QuorumProbe probe) {
+      LeaderRole probedRole = role;
       readBarrier.awaitReadIndex(
           isReady ->
-              request.reply(isReady ? new OkReply() : owner.createRedirect(replica.getGroupId())));
+              request.reply(
+                  isReady
+                      ? probedRole.createProbeReply(probe)
+                      : owner.createRedirect(replica.getGroupId())));
     } else if (message instanceof OperationOrder(Reconfigure target)) {
       startReconfiguration(target);
     } else {
@@ -103,9 +106,13 @@ final class Leadership {
   /** A leader answers probes during a transfer, and takes no new write while it cannot commit. */
   private boolean canAccept(Message message) {
     return message instanceof QuorumProbe
-        ? !proposals.isCommitStalled()
-        : replica.getRaft().isReadyLeader()
-            && !(message instanceof WriteRequest && proposals.isCommitStalled());
+        ? canCommit()
+        : replica.getRaft().isReadyLeader() && (!(message instanceof WriteRequest) || canCommit());
+  }
+
+  /** Voters confirm a read without their disks, and an idle group has no proposal that stalls. */
+  private boolean canCommit() {
+    return !proposals.isCommitStalled() && !voterMonitor.isBlockedByStalledDisks();
   }
 
   private void startReconfiguration(Reconfigure target) {

@@ -10,6 +10,7 @@ import dev.coppice.server.runtime.Counters.Counter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +105,12 @@ final class VoterMonitor {
         : new Reconfigure(replica.getGroupId(), targetNodeIds, new long[0], 0);
   }
 
+  /** Returns whether no majority can store an entry until a stalled disk works. */
+  boolean isBlockedByStalledDisks() {
+    return Arrays.stream(raft.getConfiguration().voters()).anyMatch(this::hasStalledDisk)
+        && !hasWorkingQuorum(_ -> true);
+  }
+
   private boolean hasStalledDisk(long memberId) {
     return owner.getStalledNodes().contains(Ids.getNodeId(memberId));
   }
@@ -113,9 +120,14 @@ final class VoterMonitor {
    * with whichever disk works first.
    */
   private boolean hasWorkingQuorumWithout(long voter) {
+    return hasWorkingQuorum(other -> other != voter);
+  }
+
+  private boolean hasWorkingQuorum(LongPredicate isCounted) {
     Configuration current = raft.getConfiguration();
     return Arrays.stream(current.voters())
-            .filter(other -> other != voter && raft.isResponsive(other) && !hasStalledDisk(other))
+            .filter(isCounted)
+            .filter(voter -> raft.isResponsive(voter) && !hasStalledDisk(voter))
             .count()
         > current.voters().length / 2;
   }
