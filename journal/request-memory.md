@@ -8,7 +8,7 @@
 | Decoded writes, also relayed ones | 3*H*/16; *H*/16 each | `OVERLOADED`; `TOO_LARGE` |
 | `WriteQueue` (part of the above) | 3*W*/8 for small and for large writes | Wait, then `OVERLOADED` |
 | Intents | *W*, and [a reserve](lost-cell-intents-block-writes.md) of *W* | Admission waits |
-| Sessions | 2*W*; 11/8 of that for established clients | Writes are refused |
+| Sessions | 2*W*; 12/8 of that for established clients | Writes are refused |
 | Unflushed rows; retained log entries | *W* each | Writes wait; logs are trimmed |
 | Unsent replies (direct) | *H*/8; once for nodes, once for clients | The largest queue's connection is closed |
 | Export pages | A third of the above for new exports; 64 cursors | `OVERLOADED` |

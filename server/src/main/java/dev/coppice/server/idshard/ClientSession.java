@@ -2,6 +2,7 @@ package dev.coppice.server.idshard;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,37 @@ final class ClientSession {
         setRefusedIds(Arrays.copyOfRange(refusedIds, removedCount, refusedIds.length));
       }
     }
+  }
+
+  /** Returns whether a request below {@code endSequence} has refused ids. */
+  boolean hasRefusedIdsBefore(long endSequence) {
+    return refusedIds != null
+        && streamIndexes().anyMatch(index -> isPartialRequestBefore(index, endSequence));
+  }
+
+  /**
+   * Removes the requests below {@code minOpenSequence} that have refused ids. No caller waits for
+   * them, and a late duplicate is abandoned.
+   */
+  void removeClosedPartialRequests() {
+    if (hasRefusedIdsBefore(minOpenSequence)) {
+      int[] keptIndexes =
+          streamIndexes()
+              .filter(index -> !isPartialRequestBefore(index, minOpenSequence))
+              .toArray();
+      long[] keptRequests =
+          Arrays.stream(keptIndexes)
+              .boxed()
+              .flatMapToLong(index -> LongStream.of(getSequence(index), getContentHash(index)))
+              .toArray();
+      setRefusedIds(
+          Arrays.stream(keptIndexes).mapToObj(this::getRefusedIds).toArray(long[][]::new));
+      requests = keptRequests;
+    }
+  }
+
+  private boolean isPartialRequestBefore(int index, long endSequence) {
+    return getSequence(index) < endSequence && getRefusedIds(index).length > 0;
   }
 
   IntStream streamIndexes() {

@@ -443,8 +443,7 @@ final class PendingWrite {
   /** Refuses a write that would enlarge the shard's sessions beyond their memory. */
   boolean refuseSessionGrowth() {
     SessionTable sessions = view.getShard().getSessions();
-    if (sessions.hasRoom(
-        message.clientId(), message.sequence(), reliesOnSequence(), view.getSessionLimitBytes())) {
+    if (sessions.hasRoom(message, reliesOnSequence(), view.getSessionLimitBytes())) {
       return false;
     }
     refusalReason =

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -145,15 +146,17 @@ final class SessionTable {
 
   /**
    * Returns whether a request may be recorded. New clients are refused first, and established ones,
-   * whose next request replaces an old one, last.
+   * whose next request replaces an old one or releases its refused ids, last.
    */
-  boolean hasRoom(String clientId, long sequence, boolean reliesOnSequence, long limitBytes) {
-    ClientSession session = findSession(clientId);
+  boolean hasRoom(WriteRequest request, boolean reliesOnSequence, long limitBytes) {
+    ClientSession session = findSession(request.clientId());
     int allowedEighths;
     if (session == null) {
       allowedEighths = reliesOnSequence ? 8 : 9;
-    } else if (session.findRequest(sequence) >= 0) {
+    } else if (session.findRequest(request.sequence()) >= 0) {
       return true;
+    } else if (session.hasRefusedIdsBefore(request.minOpenSequence())) {
+      allowedEighths = 12;
     } else {
       allowedEighths = session.getRequestCount() <= CLOSED_REQUEST_COUNT ? 10 : 11;
     }
@@ -172,6 +175,7 @@ final class SessionTable {
           session.reliesOnSequence |= admission.reliesOnSequence();
           session.minOpenSequence = Math.max(session.minOpenSequence, admission.minOpenSequence());
           session.putRequest(admission.sequence(), admission.contentHash(), admission.refusedIds());
+          session.removeClosedPartialRequests();
           session.removeClosedRequests(CLOSED_REQUEST_COUNT);
         });
   }

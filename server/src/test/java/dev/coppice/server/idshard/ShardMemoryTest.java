@@ -1,6 +1,7 @@
 package dev.coppice.server.idshard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
@@ -60,6 +61,42 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
     shard.getSessions().advanceClock(1);
     assertThat(shard.getSessions().getHeapBytes()).isZero();
     assertThat(tryWrite("new", 1)).isTrue();
+  }
+
+  @Test
+  void nextWriteOfAClientReleasesTheRefusedIdsOfItsLastOne() {
+    SessionTable sessions = shard.getSessions();
+    assertThat(tryWrite("client", 1)).isTrue();
+    for (long sequence = 2; sequence <= 3; sequence++) {
+      long[] refusedIds = new long[SESSION_LIMIT_BYTES / Long.BYTES * 11 / 8];
+      sessions.recordAdmission(
+          new ShardBatch.Admission(
+              "client", sequence, sequence, new long[] {1}, new float[1], refusedIds, 0, false));
+    }
+    assertThat(tryWrite("new", 1)).isFalse();
+
+    assertThat(tryWrite("client", 4)).isTrue();
+
+    assertThat(tryWrite("new", 1)).isTrue();
+    assertThat(sessions.getRefusedIds("client", 1)).isEmpty();
+    assertThat(tryWrite("client", 3)).isFalse();
+    assertThat(((WriteReply) replies.getLast()).unknownIds()).containsExactly(1);
+  }
+
+  /** Expected to fail; see journal/refused-ids-block-writes.md. */
+  @Test
+  void refusedIdsOfAClientThatHasEndedDoNotBlockNewOnes() {
+    long[] refusedIds = new long[SESSION_LIMIT_BYTES / Long.BYTES * 11 / 8];
+    shard
+        .getSessions()
+        .recordAdmission(
+            new ShardBatch.Admission(
+                "client", 1, 1, new long[] {1}, new float[1], refusedIds, 0, false));
+    shard.getSessions().advanceClock(5 * 60_000);
+    boolean isAdmitted = tryWrite("new", 1);
+
+    assertThatThrownBy(() -> assertThat(isAdmitted).isTrue(), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
