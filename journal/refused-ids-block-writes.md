@@ -9,11 +9,15 @@
   nothing, and is answered as unknown. A request that releases a list is admitted up to 12/8 of the limit.
 - **Test:** `ShardMemoryTest.nextWriteOfAClientReleasesTheRefusedIdsOfItsLastOne`.
 
+## Clients that never write again
+
+Their last request kept its list for 30 minutes. From feature level 3 on, the content hash fixes the order of a request's rows, so the log
+and the session store one bit per row instead (`RefusedRows`). Tests: `AdmissionRoundTest.partlyAdmittedRequestsLeaveRoomForOtherWrites`
+and `retryAdmitsExactlyTheRemainingRows`. It costs nothing at run time.
+
 ## Still open
 
-The last request of a client that never writes again keeps its list for 30 minutes. About 33,000 such ids per MiB of heap, counted up to
-2 GiB, fill the sessions' memory, and new clients are refused until they expire. The expected failure is
-`ShardMemoryTest.refusedIdsOfAClientThatHasEndedDoNotBlockNewOnes`.
-
-Dropping an open request's list early would be safe, but the retry that its caller is promised could never succeed. A bitmap of rows would
-be 64 times smaller. It needs a new form of log entries and snapshots, and was not tried.
+These requests can still fill the sessions' memory, and new clients are then refused until they expire. That takes about 2 million rows
+per MiB of heap, counted up to 2 GiB, or 33,000 refused ids while a node runs 0.5.0. The expected failure is
+`ShardMemoryTest.refusedIdsOfAClientThatHasEndedDoNotBlockNewOnes`. Dropping an open request's rows early would be safe, but the retry that
+its caller is promised could never succeed.

@@ -13,11 +13,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -111,7 +111,7 @@ final class AdmissionRound {
   private boolean admitRows(PendingWrite write, boolean isPartialAdmissionDue) {
     long[] ids = write.message.ids();
     var rows = new IntArrayList(ids.length);
-    var remainingIds = new LongArrayList();
+    var remainingRows = new BitSet();
     boolean mustWait = false;
     boolean areAllWaitsBlocked = true;
     for (int row = 0; row < ids.length; row++) {
@@ -133,7 +133,7 @@ final class AdmissionRound {
         if (health == Health.AVAILABLE) {
           rows.add(row);
         } else {
-          remainingIds.add(ids[row]);
+          remainingRows.set(row);
           mustWait |= health == Health.UNDECIDED;
         }
         if ((mustWait || !rows.isEmpty()) && context.nanoTime() > deadlineNanos) {
@@ -149,12 +149,12 @@ final class AdmissionRound {
       }
       write.startPartialAdmission();
     } else if (!write.needsNewToken()) {
-      context.counters().add(Counter.POINTS_REFUSED, remainingIds.size());
+      context.counters().add(Counter.POINTS_REFUSED, remainingRows.cardinality());
     }
     if (rows.isEmpty()) {
       write.finishAdmission();
     } else {
-      admissions.add(createAdmission(write, rows, remainingIds.toLongArray()));
+      admissions.add(createAdmission(write, rows, remainingRows));
       admittedRows.add(new AdmittedRows(write, rows, !mustWait, findLatestStartNanos(write, rows)));
       rowCount += rows.size();
     }
@@ -210,7 +210,7 @@ final class AdmissionRound {
   }
 
   private ShardBatch.Admission createAdmission(
-      PendingWrite write, IntList rows, long[] remainingIds) {
+      PendingWrite write, IntList rows, BitSet remainingRows) {
     WriteRequest message = write.message;
     long[] ids = message.ids();
     float[] vectors = message.vectors();
@@ -228,14 +228,15 @@ final class AdmissionRound {
             rowLength);
       }
     }
+    long contentHash = view.canExtendAdmissions() ? write.contentHash : 0;
     return new ShardBatch.Admission(
         message.clientId(),
         message.sequence(),
         message.minOpenSequence(),
         ids,
         vectors,
-        remainingIds,
-        view.canExtendAdmissions() ? write.contentHash : 0,
+        RefusedRows.encode(remainingRows, message.ids(), contentHash),
+        contentHash,
         view.canExtendAdmissions() && write.reliesOnSequence());
   }
 }

@@ -399,7 +399,8 @@ final class PendingWrite {
                   .formatted(message.clientId(), message.sequence())));
       return true;
     }
-    var remaining = new LongOpenHashSet(remainingIds);
+    long storedHash = shard.getSessions().getContentHash(message.clientId(), message.sequence());
+    LongSet remaining = RefusedRows.decodeIds(remainingIds, message.ids(), storedHash);
     for (int row = 0; row < message.ids().length; row++) {
       if (!isAdmitted(row) && !remaining.contains(message.ids()[row])) {
         markAdmitted(row);

@@ -92,7 +92,7 @@ final class SessionTable {
   }
 
   /**
-   * Returns the ids that an admitted request has not applied, or null if the request is not known.
+   * Returns the {@link RefusedRows} of an admitted request, or null if the request is not known.
    */
   long @Nullable [] getRefusedIds(String clientId, long sequence) {
     ClientSession session = findSession(clientId);
@@ -102,10 +102,15 @@ final class SessionTable {
 
   /** Returns false if the admitted request is known to have had another {@code contentHash}. */
   boolean hasContent(String clientId, long sequence, long contentHash) {
+    long knownHash = getContentHash(clientId, sequence);
+    return knownHash == 0 || knownHash == contentHash;
+  }
+
+  /** Returns the stored hash of an admitted request, or 0. */
+  long getContentHash(String clientId, long sequence) {
     ClientSession session = findSession(clientId);
     int index = session == null ? -1 : session.findRequest(sequence);
-    long knownHash = session == null || index < 0 ? 0 : session.getContentHash(index);
-    return knownHash == 0 || knownHash == contentHash;
+    return session == null || index < 0 ? 0 : session.getContentHash(index);
   }
 
   /** Returns whether the client has moved past {@code sequence}, which must then change nothing. */

@@ -9,11 +9,14 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.cell.CellFixture;
 import dev.coppice.server.idshard.CellMonitor.Health;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rounds on a shard whose cells are all available, and where a row takes {@code rowMillis}. */
 final class AdmissionRoundTest implements ShardView {
@@ -21,6 +24,7 @@ final class AdmissionRoundTest implements ShardView {
   private final IdShard shard = new IdShard(fixture.context, 0, new byte[0], List.of());
   private final IdReservations reservations = new IdReservations(fixture.scheduler, () -> {});
   private long rowMillis;
+  private boolean canExtendAdmissions = true;
   private long sequence;
 
   @Test
@@ -43,7 +47,8 @@ final class AdmissionRoundTest implements ShardView {
     assertThat(fixture.scheduler.currentTimeMillis() - startMillis).isEqualTo(21);
     assertThat(round.isFull()).isTrue();
     assertThat(round.admissions.getFirst().ids()).containsExactly(0, 1, 2, 3, 4, 5, 6);
-    assertThat(round.admissions.getFirst().refusedIds()).hasSize(93);
+    assertThat(BitSet.valueOf(round.admissions.getFirst().refusedIds()).stream().toArray())
+.isEqualTo(LongStream.range(7, 100).mapToInt(Math::toIntExact).toArray());
     assertThat(round.admittedRows.getFirst().isLast()).isFalse();
   }
 
@@ -69,6 +74,38 @@ final class AdmissionRoundTest implements ShardView {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryAdmitsExactlyTheRemainingRows(boolean isExtendedAtFirst) {
+    rowMillis = 3;
+    canExtendAdmissions = isExtendedAtFirst;
+    PendingWrite write = createWrite(1000, 1100);
+    var round = new AdmissionRound(fixture.context, this);
+    assertThat(round.offerWrite(write)).isFalse();
+    shard.getSessions().recordAdmission(round.admissions.getFirst());
+
+    rowMillis = 0;
+    canExtendAdmissions = true;
+    sequence--;
+    var retryRound = new AdmissionRound(fixture.context, this);
+    assertThat(retryRound.offerWrite(createWrite(1000, 1100))).isTrue();
+
+    assertThat(retryRound.admissions.getFirst().ids())
+        .isEqualTo(LongStream.range(1007, 1100).toArray());
+    assertThat(retryRound.admissions.getFirst().refusedIds()).isEmpty();
+  }
+
+  @Test
+  void partlyAdmittedRequestsLeaveRoomForOtherWrites() {
+    rowMillis = 50;
+    for (int count = 0; count < 20; count++) {
+      var round = new AdmissionRound(fixture.context, this);
+      assertThat(round.offerWrite(createWrite(0, 20_000))).isFalse();
+      shard.getSessions().recordAdmission(round.admissions.getFirst());
+    }
+    assertThat(shard.getSessions().getHeapBytes()).isLessThan(20 * 20_000 / 4);
+  }
+
   private PendingWrite createWrite(long firstId, long endId) {
     long[] ids = LongStream.range(firstId, endId).toArray();
     var message = new WriteRequest(0, "client", ++sequence, 0, ids, new float[ids.length], 10_000);
@@ -88,7 +125,7 @@ final class AdmissionRoundTest implements ShardView {
 
   @Override
   public boolean canExtendAdmissions() {
-    return true;
+    return canExtendAdmissions;
   }
 
   @Override
