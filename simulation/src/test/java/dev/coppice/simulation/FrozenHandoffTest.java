@@ -93,16 +93,26 @@ final class FrozenHandoffTest {
     long[] voters =
         requireNonNull(cellLeader.getNode().getContext().map().getPlacement(shardId))
             .voterNodeIds();
+    // The planner would move the leadership away from the directory's leader at once.
+    long directoryLeaderId =
+        requireNonNull(simulation.cluster.findLeader(Ids.DIRECTORY)).getNodeId();
     long successor =
         Arrays.stream(voters)
-            .filter(voter -> voter != cellLeader.getNodeId())
+            .filter(voter -> voter != cellLeader.getNodeId() && voter != directoryLeaderId)
             .findFirst()
             .orElseThrow();
     simulation.operator.call(
         requireNonNull(simulation.cluster.findLeader(shardId)).getAddress(),
         new OperationOrder(new Reconfigure(shardId, voters, new long[0], successor)),
         _ -> {});
-    simulation.events.runFor(MILLISECONDS.toNanos(100));
+    assertThat(
+            simulation.events.runUntil(
+                () -> {
+                  SimulatedMachine leader = simulation.cluster.findLeader(shardId);
+                  return leader != null && leader.getNodeId() == successor;
+                },
+                SECONDS.toNanos(5)))
+        .isTrue();
   }
 
   private void freezeDonor() {

@@ -32,8 +32,11 @@ final class IntentMemoryTest {
     for (long id = FIRST_ID; id < FIRST_ID + POINT_COUNT; id += BATCH_SIZE) {
       writePoints(id, BATCH_SIZE, new float[BATCH_SIZE * dimension]);
     }
+    // The probe before the first intent is answered with the same type, and must pass.
     simulation.faults.addRule(
-        (_, _, type) -> type.equals("CellWriteReply") ? SECONDS.toNanos(1) : 0, SECONDS.toNanos(1));
+        (_, _, type) ->
+            type.equals("CellWriteReply") && maxIntentBytes > 0 ? SECONDS.toNanos(1) : 0,
+        SECONDS.toNanos(1));
     maxIntentBytes = 0;
 
     writePoints(FIRST_ID, POINT_COUNT, new float[0]);

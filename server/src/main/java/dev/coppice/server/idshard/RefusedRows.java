@@ -14,7 +14,9 @@ final class RefusedRows {
 
   /** Encodes {@code rows}, which index {@code ids}. {@code contentHash} is the stored one. */
   static long[] encode(BitSet rows, long[] ids, long contentHash) {
-    return contentHash == 0 ? rows.stream().mapToLong(row -> ids[row]).toArray() : rows.toLongArray();
+    return contentHash == 0
+        ? rows.stream().mapToLong(row -> ids[row]).toArray()
+        : rows.toLongArray();
   }
 
   /** Returns the ids of the rows that {@link #encode} has stored. */

@@ -28,7 +28,8 @@ record ShardBatch(
   /**
    * The part of a request that is admitted. {@code vectors} is empty for a delete.
    *
-   * @param refusedIds the rest as {@link RefusedRows}, which a later batch or a retry of the request may still admit
+   * @param refusedIds the rest as {@link RefusedRows}, which a later batch or a retry of the
+   *     request may still admit
    * @param contentHash see {@link WriteContent}; 0 below feature level 3
    * @param reliesOnSequence see {@link dev.coppice.protocol.message.WriteFence}; false below that
    *     level

@@ -48,7 +48,7 @@ final class AdmissionRoundTest implements ShardView {
     assertThat(round.isFull()).isTrue();
     assertThat(round.admissions.getFirst().ids()).containsExactly(0, 1, 2, 3, 4, 5, 6);
     assertThat(BitSet.valueOf(round.admissions.getFirst().refusedIds()).stream().toArray())
-.isEqualTo(LongStream.range(7, 100).mapToInt(Math::toIntExact).toArray());
+        .isEqualTo(LongStream.range(7, 100).mapToInt(Math::toIntExact).toArray());
     assertThat(round.admittedRows.getFirst().isLast()).isFalse();
   }
 
