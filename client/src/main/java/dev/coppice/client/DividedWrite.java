@@ -80,10 +80,14 @@ final class DividedWrite {
     var _ =
         sendRequest
             .apply(new PointBatch(streamIds(startIndex, endIndex).toArray(), requestVectors))
-            .whenComplete((_, failure) -> handleOutcome(failure, endIndex))
+            .handle(
+                (_, failure) -> {
+                  handleOutcome(failure, endIndex);
+                  return null;
+                })
             .exceptionally(
                 failure -> {
-                  // Also reached if sendFrom throws, which would otherwise leave the write open.
+                  // Reached if sendFrom throws, which would otherwise leave the write open.
                   result.completeExceptionally(
                       new CoppiceException(ErrorCode.OUTCOME_UNKNOWN, failure.toString()));
                   return null;

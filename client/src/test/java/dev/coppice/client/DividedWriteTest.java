@@ -62,6 +62,35 @@ class DividedWriteTest {
   }
 
   @Test
+  void waitsForTheRequestsAfterAFailedOne() {
+    var replies = new ArrayList<CompletableFuture<Void>>();
+    var write =
+        new DividedWrite(
+            LongStream.range(0, 20_000).toArray(),
+            new float[0],
+            _ -> {
+              replies.add(new CompletableFuture<>());
+              return replies.getLast();
+            });
+    var result = write.start();
+
+    replies
+        .getFirst()
+        .completeExceptionally(
+            new WriteException(
+                ErrorCode.UNAVAILABLE,
+                "",
+                new long[] {7},
+                new long[0],
+                /* isStale= */ false,
+                /* hasShardReply= */ true));
+    assertThat(result).isNotDone();
+    replies.getLast().complete(null);
+
+    assertThat(((WriteException) result.exceptionNow()).getRefusedIds()).containsExactly(7);
+  }
+
+  @Test
   void failureReportsUnsentIdsAsRefused() {
     long[] ids = LongStream.range(0, 150_000).toArray();
     var requests = new ArrayList<long[]>();
