@@ -1,0 +1,15 @@
+# Java: a timeout on a derived future did not end the caller's wait (partly open)
+
+**Found by** a model tester of the fix for [late writes](timed-out-write-overtakes-later-write.md). After
+`upsertAsync(...).thenApply(...).get(timeout)` had timed out, the upsert could still replace a later write.
+
+**Cause.** Only the write's own future noticed the end of a wait.
+
+**Fix.** Its dependent stages report a timed-out `get` and an early completion too (`ObservedFuture`). The write goes on, since other stages
+may need it, but yields to later writes.
+
+**Test.** `WriteFutureTest`. **Cost.** A reference per stage.
+
+**What remains.** The JDK creates the futures of `allOf` and `anyOf`, and another future those of its `thenCompose`. They tell their sources
+nothing, so the client sees the same calls whether or not the caller still waits (`timedOutGetOfAllOfEndsTheWait`, expected to fail).
+Treating every asynchronous write as abandoned from its start would be safe, but would refuse concurrent writes of one id; that was not tried.
