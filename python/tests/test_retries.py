@@ -23,6 +23,8 @@ import coppice
 Reply = tuple[int, bytes] | None
 OK: Reply = (200, b"{}")
 NO_ANSWER: Reply = None
+# A reply with this message has no write token, like that of a node that is cut off.
+ISOLATED_MESSAGE = "isolated"
 
 
 class ScriptedServer(ThreadingHTTPServer):
@@ -31,6 +33,7 @@ class ScriptedServer(ThreadingHTTPServer):
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), ScriptedHandler)
         self.replies: list[Reply] = [OK]
+        self.replies_by_sequence: dict[int, list[Reply]] = {}
         self.bodies: list[bytes] = []
         self.has_write_tokens = True
 
@@ -51,13 +54,15 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         self.server.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
         replies = self.server.replies
+        if self.server.replies_by_sequence:
+            replies = self.server.replies_by_sequence.get(json.loads(self.server.bodies[-1])["sequence"], replies)
         reply = replies.pop(0) if len(replies) > 1 else replies[0]
         if reply is not None:
             self.send_reply(*reply)
 
     def send_reply(self, status: int, body: bytes) -> None:
         self.send_response(status)
-        if self.server.has_write_tokens:
+        if self.server.has_write_tokens and ISOLATED_MESSAGE.encode() not in body:
             self.send_header("Coppice-Write-Token", "1" * 48)
         self.end_headers()
         self.wfile.write(body)
@@ -138,6 +143,23 @@ def test_only_the_first_batch_waits_for_a_lost_cell(server: ScriptedServer) -> N
         server.connect_client().delete(np.arange(30_001))
     assert failure.value.refused_ids.tolist() == lost_ids
     assert [request["sequence"] for request in server.get_requests() if request["sequence"] > 1] == [2, 2, 3, 3, 4]
+
+
+@pytest.mark.parametrize(("code", "message"), [("OVERLOADED", "scripted"), ("UNAVAILABLE", ISOLATED_MESSAGE)])
+def test_later_batch_outlasts_nodes_that_reach_no_shard(server: ScriptedServer, code: str, message: str) -> None:
+    error = {"code": code, "message": message, "refused_ids": ["10000"], "unknown_ids": []}
+    server.replies_by_sequence[1] = [create_write_error([0], [])]
+    server.replies = [*[(503, json.dumps({"error": error}).encode())] * 2, OK]
+    with pytest.raises(coppice.WriteError) as failure:
+        server.connect_client().delete(np.arange(10_001))
+    assert failure.value.refused_ids.tolist() == [0]
+
+
+def test_rows_are_sent_after_a_last_attempt_without_an_answer(server: ScriptedServer) -> None:
+    server.replies_by_sequence[1] = [create_write_error([0], []), NO_ANSWER]
+    with pytest.raises(coppice.WriteError) as failure:
+        server.connect_client().delete(np.arange(10_001))
+    assert (failure.value.refused_ids.tolist(), failure.value.unknown_ids.tolist()) == ([], [0])
 
 
 def test_rows_after_a_lost_cell_are_sent(server: ScriptedServer) -> None:

@@ -63,6 +63,7 @@ class Failure:
         is_foreign: Whether the node belongs to another cluster, or its certificate is not trusted.
         is_timeout: Whether the node was silent, unlike one that refuses the connection.
         renewal: After a stale write token, the node to ask again and its new token.
+        is_isolated: Whether the node is cut off from the others, and so has issued no write token.
     """
 
     error: CoppiceError
@@ -72,6 +73,7 @@ class Failure:
     is_foreign: bool = False
     is_timeout: bool = False
     renewal: TokenRenewal | None = None
+    is_isolated: bool = False
 
 
 class Transport:
@@ -246,7 +248,7 @@ class Transport:
             return replace(failure, renewal=TokenRenewal(url, new_token))
         if failure.is_transient:
             self.record_failure(url)
-        return failure
+        return replace(failure, is_isolated=self.has_write_token() and not new_token)
 
     def _is_foreign(self, url: str) -> bool:
         return time.monotonic() - self._rejection_times.get(url, -math.inf) < _FOREIGN_NODE_PENALTY_S

@@ -149,6 +149,7 @@ class Writer:
         After an earlier batch has waited in vain for a lost cell, this one asks only a second node.
         """
         id_failure_count = 0
+        allows_further_batches = False
         pending_ids = ids
         uncertain_ids = _NO_IDS
         renewal: TokenRenewal | None = None
@@ -175,14 +176,16 @@ class Writer:
                     return None
             concerns_only_ids = (
                 failure.is_transient
+                and not failure.is_isolated
                 and "refused_ids" in failure.fields
                 and (len(pending_ids) < len(ids) or time.monotonic() - start_time < _TIMED_OUT_S)
             )
-            id_failure_count += concerns_only_ids and renewal is None
+            allows_further_batches = failure.is_transient and (allows_further_batches or concerns_only_ids)
+            id_failure_count += concerns_only_ids and renewal is None and failure.error.code != "OVERLOADED"
             if not failure.is_transient or stop.is_set() or (has_earlier_failure and id_failure_count == 2):
                 break
         is_uncertain = np.isin(pending_ids, uncertain_ids)
-        return _Incomplete(failure.error, pending_ids[~is_uncertain], pending_ids[is_uncertain], concerns_only_ids)
+        return _Incomplete(failure.error, pending_ids[~is_uncertain], pending_ids[is_uncertain], allows_further_batches)
 
     def _send_attempt(self, write: Write, body: bytes, renewal: TokenRenewal | None) -> Response | Failure:
         # A shorter timeout would turn a late refusal into an unknown outcome.
