@@ -4,8 +4,9 @@
 
 **Cause.** The lock file, which stays, had its creator's owner and mode.
 
-**Fix.** It gets those of its directory, as far as its creator may set them.
+**Fix.** It gets those of its directory, as far as its creator may set them. Replacing its mode, the first attempt, could clear the mask of
+an inherited ACL, as a further model tester found, so permissions are only added.
 
-**Test.** `PointWriterTest.lockFileIsWritableForThoseWhoMayWriteTheDirectory`.
+**Tests.** `PointWriterTest.lockFileIsWritableForThoseWhoMayWriteTheDirectory` and `lockFileKeepsThePermissionsOfANewFile`.
 
 **Cost.** None.

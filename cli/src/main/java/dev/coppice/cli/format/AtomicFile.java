@@ -126,7 +126,10 @@ public final class AtomicFile implements Closeable {
     Files.deleteIfExists(temporaryPath);
   }
 
-  /** Gives {@code target} the permissions, and where that is allowed the owner and the group. */
+  /**
+   * Gives {@code target} the permissions, and where that is allowed the owner and the group. Those
+   * of a directory are only added.
+   */
   static void copyAttributes(PosixFileAttributes attributes, Path target) throws IOException {
     var view =
         Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
@@ -138,11 +141,13 @@ public final class AtomicFile implements Closeable {
     }
     PosixFileAttributes actual = view.readAttributes();
     Set<PosixFilePermission> permissions = new HashSet<>(attributes.permissions());
-    if (attributes.isDirectory()) {
-      permissions.removeAll(PosixFilePermissions.fromString("--x--x--x"));
-    }
     if (!actual.group().equals(attributes.group())) {
       permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+    }
+    if (attributes.isDirectory()) {
+      permissions.removeAll(PosixFilePermissions.fromString("--x--x--x"));
+      // The group's bits are also the mask of an inherited ACL.
+      permissions.addAll(actual.permissions());
     }
     // A file system with fixed permissions refuses the call.
     if (!actual.permissions().equals(permissions)) {

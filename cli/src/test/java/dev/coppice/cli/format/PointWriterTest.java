@@ -67,7 +67,18 @@ class PointWriterTest {
     exportPoints(directory.resolve("backup.npy"), 1);
 
     assertThat(Files.getPosixFilePermissions(directory.resolve(".backup.npy.lock")))
-        .isEqualTo(PosixFilePermissions.fromString("rw-rw----"));
+        .containsAll(PosixFilePermissions.fromString("rw-rw----"))
+        .doesNotContainAnyElementsOf(PosixFilePermissions.fromString("--x--x-wx"));
+  }
+
+  /** The group's bits are also the mask of an ACL that the lock file has inherited. */
+  @Test
+  void lockFileKeepsThePermissionsOfANewFile() throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    exportPoints(directory.resolve("backup.npy"), 1);
+
+    assertThat(Files.getPosixFilePermissions(directory.resolve(".backup.npy.lock")))
+        .isEqualTo(Files.getPosixFilePermissions(Files.createFile(directory.resolve("new"))));
   }
 
   @Test
