@@ -105,6 +105,17 @@ final class RecoveryIntentTest {
     KnownIssue.expectFailure(() -> assertThat(vector).containsExactly(2));
   }
 
+  /** The cost of {@link #getReturnsNoWriteThatNoSurvivorHas}. */
+  @Test
+  void getNeedsOnlyItsShard() {
+    isolateShardSurvivors();
+    sendUnfinishedWrite(() -> client.upsert(IDS, new float[] {2}, null));
+
+    Message reply = call(ReplicaFinder.findLeader(servers, SHARD).address, new GetRequest(IDS[0]));
+
+    KnownIssue.expectFailure(() -> assertThat(reply).isInstanceOf(GetReply.class));
+  }
+
   @Test
   void getOfAnotherIdDoesNotWait() {
     cluster.await(() -> client.upsert(new long[] {8}, new float[] {1}, null));
