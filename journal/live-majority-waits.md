@@ -67,5 +67,5 @@ the other two, so the group waits for `recover` (`RestartRuleTest.oldAndEmptyDis
 [inquiry](restart-rule.md#new-groups), and starts splits without it. Pausing the splits of upgraded nodes would leave those, and stop all
 splits for as long as one old node is down. It was not tried (`NewGroupTest.newCellToleratesALostDiskWhileANodeRunsAnOldRelease`).
 
-**Two cases escape the fence.** A memory snapshot restores tmpfs together with the disk, even if the node was stopped in it. And
+**Two cases escape the fence.** A memory snapshot restores tmpfs together with the disk, which [only the clock can show](memory-snapshot-restores-sync-position.md). And
 `recover --trust-disks` ends a copy's recovery without a quorum, so the original must not start afterwards.

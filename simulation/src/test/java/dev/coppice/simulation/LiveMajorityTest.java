@@ -17,6 +17,7 @@ import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,28 @@ final class LiveMajorityTest {
     cluster.runSeconds(60);
 
     expectFailure(() -> assertThat(rebooted.node.isRecovered()).isTrue());
+  }
+
+  /** The snapshot has the disk and the tmpfs of a stopped node, and no clock shows its age. */
+  @Test
+  void resumedMemorySnapshotLosesNoWrite() {
+    second.kill();
+    InMemoryDisk snapshot = second.disk.copy();
+    snapshot.adoptCommitPositions(second.disk);
+    Server restarted = restartServer(second);
+    cluster.waitUntilRecovered(List.of(restarted));
+    third.kill();
+    upsertPoint(first, 2);
+    first.kill();
+    restarted.kill();
+    cluster.start(second.address, SEEDS, snapshot);
+    Server lagging = restartServer(third);
+    cluster.runSeconds(20);
+    ClientCore client = cluster.connect(List.of(lagging.address));
+    var point = cluster.await(() -> client.get(2).exceptionally(_ -> null));
+
+    // The get may fail, since only the first node has the write.
+    expectFailure(() -> assertThat(point).isNotEqualTo(Optional.empty()));
   }
 
   @Test

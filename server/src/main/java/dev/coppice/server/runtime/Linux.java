@@ -14,8 +14,8 @@ import java.nio.file.Path;
 import java.util.function.IntUnaryOperator;
 
 /**
- * A clock and performance hints that the JDK does not offer. The hints do nothing on other systems,
- * and one that the kernel declines is ignored.
+ * A clock, a file system check and performance hints that the JDK does not offer. The hints do
+ * nothing on other systems, and one that the kernel declines is ignored.
  */
 public final class Linux {
   static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
@@ -37,6 +37,11 @@ public final class Linux {
 
   private static final int RUSAGE_MAJOR_FAULT_INDEX = 9;
 
+  /** {@code struct statfs} is 15 longs, of which {@code f_type} is the first. */
+  private static final int STATFS_LONG_COUNT = 15;
+
+  private static final long TMPFS_MAGIC = 0x01021994;
+
   /** Seconds and nanoseconds. It is reused because a node reads the clock many times per query. */
   private static final ThreadLocal<MemorySegment> TIMESPEC =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 2));
@@ -51,6 +56,7 @@ public final class Linux {
     static final MethodHandle GETRUSAGE = link("getrusage", JAVA_INT, ADDRESS);
     static final MethodHandle FALLOCATE =
         link("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+    static final MethodHandle STATFS = link("statfs", ADDRESS, ADDRESS);
     static final MethodHandle CLOSE = link("close", JAVA_INT);
     static final MethodHandle CLOCK_GETTIME =
         link(
@@ -102,6 +108,21 @@ public final class Linux {
       MemorySegment usage = arena.allocate(JAVA_LONG, RUSAGE_LONG_COUNT);
       invoke(Libc.GETRUSAGE, RUSAGE_SELF, usage);
       return usage.getAtIndex(JAVA_LONG, RUSAGE_MAJOR_FAULT_INDEX);
+    }
+  }
+
+  /**
+   * Returns whether {@code path} is in tmpfs; false on other systems. The JDK's {@code FileStore}
+   * gives the type of the first mount at a mount point, even if a later one hides it.
+   */
+  public static boolean isTmpfs(Path path) {
+    if (!IS_LINUX) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment statistics = arena.allocate(JAVA_LONG, STATFS_LONG_COUNT);
+      return invoke(Libc.STATFS, arena.allocateFrom(path.toString()), statistics) == 0
+          && statistics.getAtIndex(JAVA_LONG, 0) == TMPFS_MAGIC;
     }
   }
 

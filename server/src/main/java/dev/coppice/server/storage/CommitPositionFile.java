@@ -6,8 +6,10 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.raft.LogPosition;
+import dev.coppice.server.runtime.Linux;
 import dev.coppice.server.runtime.MachineId;
 import dev.coppice.server.storage.CommitPositions.Header;
 import dev.coppice.server.storage.CommitPositions.Slot;
@@ -30,8 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Backs {@link CommitPositions} with a file in tmpfs. It consists of blocks of eight i64, which lie
  * within one page, so that a killed process writes all of a block or none. The first has the
- * machine's boot, the epoch, the salt and the sequence. Each other one has a group id, member id,
- * term, index, intact index and epoch. The node runs without the file if that is unusable.
+ * machine's boot, the epoch, the salt, the sequence and the boot time. Each other one has a group
+ * id, member id, term, index, intact index and epoch. The node runs without the file if that is
+ * unusable.
  */
 final class CommitPositionFile implements AutoCloseable {
   static final Path DEFAULT_DIRECTORY = Path.of("/dev/shm");
@@ -39,8 +42,17 @@ final class CommitPositionFile implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitPositionFile.class);
   private static final int BLOCK_BYTES = 8 * Long.BYTES;
 
+  private static final long MAX_BOOT_TIME_CHANGE_MILLIS = 1000;
+
   private final Path path;
   private final long bootHash;
+
+  /**
+   * The wall clock minus the boot clock, at the start of the process. Only a step of the wall clock
+   * changes it, such as the one after a resumed memory snapshot, which has restored this file too.
+   */
+  private final long bootTimeMillis;
+
   private final CommitPositions positions;
   private @Nullable FileChannel channel;
   private @Nullable CommitPositionFile addressFile;
@@ -52,10 +64,15 @@ final class CommitPositionFile implements AutoCloseable {
    *     changed
    */
   CommitPositionFile(Path memoryDirectory, Path dataDirectory, String bootId) {
-    this(memoryDirectory, dataDirectory.toAbsolutePath().normalize().toString(), bootId);
+    this(
+        memoryDirectory,
+        dataDirectory.toAbsolutePath().normalize().toString(),
+        bootId,
+        System.currentTimeMillis() - NANOSECONDS.toMillis(Linux.readBootTimeNanos()));
   }
 
-  private CommitPositionFile(Path memoryDirectory, String key, String bootId) {
+  CommitPositionFile(Path memoryDirectory, String key, String bootId, long bootTimeMillis) {
+    this.bootTimeMillis = bootTimeMillis;
     bootHash = UUID.nameUUIDFromBytes(bootId.getBytes(UTF_8)).getMostSignificantBits();
     byte[] name = key.getBytes(UTF_8);
     path = memoryDirectory.resolve("coppice-commits-2-" + UUID.nameUUIDFromBytes(name));
@@ -79,17 +96,17 @@ final class CommitPositionFile implements AutoCloseable {
    * tmpfs. Any other file system can be restored together with the data directory.
    */
   static String findBootId(Path memoryDirectory) {
-    try {
-      return Files.getFileStore(memoryDirectory).type().equals("tmpfs") ? MachineId.read() : "";
-    } catch (IOException _) {
-      return "";
+    if (Linux.isTmpfs(memoryDirectory)) {
+      return MachineId.read();
     }
+    LOGGER.warn("Each restart counts as a reboot, because {} is not in tmpfs", memoryDirectory);
+    return "";
   }
 
   /** Keeps the commit positions in a second file, which any path of the data directory finds. */
   void addAddressFile(String address) {
     String key = System.getProperty("user.name") + "@" + address;
-    addressFile = new CommitPositionFile(requireNonNull(path.getParent()), key, "");
+    addressFile = new CommitPositionFile(requireNonNull(path.getParent()), key, "", 0);
     positions.setAddressPositions(addressFile.positions);
   }
 
@@ -131,8 +148,12 @@ final class CommitPositionFile implements AutoCloseable {
   }
 
   private @Nullable Header decodeHeader(ByteBuffer bytes) {
-    return bytes.limit() >= BLOCK_BYTES && bytes.position(0).getLong() == bootHash
-        ? new Header(bytes.getLong(), new SyncPosition(bytes.getLong(), bytes.getLong()))
+    if (bytes.limit() < BLOCK_BYTES || bytes.position(0).getLong() != bootHash) {
+      return null;
+    }
+    var header = new Header(bytes.getLong(), new SyncPosition(bytes.getLong(), bytes.getLong()));
+    return Math.abs(bootTimeMillis - bytes.getLong()) <= MAX_BOOT_TIME_CHANGE_MILLIS
+        ? header
         : null;
   }
 
@@ -153,7 +174,13 @@ final class CommitPositionFile implements AutoCloseable {
   }
 
   private void writeHeader(Header header) {
-    writeBlock(0, bootHash, header.epoch(), header.position().salt(), header.position().sequence());
+    writeBlock(
+        0,
+        bootHash,
+        header.epoch(),
+        header.position().salt(),
+        header.position().sequence(),
+        bootTimeMillis);
   }
 
   private void writeSlot(Slot slot) {

@@ -1,6 +1,7 @@
 package dev.coppice.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.coppice.raft.LogPosition;
 import java.io.IOException;
@@ -90,6 +91,62 @@ final class CommitPositionFileTest {
     String bootId = CommitPositionFile.findBootId(Path.of("/proc"));
     storeIntactIndex(bootId);
     assertThat(restart(bootId, new SyncPosition(5, 100), 8)).isZero();
+  }
+
+  @Test
+  void tmpfsThatAnotherMountHidesGivesNoBootId() throws IOException, InterruptedException {
+    assumeTrue(runInMountNamespace("mount -t tmpfs tmpfs \"$0\"") == 0, "mounts are not permitted");
+    String probe = "mount -t tmpfs tmpfs \"$0\" && %s exec \"$@\" \"$0\"";
+
+    assertThat(runInMountNamespace(probe.formatted(""))).isZero();
+    assertThat(runInMountNamespace(probe.formatted("mount -t ramfs ramfs \"$0\" &&")))
+        .isEqualTo(BootIdProbe.NO_BOOT_ID_STATUS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 40", "1000, 40", "1001, 0", "-1001, 0"})
+  void stepOfTheWallClockVoidsTheIntactIndex(long stepMillis, long expectedIndex) {
+    try (var file = new CommitPositionFile(memoryDirectory, "/data", BOOT_ID, 5000)) {
+      file.getPositions().storeSyncPosition(new SyncPosition(5, 100));
+      file.getPositions().storePosition(1, 7, POSITION, POSITION.index());
+    }
+    try (var file = new CommitPositionFile(memoryDirectory, "/data", BOOT_ID, 5000 + stepMillis)) {
+      assertThat(file.getPositions().findIntactIndex(1, 7)).isEqualTo(expectedIndex);
+      assertThat(file.getPositions().findPosition(1, 7)).isEqualTo(POSITION);
+    }
+  }
+
+  /** Reports by its exit status whether the directory in its argument gives a boot id. */
+  static final class BootIdProbe {
+    static final int NO_BOOT_ID_STATUS = 3;
+
+    private BootIdProbe() {}
+
+    static void main(String[] arguments) {
+      String bootId = CommitPositionFile.findBootId(Path.of(arguments[0]));
+      System.exit(bootId.isEmpty() ? NO_BOOT_ID_STATUS : 0);
+    }
+  }
+
+  /** In {@code script}, $0 is the memory directory, and $@ the command of {@link BootIdProbe}. */
+  private int runInMountNamespace(String script) throws IOException, InterruptedException {
+    return new ProcessBuilder(
+            "env",
+            "unshare",
+            "--map-root-user",
+            "--mount",
+            "sh",
+            "-c",
+            script,
+            memoryDirectory.toString(),
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            BootIdProbe.class.getName())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .waitFor();
   }
 
   private void storeIntactIndex(String bootId) {
