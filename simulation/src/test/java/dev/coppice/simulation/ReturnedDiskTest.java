@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,59 @@ final class ReturnedDiskTest {
     Server returned = cluster.start(original.address, seeds, original.disk);
 
     cluster.waitUntilRecovered(List.of(servers.getFirst(), returned));
+  }
+
+  @Test
+  void returnedNodeIsNotRecoveredWhileItIsListedAsReplaced() {
+    Server returned = returnBeforeTheInterimNodeIsDown().getLast();
+
+    cluster.waitUntilRecovered(List.of(returned));
+
+    assertThat(getOwnState(returned)).isEqualTo(NodeState.UP);
+  }
+
+  @Test
+  void returnedNodeThatLeadsTheDirectoryAdmitsItself() {
+    List<Server> servers = returnBeforeTheInterimNodeIsDown();
+    Server other = servers.getFirst();
+    Server returned = servers.getLast();
+    cluster.waitUntil(() -> returned.node.isReady() && isActiveVoterOfAllGroups(returned));
+    other.process.execute(other.node::handOverLeadership);
+    cluster.events.runFor(MILLISECONDS.toNanos(500));
+    assertThat(getOwnState(returned)).isEqualTo(NodeState.REPLACED);
+    other.kill();
+
+    Server restarted = cluster.start(other.address, ADDRESSES, other.disk);
+
+    cluster.waitUntilRecovered(List.of(restarted, returned));
+    assertThat(getOwnState(returned)).isEqualTo(NodeState.UP);
+  }
+
+  /** Returns the other active voter and the returned node. The third node is demoted. */
+  private List<Server> returnBeforeTheInterimNodeIsDown() {
+    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
+    servers.getLast().kill();
+    cluster.runSeconds(15);
+    Server original = servers.get(1);
+    ClusterMap map = servers.getFirst().node.getContext().map();
+    original.kill();
+    Server interim = cluster.start(original.address, ADDRESSES, new InMemoryDisk());
+    cluster.waitUntil(() -> map.getNode(original.getNodeId()).state() == NodeState.REPLACED);
+    interim.kill();
+    cluster.runSeconds(5);
+    return List.of(servers.getFirst(), cluster.start(original.address, ADDRESSES, original.disk));
+  }
+
+  private static boolean isActiveVoterOfAllGroups(Server server) {
+    return server.node.getContext().map().getActivePlacements().stream()
+        .allMatch(
+            placement ->
+                Arrays.stream(placement.getActiveVoterNodeIds())
+                    .anyMatch(nodeId -> nodeId == server.getNodeId()));
+  }
+
+  private static NodeState getOwnState(Server server) {
+    return server.node.getContext().map().getNode(server.getNodeId()).state();
   }
 
   @Test

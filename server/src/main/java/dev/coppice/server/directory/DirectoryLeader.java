@@ -157,6 +157,15 @@ public final class DirectoryLeader implements LeaderRole {
     }
   }
 
+  /** A replaced node that has returned can lead, but no report reaches it, not even its own. */
+  private void admitLocalNode() {
+    NodeRecord local = nodes.get(context.nodeId());
+    if (local != null && local.state() == NodeState.REPLACED) {
+      registerNode(local);
+      failureDetector.recordReport(local.nodeId());
+    }
+  }
+
   /** Lists a new node, which replaces any other at its address. */
   private void admitNode(NodeRecord node) {
     List<NodeRecord> predecessors = findNodes(node.address());
@@ -262,6 +271,7 @@ public final class DirectoryLeader implements LeaderRole {
     context.scheduler().schedule(PLAN_INTERVAL_NANOS, this::runPlanner);
     long nowNanos = context.nanoTime();
     failureDetector.advanceClock(nowNanos);
+    admitLocalNode();
     for (NodeRecord node : List.copyOf(nodes.values())) {
       boolean isLive = node.state() == NodeState.UP || node.state() == NodeState.DRAINING;
       if (isLive && failureDetector.hasTimedOut(node.nodeId())) {

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.status.NodeHealth.Outage;
 import dev.coppice.raft.RaftNode;
@@ -74,8 +74,14 @@ public final class RecoveryMonitor {
     if (replicas.isDiskStalled()) {
       announceDiskStall(all);
     }
-    isRecovered = isMapChecked && !replicas.isDiskStalled() && !isImpaired;
+    isRecovered = isMapChecked && !replicas.isDiskStalled() && !isImpaired && !isReplaced();
     logWaitingGroups();
+  }
+
+  /** Other nodes send no request to a node that has returned until the directory admits it. */
+  private boolean isReplaced() {
+    NodeRecord known = context.map().getNode(self.nodeId());
+    return known != null && known.state() == NodeState.REPLACED;
   }
 
   /** Describes the local replicas that wait for another node. */

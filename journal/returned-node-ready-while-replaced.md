@@ -1,0 +1,12 @@
+# A returned node was ready while the map listed it as replaced
+
+**Found by** a model tester, as a variant of the [returned disk](returned-disk-blocks-two-voter-groups.md). With one voter demoted, a node
+returned after one start without its disk. A restart of the other voter at its first readiness stopped every group.
+
+**Cause.** The groups took the node back before the directory did, which waits until the interim node is down. `/readyz` ignored that.
+The node then led the directory, but a replaced node has no address, so not even its own report arrived.
+
+**Fix.** A node is not ready while its record is `REPLACED`, and the directory's leader admits its own node without a report.
+
+**Tests.** `ReturnedDiskTest.returnedNodeIsNotRecoveredWhileItIsListedAsReplaced` and `returnedNodeThatLeadsTheDirectoryAdmitsItself`.
+**Cost.** Such a node is ready only after the directory has marked the interim node as down.
