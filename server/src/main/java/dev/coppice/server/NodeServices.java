@@ -98,6 +98,7 @@ final class NodeServices implements GroupFactory {
   private final StatusSurvey statusSurvey;
   private final LoadReporter reporter;
   private final NodeContext context;
+  private final NodeStore store;
   private final NodeRecord self;
   private final PlannerOptions plannerOptions;
   private final List<String> seeds;
@@ -123,6 +124,7 @@ final class NodeServices implements GroupFactory {
       ProcessHealth processHealth,
       Runnable onEvicted) {
     this.context = context;
+    this.store = store;
     this.self = self;
     this.onEvicted = onEvicted;
     plannerOptions = config.plannerOptions();
@@ -310,6 +312,7 @@ final class NodeServices implements GroupFactory {
   }
 
   private void tick() {
+    store.saveFeatureLevel();
     recovery.tick();
     replicas.getSoleVoterCheck().tick();
     replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());

@@ -2,7 +2,6 @@ package dev.coppice.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.server.runtime.NodeContext;
 
@@ -35,7 +34,7 @@ final class WriteTokenClock {
   }
 
   private void checkFeatureLevel() {
-    areFencesChecked = FeatureLevel.getClusterLevel(context.map().getNodes()) >= FENCE_LEVEL;
+    areFencesChecked = context.map().getFeatureLevel() >= FENCE_LEVEL;
     if (!areFencesChecked) {
       var _ = context.scheduler().schedule(LEVEL_CHECK_INTERVAL_NANOS, this::checkFeatureLevel);
     }

@@ -76,16 +76,27 @@ public sealed interface ClientMessage extends Message {
    * every fact that the sender knows and the directory has not published.
    *
    * @param publishedVersions for each fact, the map version that published it, or 0
+   * @param committedFeatureLevel the highest cluster level that the directory has committed, or 0
    */
   record MapDelta(
       long clusterId,
       ClusterSettings settings,
       long version,
       List<Fact> facts,
-      long[] publishedVersions)
+      long[] publishedVersions,
+      @Added int committedFeatureLevel)
       implements ClientMessage {
     /** The version of a delta that omits the routing tree, which its receiver fetches in pages. */
     public static final long SUMMARY_VERSION = -1;
+
+    public MapDelta(
+        long clusterId,
+        ClusterSettings settings,
+        long version,
+        List<Fact> facts,
+        long[] publishedVersions) {
+      this(clusterId, settings, version, facts, publishedVersions, 0);
+    }
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Fact.RetiredCells;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
@@ -80,6 +81,7 @@ public final class ClusterMap {
   private long version;
   private long treeChangeCount;
   private long mergeCount;
+  private int committedFeatureLevel;
 
   public ClusterMap(long clusterId, ClusterSettings settings) {
     this.clusterId = clusterId;
@@ -219,6 +221,7 @@ public final class ClusterMap {
           "delta has clusterId=%x, expected %x".formatted(delta.clusterId(), clusterId));
     }
     version = Math.max(version, delta.version());
+    committedFeatureLevel = Math.max(committedFeatureLevel, delta.committedFeatureLevel());
     mergeFacts(delta.facts(), index -> delta.publishedVersions()[index]);
   }
 
@@ -231,6 +234,30 @@ public final class ClusterMap {
   public void publishFacts(List<? extends Fact> facts) {
     long newVersion = ++version;
     mergeFacts(facts, _ -> newVersion);
+    commitFeatureLevel();
+  }
+
+  /** Makes the level of the nodes final. Only the directory and a cluster's founder do this. */
+  public void commitFeatureLevel() {
+    int level = FeatureLevel.getClusterLevel(nodes.values());
+    if (level > FeatureLevel.MAX_UNCOMMITTED) {
+      committedFeatureLevel = Math.max(committedFeatureLevel, level);
+    }
+  }
+
+  /** Returns the highest level that this map knows to be committed, or 0. */
+  public int getCommittedFeatureLevel() {
+    return committedFeatureLevel;
+  }
+
+  /**
+   * Returns the level whose behaviors may be used. The records alone do not decide it, because they
+   * may be of different times, and so show a level that the nodes never had together.
+   */
+  public int getFeatureLevel() {
+    return Math.min(
+        FeatureLevel.getClusterLevel(nodes.values()),
+        Math.max(committedFeatureLevel, FeatureLevel.MAX_UNCOMMITTED));
   }
 
   /** Returns whether {@code fact} is newer than the record that the map holds for its key. */
@@ -285,7 +312,7 @@ public final class ClusterMap {
         versions,
         index ->
             Math.max(UNPUBLISHED, requireNonNull(publishedVersions.get(getKey(facts.get(index))))));
-    return new MapDelta(clusterId, settings, deltaVersion, facts, versions);
+    return new MapDelta(clusterId, settings, deltaVersion, facts, versions, committedFeatureLevel);
   }
 
   /** The same for facts that this map once held. An outdated one counts as unpublished. */
@@ -298,7 +325,7 @@ public final class ClusterMap {
         versions[index] = Math.max(UNPUBLISHED, publishedVersions.getOrDefault(key, UNPUBLISHED));
       }
     }
-    return new MapDelta(clusterId, settings, deltaVersion, facts, versions);
+    return new MapDelta(clusterId, settings, deltaVersion, facts, versions, committedFeatureLevel);
   }
 
   private Fact uniteWithCurrent(Fact fact) {

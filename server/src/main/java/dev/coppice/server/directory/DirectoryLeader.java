@@ -116,7 +116,7 @@ public final class DirectoryLeader implements LeaderRole {
       if (fact instanceof NodeRecord node) {
         NodeRecord known = nodes.get(node.nodeId());
         if (known == null || node.version() > known.version()) {
-          updateNode(node);
+          updateNode(known == null ? node : refuseLateDowngrade(known, node));
         }
       } else if (directory.map.isNewer(fact)) {
         addPendingFact(fact);
@@ -141,6 +141,17 @@ public final class DirectoryLeader implements LeaderRole {
         !completelyReportedNodeIds.contains(nodeId),
         plannerRunner.findUrgentOrders(nodeId),
         status.getHealth());
+  }
+
+  /**
+   * Returns {@code reported}, unless its node has gone back below the committed feature level. A
+   * later version of {@code known} then shows that level to the node, which exits.
+   */
+  private NodeRecord refuseLateDowngrade(NodeRecord known, NodeRecord reported) {
+    int minLevel = Math.min(known.featureLevel(), directory.map.getCommittedFeatureLevel());
+    return reported.featureLevel() < minLevel && !reported.isEvicted()
+        ? known.withVersion(reported.version() + 1, known.state())
+        : reported;
   }
 
   private void registerNode(NodeRecord reported) {

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.index.CorruptSegmentException;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
@@ -104,8 +103,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   public void tick() {
     admittedWrites.removeIf(PendingWrite::isAnswered);
     canExtendAdmissions =
-        canExtendAdmissions
-            || FeatureLevel.getClusterLevel(context.map().getNodes()) >= EXTENDED_ADMISSION_LEVEL;
+        canExtendAdmissions || context.map().getFeatureLevel() >= EXTENDED_ADMISSION_LEVEL;
     SessionTable sessions = shard.getSessions();
     if (context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS
         && (sessions.mayRefuseClients() || sessions.getHeapBytes() >= getSessionLimitBytes())) {

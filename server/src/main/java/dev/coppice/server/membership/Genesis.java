@@ -33,6 +33,7 @@ final class Genesis {
     }
     var map = new ClusterMap(clusterId, settings);
     map.learnFacts(facts);
+    map.commitFeatureLevel();
     return map;
   }
 

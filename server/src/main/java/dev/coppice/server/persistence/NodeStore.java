@@ -54,6 +54,7 @@ public final class NodeStore {
 
   private List<ReplicaCheckpoint> recoveredReplicas;
   private @Nullable Iterator<MapDelta> unwrittenPages;
+  private int savedFeatureLevel;
 
   /**
    * Replays the WAL. An empty disk gets a new node id.
@@ -144,6 +145,18 @@ public final class NodeStore {
     wal.appendLazily(CODEC.encode(new MapChange(facts)));
   }
 
+  /** Stores the map's committed feature level if that has risen, which changes no fact. */
+  public void saveFeatureLevel() {
+    ClusterMap map = state.map;
+    if (map != null && map.getCommittedFeatureLevel() > savedFeatureLevel) {
+      savedFeatureLevel = map.getCommittedFeatureLevel();
+      var delta =
+          new MapDelta(
+              map.getClusterId(), map.getSettings(), 0, List.of(), new long[0], savedFeatureLevel);
+      wal.append(CODEC.encode(new MapPart(delta)));
+    }
+  }
+
   public void whenAllDurable(Runnable task) {
     wal.whenDurable(wal.getLastSequence(), task);
   }
@@ -231,6 +244,7 @@ public final class NodeStore {
 
   private void checkpointNode() {
     ClusterMap map = state.map;
+    savedFeatureLevel = map == null ? 0 : map.getCommittedFeatureLevel();
     List<ReplicaRemoval> removals =
         state.removedMemberIds.long2LongEntrySet().stream()
             .map(entry -> new ReplicaRemoval(entry.getLongKey(), entry.getLongValue()))

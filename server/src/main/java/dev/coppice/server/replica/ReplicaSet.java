@@ -5,7 +5,6 @@ import dev.coppice.index.PointStore;
 import dev.coppice.index.StoreManifest;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
@@ -447,8 +446,7 @@ public final class ReplicaSet {
   }
 
   private void enableRunFencesIfSupported() {
-    if (!areRunFencesEnabled
-        && FeatureLevel.getClusterLevel(context.map().getNodes()) >= RUN_FENCE_FEATURE_LEVEL) {
+    if (!areRunFencesEnabled && context.map().getFeatureLevel() >= RUN_FENCE_FEATURE_LEVEL) {
       areRunFencesEnabled = true;
       replicas.values().forEach(replica -> replica.updateRaft(RaftNode::enableRunFences));
     }

@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.replica.ManualScheduler;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,24 @@ final class MapCheckpointTest {
           .hasSize(CELL_COUNT)
           .allMatch(recovered::isPublished);
     }
+  }
+
+  @Test
+  void committedFeatureLevelSurvivesARestart() {
+    var scheduler = new ManualScheduler();
+    var disk = new InMemoryDisk();
+    NodeStore store = openStore(disk, scheduler);
+    var map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+    map.learnFacts(List.of(new NodeRecord(1, 1, "a:1", "", "", NodeState.UP)));
+    store.setMap(map);
+    scheduler.advanceMillis(200);
+
+    map.commitFeatureLevel();
+    store.saveFeatureLevel();
+    scheduler.advanceMillis(200);
+
+    ClusterMap recovered = requireNonNull(openStore(disk, new ManualScheduler()).getMap());
+    assertThat(recovered.getCommittedFeatureLevel()).isEqualTo(FeatureLevel.CURRENT);
   }
 
   private static NodeStore openStore(InMemoryDisk disk, ManualScheduler scheduler) {

@@ -1,0 +1,48 @@
+package dev.coppice.simulation;
+
+import static dev.coppice.simulation.KnownIssue.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.simulation.ManualCluster.Server;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node goes back to 0.5.0, and the directory hears of that only after the last upgrade. */
+final class LateDowngradeTest {
+  @Test
+  void directorySupersedesTheRecordOfTheEarlierRelease() {
+    var cluster = new ManualCluster(1);
+    List<Server> servers = cluster.foundCluster(List.of("a0:1", "a1:1", "a2:1"), 3);
+    Server downgraded = servers.getLast();
+    downgraded.kill();
+    NodeRecord record = createNode(downgraded.getNodeId(), 1L << 40, downgraded.address, 2);
+    ClusterMap map = servers.getFirst().node.getContext().map();
+
+    servers.getFirst().process.execute(() -> map.learnFacts(List.of(record)));
+    cluster.runSeconds(10);
+
+    assertThat(map.getNode(record.nodeId()).version()).isGreaterThan(record.version());
+    assertThat(FeatureLevel.getClusterLevel(map.getNodes())).isEqualTo(FeatureLevel.CURRENT);
+  }
+
+  /** The first node has not reported since its upgrade, so it may run 0.5.0 again. */
+  @Test
+  void levelWaitsForANodeThatIsDown() {
+    var directoryMap = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+    directoryMap.publishFacts(
+        List.of(createNode(1, 1, "a:1", 3).withState(NodeState.DOWN), createNode(2, 1, "b:1", 2)));
+
+    directoryMap.publishFacts(List.of(createNode(2, 2, "b:1", 3)));
+
+    expectFailure(() -> assertThat(directoryMap.getFeatureLevel()).isEqualTo(2));
+  }
+
+  private static NodeRecord createNode(long nodeId, long version, String address, int level) {
+    return new NodeRecord(nodeId, version, address, "", "", NodeState.UP, "", level);
+  }
+}
