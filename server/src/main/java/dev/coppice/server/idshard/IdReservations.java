@@ -58,13 +58,24 @@ final class IdReservations {
   }
 
   void reserveId(long id, PendingWrite write) {
+    queuesById
+        .computeIfAbsent(id, (long _) -> new TreeSet<>(START_ORDER))
+        .add(renewReservation(id, write));
+  }
+
+  /** Lets a retry of {@code write} precede the writes that started later, but delays none now. */
+  void retainPriority(long id, PendingWrite write) {
+    dequeueReservation(renewReservation(id, write));
+  }
+
+  private Reservation renewReservation(long id, PendingWrite write) {
     Reservation reservation =
         reservationsByKey.computeIfAbsent(
             new Key(id, write), key -> new Reservation(key, write.startNanos));
     reservation.expiryNanos = scheduler.nanoTime() + TIMEOUT_NANOS;
     reservation.write = null;
-    queuesById.computeIfAbsent(id, (long _) -> new TreeSet<>(START_ORDER)).add(reservation);
     scheduleExpiry();
+    return reservation;
   }
 
   /** Notes that {@code write} is present. Returns false if one that started earlier goes first. */
@@ -76,6 +87,7 @@ final class IdReservations {
     Reservation own = reservationsByKey.get(new Key(id, write));
     if (own != null) {
       own.write = write;
+      queue.add(own);
     }
     return (own == null ? write.startNanos : own.startNanos) <= queue.first().startNanos;
   }
@@ -89,9 +101,12 @@ final class IdReservations {
 
   private void removeReservation(Reservation reservation) {
     reservationsByKey.remove(reservation.key);
+    dequeueReservation(reservation);
+  }
+
+  private void dequeueReservation(Reservation reservation) {
     NavigableSet<Reservation> queue = queuesById.get(reservation.key.id());
-    queue.remove(reservation);
-    if (queue.isEmpty()) {
+    if (queue != null && queue.remove(reservation) && queue.isEmpty()) {
       queuesById.remove(reservation.key.id());
     }
   }

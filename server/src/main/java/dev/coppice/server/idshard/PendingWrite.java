@@ -221,13 +221,14 @@ final class PendingWrite {
       return false;
     }
     hasStaleRow = true;
-    // A caller without a token backs off before its retry, and would only stall the others.
-    boolean retriesAtOnce =
-        !fence.isFinal() || (fence.hasCallerIdentity() && !fence.reliesOnSequence());
-    if (retriesAtOnce && order.hasLaterEntry(fence, id)) {
-      view.getReservations().reserveId(id, this);
-    } else {
+    boolean mayRetry = !fence.isFinal() || fence.hasCallerIdentity();
+    if (!mayRetry || !order.hasLaterEntry(fence, id)) {
       view.getReservations().releaseId(id, this);
+    } else if (fence.isFinal() && fence.reliesOnSequence()) {
+      // A caller without a token backs off before its retry, and would stall the others.
+      view.getReservations().retainPriority(id, this);
+    } else {
+      view.getReservations().reserveId(id, this);
     }
     return true;
   }
