@@ -245,6 +245,6 @@ The bugs that we found in Raft libraries are tests of the `raft` module:
 | 8cbe93d | 7000000 | 3 ID shards left without a replica, as in the endless repairs; 1 `SPLIT_BURST` timeout; 1 cell without a majority (7070524) |
 | 69b3005 | 8000000 | 1 cell without a majority (8035958) |
 
-The two cells without a majority are open. In 7070524, a cell was created while its third node was cut off. In 8035958, a slow link made
+The two cells without a majority were open then ([B15](known-bugs-of-0.5.0.md#b-crash-or-hang)). In 7070524, a cell was created while its third node was cut off. In 8035958, a slow link made
 repair remove the third voter before it could add it again. A disk loss then left one replica. On three nodes, a split could wait for all
 three replicas before it seals, and repair could add the new member before it removes the old one.

@@ -31,3 +31,27 @@ of the simulator hid bugs. "Only speed" means that the old bound is an expected 
 | E18 | The mutation check skipped seeds that fail anyway | Restored: such a seed fails the check |
 | E18 | Nothing detected the removal of a rebuilt cell's watermarks | Restored: `RecoverySourceTest.rebuiltCellIgnoresALateInsertionOfADeletedPoint`. `RecoveryFenceTest` covers the retired donor. |
 | E21 | `SchemaTest` missed swapped components | Restored: schemas have the components' names from 0.5.0 on, and a name may not move |
+
+[known-bugs-of-0.5.0.md](known-bugs-of-0.5.0.md) has the other items.
+
+## Tests that changed from 6fc9491 to bca1739f
+
+A model that made none of these changes read each one, and removed a fix where that left a doubt. Three tests had lost strictness.
+
+| Test | Change | Result |
+|---|---|---|
+| `OverloadTest`, far queries | The p99 may reach 90 ms instead of 50; in between, the test is aborted | **Weaker, and not restored.** It is [only speed](far-query-overload-latency.md). The near case keeps 50 ms. |
+| `FrozenHandoffTest` | Its first write precedes the freeze, and the set-up moves a leader | **Weaker.** The limits are equal, and it still fails without both the backoff and the leader's rejection. But `ReadOnlyLeaves` hides the removal of the refusal in `RejectedLeaves`, which a cell led by 0.5.0 needs. `RejectedLeavesTest` now detects that; no test covers its call in `CellWriter`. |
+| `PauseTest` | Two cases pause for 2 s instead of 6 | **Restored:** they run with both. The shorter pause is the harder one to detect. |
+| `RecoveryIntentTest`, new in this range | An export observes the write instead of a get; writes are dropped for 40 s instead of 32; the expected failure moved to the export | As strict: all three cases fail without `IntentReplay`. The get now fails, which is a [new limit](recover-drops-committed-intent.md). |
+| `IntentMemoryTest` | Replies are delayed only once an intent is open | As strict: the bounds are equal, and without the memory check it fails with 414,720 bytes against 196,608 |
+| `AdmissionRoundTest` | It compares the remaining rows instead of counting them | Stricter |
+| `StalledDiskTest` | The set-up waits up to 5 s for a leader | As strict: no time passes if one exists, and otherwise the set-up threw |
+| `RestartRuleTest`, `LostCellWriteTest`, `RecoverySourceTest` | Restarts that must cause a wait are reboots | As strict. `LiveMajorityTest` requires that the plain restarts serve. |
+| `RecoveryStepTest` | Each seed runs with every kind of loss | Stricter |
+| `test_unsent_batches_are_refused` | The failure is that of a whole request | As strict for that case. After refused ids the write [now goes on](write-stops-at-lost-cell.md), which two other tests check. |
+| The simulator | A crash at a disk operation keeps tmpfs, unless it is a power loss | As on a real machine |
+| The simulator | It checks searches during a recovery, requires success after one, and skips no seed of a mutation | Stricter |
+| `QueryRoutingTest`, `QueryLoadTest`, `HotspotScaleOutTest`, `RaftSimulationTest`, `SchemaTest` | Further cases or tighter bounds | Stricter |
+
+The other changes add tests, constructor arguments, or options whose defaults are the old values.

@@ -3,11 +3,13 @@ package dev.coppice.raft;
 import static dev.coppice.raft.Scheduler.MILLISECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.raft.RaftCounters.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failure detection, elections and transfers in a simulated group. Durations are virtual. */
 final class ElectionTest {
@@ -41,6 +43,40 @@ final class ElectionTest {
           .filteredOn(SimulatedMember::isRunning)
           .noneMatch(SimulatedMember::hasPendingReads);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 400})
+  void majorityElectsLeaderDespiteLongRoundTrips(long roundTripMillis) {
+    assertThat(countFailovers(roundTripMillis)).isEqualTo(20);
+  }
+
+  /** An expected failure; see journal/long-round-trip-prevents-failover.md. */
+  @Test
+  void majorityElectsLeaderDespiteRoundTripsAboveTheElectionTimeout() {
+    int failoverCount = countFailovers(1000);
+    assertThatThrownBy(
+            () -> assertThat(failoverCount).isEqualTo(20), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /**
+   * Returns in how many of 20 seeds the followers serve a read within 60 s of the leader's crash.
+   */
+  private static int countFailovers(long roundTripMillis) {
+    int failoverCount = 0;
+    for (long seed = 0; seed < 20; seed++) {
+      SimulatedGroup group = SimulatedGroup.createIdle(seed, 3, 0);
+      group.network.latencyNanos = roundTripMillis * MILLISECOND / 2;
+      group.getMember(1).crash();
+      group.getMember(2).startRead();
+      group.getMember(3).startRead();
+      group.scheduler.runFor(60 * SECOND);
+      if (!group.getMember(2).hasPendingReads() && !group.getMember(3).hasPendingReads()) {
+        failoverCount++;
+      }
+    }
+    return failoverCount;
   }
 
   @Test

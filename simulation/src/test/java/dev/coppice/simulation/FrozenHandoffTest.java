@@ -75,6 +75,18 @@ final class FrozenHandoffTest {
     assertThat(reply.reason()).contains("read-only");
   }
 
+  /** The donor has its majority, and still owns the leaves. */
+  @Test
+  void writeToAFrozenLeafNeedsNoRecipient() {
+    dropActivations();
+    freezeDonor();
+
+    WriteReply reply = upsertPoints(1_000_000, simulation.workload.createVectors(BATCH_SIZE));
+
+    assertThat(reply.unknownIds()).isEmpty();
+    KnownIssue.expectFailure(() -> assertThat(reply.refusedIds()).isEmpty());
+  }
+
   private void dropActivations() {
     simulation.workload.upsertAll();
     simulation.workload.requireSuccess("before the split");

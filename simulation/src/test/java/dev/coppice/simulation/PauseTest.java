@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that leads neither the cell nor the ID shard is paused while a point is overwritten. */
@@ -72,19 +73,20 @@ final class PauseTest {
 
   /** The client's clock leads or lags by more than the pause. */
   @ParameterizedTest
-  @ValueSource(longs = {-30, 30})
-  void senderWithAWrongClockRevealsAHiddenPause(long leadSeconds) {
+  @CsvSource({"-30, 2", "30, 2", "-30, 6", "30, 6"})
+  void senderWithAWrongClockRevealsAHiddenPause(long leadSeconds, long pauseSeconds) {
     writePoint(1);
     follower.process.shiftWallClock(-SECONDS.toNanos(leadSeconds));
     readForSeconds(5);
     long leaseReadCount = getLeaseReadCount();
     acquireLease();
     assertThat(getLeaseReadCount()).isGreaterThan(leaseReadCount);
-    checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
+    checkReadAfterHiddenPause(SECONDS.toNanos(pauseSeconds), false);
   }
 
-  @Test
-  void leadThatHasEndedHidesNoPause() {
+  @ParameterizedTest
+  @ValueSource(longs = {2, 6})
+  void leadThatHasEndedHidesNoPause(long pauseSeconds) {
     writePoint(1);
     follower.process.shiftWallClock(-SECONDS.toNanos(30));
     readForSeconds(2);
@@ -94,7 +96,7 @@ final class PauseTest {
       cluster.events.runFor(MILLISECONDS.toNanos(110));
     }
     acquireLease();
-    checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
+    checkReadAfterHiddenPause(SECONDS.toNanos(pauseSeconds), false);
   }
 
   @Test

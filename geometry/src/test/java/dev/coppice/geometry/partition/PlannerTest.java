@@ -1,6 +1,7 @@
 package dev.coppice.geometry.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.CoverInvariants;
 import dev.coppice.geometry.Distance;
@@ -159,6 +160,23 @@ class PlannerTest {
       trees.add(cluster.getTree().getNodes());
     }
     assertThat(trees.getFirst()).usingRecursiveComparison().isEqualTo(trees.getLast());
+  }
+
+  /** An expected failure: any of the four vectors could move, with a quarter of the points. */
+  @Test
+  void oversizedCellOfOneHotVectorsSplits() {
+    int maxCellSize = 20_000;
+    SplittableRandom random = new SplittableRandom(1);
+    ModelCluster cluster = new ModelCluster(4, maxCellSize, 1);
+    for (int index = 0; index <= maxCellSize; index++) {
+      float[] point = new float[4];
+      point[random.nextInt(point.length)] = 1;
+      cluster.insert(point);
+    }
+    int cellCount = cluster.getLabels().size();
+    assertThatThrownBy(
+            () -> assertThat(cellCount).isGreaterThan(1), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

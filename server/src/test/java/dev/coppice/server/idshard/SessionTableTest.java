@@ -2,6 +2,7 @@ package dev.coppice.server.idshard;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.message.Limits;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,18 @@ class SessionTableTest {
     assertThat(table.findRefusalReason("first", 1 << 20)).isNull();
     table.advanceClock(1);
     assertThat(table.findRefusalReason("new", 0)).isNull();
+  }
+
+  /** An expected failure; see journal/expired-retry-overwrites.md. */
+  @Test
+  void earlierSequenceIsAbandonedAfter30Minutes() {
+    var table = new SessionTable();
+    admit(table, "first", 2, /* reliesOnSequence= */ true);
+    table.advanceClock(MINUTES.toMillis(31));
+    boolean isAbandoned = table.isAbandoned("first", 1);
+
+    assertThatThrownBy(() -> assertThat(isAbandoned).isTrue(), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

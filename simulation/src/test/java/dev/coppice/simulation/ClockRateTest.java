@@ -1,0 +1,66 @@
+package dev.coppice.simulation;
+
+import static dev.coppice.simulation.KnownIssue.expectFailure;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.SearchReply;
+import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A known issue: monotonic clocks whose rates differ by more than the 5% that leases allow. */
+final class ClockRateTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
+  private static final long SHARD_GROUP_ID = Ids.getShardGroupId(0);
+  private static final long[] IDS = {7};
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+  private final ClientCore client = cluster.connect(ADDRESSES);
+
+  /** The leader takes a lease for expired while its holder still uses it. */
+  @Test
+  void fastClockOfALeaderCausesNoStaleRead() {
+    cluster.await(() -> client.upsert(IDS, new float[] {1}, null));
+    Server leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL);
+    Server follower =
+        ReplicaFinder.findCellMajority(servers, Ids.FIRST_LABEL, SHARD_GROUP_ID).stream()
+            .filter(server -> server != leader)
+            .findFirst()
+            .orElseThrow();
+    Rpc reader = cluster.createClientRpc();
+    for (int round = 0; round < 10; round++) {
+      searchNode(reader, follower);
+      cluster.events.runFor(MILLISECONDS.toNanos(20));
+    }
+    cluster.network.addRule(
+        (source, destination, _) ->
+            ADDRESSES.contains(source) && destination.equals(follower.address) ? Rule.DROP : 0,
+        SECONDS.toNanos(10));
+    tripleClockRate(leader);
+    cluster.await(() -> client.upsert(IDS, new float[] {2}, null));
+
+    Message reply = searchNode(reader, follower);
+
+    boolean isStale = reply instanceof SearchReply result && result.squaredDistances()[0] == 1;
+    expectFailure(() -> assertThat(isStale).isFalse());
+  }
+
+  private void tripleClockRate(Server server) {
+    server.process.advanceMonotonicClock(MILLISECONDS.toNanos(2));
+    cluster.events.schedule(MILLISECONDS.toNanos(1), () -> tripleClockRate(server));
+  }
+
+  private Message searchNode(Rpc rpc, Server server) {
+    var request = new SearchRequest(new float[] {0}, 1, false, 1000);
+    return cluster.await(() -> cluster.call(rpc, server.address, request));
+  }
+}
