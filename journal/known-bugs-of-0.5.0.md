@@ -8,7 +8,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | Item | Subject | Result |
 |---|---|---|
 | A1 | Two old disks lose writes unnoticed | [Fixed](two-old-disks-lose-writes.md) without a reboot: `RestartRuleTest.twoOldDisksStopTheirGroupsUntilTheyAreTrusted`. Open after reboots: XFAIL `UndetectableFaultTest.writeSurvivesTwoOldDisksAndReboots`. |
-| A2 | With `--trust-disks`, one restored disk loses writes | [Fixed](trust-disks-skips-lossless-rebuild.md) where a lossless rebuild exists: `RecoverySourceTest.waitingCellIsRebuiltAlthoughDisksAreTrusted`. Otherwise open after a reboot, as the flag's stated risk; no XFAIL. |
+| A2 | With `--trust-disks`, one restored disk loses writes | [Fixed](trust-disks-skips-lossless-rebuild.md) where a lossless rebuild exists: `RecoverySourceTest.waitingCellIsRebuiltAlthoughDisksAreTrusted`. Otherwise open after a reboot, as the setting's stated risk: XFAIL `KnownIssuesTest.writeSurvivesOneRestoredDiskAlthoughDisksAreTrusted`. |
 | A3 | Evicted nodes acknowledge writes that are lost | [Fixed](evicted-nodes-acknowledge-lost-writes.md) for a demoted survivor: `DemotedVoterTest`. Open otherwise, but the writes are kept: XFAIL `LiveMajorityTest.evictedMajorityServesNothingWhileTheRecoveredNodeIsDown`. |
 | A4 | `recover` during a partition | [Open](recover-during-partition.md); the writes are kept and reported: XFAIL `UndetectableFaultTest.writeOfTheMajoritySurvivesARecoveryOfTheMinority`. A run on both sides was not examined. |
 | A5 | Two voters win one term | [Fixed](both-voters-replaced-across-partition.md): `ErasedVoterTest` |
@@ -36,14 +36,14 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | B5 | A live majority waits for an absent node | Fixed as B4: `LiveMajorityTest.servesAfterAllStopAndTwoRestart`. [Open](returned-voter-cannot-restore-majority.md) with a demoted voter: XFAIL `LiveMajorityTest.servesAfterADemotedVoterReturnsInsteadOfAnActiveOne`, and `KnownIssuesTest.bothActiveVotersRestartWhileTheThirdIsDemoted`, which served in 0.5.0. |
 | B6 | Two empty disks, or an old and an empty one | [Intended](live-majority-waits.md#what-remains), as no intact majority remains: `RestartRuleTest.oldAndEmptyDiskTogetherStopTheirGroups`. The audit's run was not repeated. |
 | B7 | A lost disk blocks a new group beside 0.4.0 | Open: XFAIL `NewGroupTest.newCellToleratesALostDiskWhileANodeRunsAnOldRelease` |
-| B8 | A missing segment file ended every start | [Fixed](missing-segment-id-reused.md): `SegmentRetentionTest`. The cause is unproven, and chaos seed 305801985 was not rerun. |
+| B8 | A missing segment file ended every start | [Fixed](chaos.md#a-missing-segment-file) before 0.5.0, and [a bug of that fix](missing-segment-id-reused.md) since: `SegmentRetentionTest`. The cause is unproven, and chaos seed 305801985 was not rerun. |
 | B9 | WAL replay exhausts the heap | [Fixed](wal-tail-prevents-start.md) for an unchanged heap: `WalLengthTest`. Open if the heap shrinks; no XFAIL. |
 | B10 | Queries without a radius stall event loops | [One such stall](departure-stall.md) is fixed: `LeafCoverageTest`. Not examined at a billion points. |
 | B11 | Clients' CPU time after a hotspot | Not examined |
 | B12 | Many clients in one process exhaust its descriptors | Not examined. Only [nodes](descriptor-limit-halt.md) have a budget. |
 | B13 | An idle client loses all addresses | [Fixed](idle-client-loses-addresses.md): `CoppiceClientTest.idleClientFollowsAChangeOfAllAddresses`. A simultaneous change still needs names. |
 | B14 | Deletes fail once the reserve is used | [Fixed](full-disk-stops-checkpoints.md) in part: `SpaceReserveTest.checkpointsKeepTheLogWritableOnAFullDisk`. Open above about 30 MiB of checkpoints; no XFAIL. |
-| B15 | Two cells without a majority after one disk loss | Fixed in 0.4.0 and 0.5.0: `NewGroupTest.newClusterToleratesALostDiskAtAnyMoment`. Seeds 7070524 and 8035958 pass on bca1739f, but a seed replays only on its own commit. |
+| B15 | Two cells without a majority after one disk loss | Fixed in 0.4.0: `ErasedVoterTest.eitherVoterIsReplacedOnItsOwnSocket`. [Open again](both-voters-replaced-across-partition.md) for the lower address on a new machine: XFAIL `KnownIssuesTest.lowerOfTwoVotersIsReplacedOnAnotherMachine`. Seeds 7070524 and 8035958 pass on bca1739f, but a seed replays only on its own commit. |
 
 ## C. Security
 
@@ -73,10 +73,10 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | D12 | Groups returned 7 s late after a pause beside a dead voter | Not examined |
 | D13 | Queries of every cell at 2,000/s | Only speed; not rerun |
 | D14 | A query that outlasts the departure horizon fails | Open; no XFAIL. The horizon is now [shorter on small heaps](departure-log-heap.md). |
-| D15 | Healthy cells need other groups | [Open](lost-id-shard.md): XFAIL `HealthyCellTest`, `FrozenHandoffTest.writeToAFrozenLeafNeedsNoRecipient`, and `RecoveryIntentTest.getNeedsOnlyItsShard`, which passed in 0.5.0 |
+| D15 | Healthy cells need other groups | [Open](lost-id-shard.md): XFAIL `HealthyCellTest`, `FrozenHandoffTest.writeToAFrozenLeafNeedsNoRecipient`, and `RecoveryIntentTest.getNeedsOnlyItsShard`, a case that worked in 0.5.0 |
 | D16 | Only a near node relays writes | [Fixed](relay-needs-near-node.md): `DistantRelayTest`. An HTTP request to an impaired node still fails; [the Python client moves on](python-paused-nodes.md). |
-| D17 | Unknown instead of refused | [Fixed](unknown-instead-of-refused.md): `LostCellWriteTest`. Partial results can still list healthy cells; no XFAIL. |
-| D18 | Writes without `client_id` are refused after a pause | Not examined |
+| D17 | Unknown instead of refused | [Fixed](unknown-instead-of-refused.md): `LostCellWriteTest`. That a partial result lists the healthy cells that it has not read is intended: `QueryExecutionTest.boundsTheScansOfAPartialResultAndListsEveryUnreadCell`. |
+| D18 | Writes without `client_id` are refused after a pause | Intended, as such a write [may be late](delayed-plain-write.md). A token now suffices too. |
 | D19 | Refusals and evictions after a rebuild | Intended; the two minutes [no longer restart](restart-extends-read-only-period.md): `RecoveryFenceTest.restartDoesNotStartTheReadOnlyPeriodAgain`. [Open, and longer](delayed-write-after-shard-rebuild.md), without a token: XFAIL `RebuiltShardClientTest.callerWritesOnceTheReadOnlyPeriodHasEnded`. |
 | D20 | Oversized cells | Only speed: XFAIL `CellSizeTest.keepsUpWithBulkWritesOnAnotherSeed`. The flood of one cell was not rerun. |
 | D21 | The query rate on 400 nodes | Only speed |
@@ -147,7 +147,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | 7 | Clock rates and hidden pauses | Fixed in part, and otherwise open: A8, A9 |
 | 8 | An unknown write or late retry overwrites | Fixed with the token, and otherwise open: A11 |
 | 9 | A delayed HTTP write overwrites | Fixed with the token, and otherwise open: A10 |
-| 10 | Unknown instead of refused; healthy cells in `missing_cells` | The first is fixed, and the second open without an XFAIL: D17 |
+| 10 | Unknown instead of refused; healthy cells in `missing_cells` | The first is fixed, and the second intended: D17 |
 | 11 | A live majority waits | Fixed without a reboot or demotion, and otherwise open: B4, B5 |
 | 12 | Requests need other groups | Open: D15 |
 | 13 | Elections, overload and hotspots | Open: D1. The delay of an election is only speed. |

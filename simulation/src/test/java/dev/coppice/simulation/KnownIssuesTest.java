@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -60,6 +61,27 @@ final class KnownIssuesTest {
     cluster.runSeconds(30);
 
     expectFailure(() -> assertThat(restored.node.isReady()).isFalse());
+  }
+
+  @Test
+  void writeSurvivesOneRestoredDiskAlthoughDisksAreTrusted() {
+    cluster.settings = new ClusterSettings(1, 1, 1000, true, true, /* isDiskTrusted= */ true);
+    List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
+    Server lagging = servers.getLast();
+    lagging.kill();
+    InMemoryDisk copy = servers.getFirst().disk.copy();
+    ClientCore writer = cluster.connect(FIRST_SEED);
+    cluster.await(() -> writer.upsert(new long[] {1}, new float[] {1}, null));
+    servers.subList(0, 2).forEach(Server::kill);
+    cluster.start(ADDRESSES.getFirst(), ADDRESSES, copy);
+    cluster.start(lagging.address, ADDRESSES, lagging.disk);
+    cluster.runSeconds(30);
+    ClientCore reader = cluster.connect(FIRST_SEED);
+
+    boolean isReportedAbsent =
+        cluster.await(() -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false));
+
+    expectFailure(() -> assertThat(isReportedAbsent).isFalse());
   }
 
   @Test
