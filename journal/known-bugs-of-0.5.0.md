@@ -12,7 +12,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | A3 | Evicted nodes acknowledge writes that are lost | [Fixed](evicted-nodes-acknowledge-lost-writes.md) for a demoted survivor: `DemotedVoterTest`. Open otherwise, but the writes are kept: XFAIL `LiveMajorityTest.evictedMajorityServesNothingWhileTheRecoveredNodeIsDown`. |
 | A4 | `recover` during a partition | [Open](recover-during-partition.md); the writes are kept and reported: XFAIL `UndetectableFaultTest.writeOfTheMajoritySurvivesARecoveryOfTheMinority`. A run on both sides was not examined. |
 | A5 | Two voters win one term | [Fixed](both-voters-replaced-across-partition.md): `ErasedVoterTest` |
-| A6 | A memory snapshot or running clone | Open; no XFAIL |
+| A6 | A memory snapshot or running clone | [Open](memory-snapshot-restores-sync-position.md): XFAIL `LiveMajorityTest.resumedMemorySnapshotLosesNoWrite`, for a node that was stopped in it. A running one and a clone have none. |
 | A7 | `recover` loses what survivors lack | [Fixed](stale-shard-overrides-current-cell.md) for what a present disk has: `RecoveryStepTest`. A halted shard [needs consent](halted-shard-rebuilt-without-consent.md): `RecoverySourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`. Open for what none has: XFAIL `RecoveryIntentTest.exportedWriteThatNoSurvivorHasIsKept`. |
 | A8 | A hidden pause gives stale reads | [Fixed](hidden-pause-stale-read.md): `PauseTest`. Open for a sender that was paused too: XFAIL `UndetectableFaultTest.pauseThatIsHiddenFromANodeAndItsClientCausesNoStaleRead`. A new sender that lags has no XFAIL of its own. |
 | A9 | Clock rates over 5% apart | Open for a fast leader: XFAIL `ClockRateTest.fastClockOfALeaderCausesNoStaleRead`. No real suspend was tested. |
