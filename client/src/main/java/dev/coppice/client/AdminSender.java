@@ -6,7 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.ClientMessage.ClockRequest;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
@@ -35,10 +38,14 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the requests of operators and tools. */
@@ -54,6 +61,9 @@ final class AdminSender {
 
   /** What a page in transit may take beyond the timeout. Its cursor expires after this time. */
   private static final long PAGE_TRANSFER_NANOS = SECONDS.toNanos(60);
+
+  /** A coordinator below this level can discard writes that a present replica has. */
+  private static final int COORDINATOR_FEATURE_LEVEL = 3;
 
   private final Rpc rpc;
   private final ClusterMap map;
@@ -136,10 +146,12 @@ final class AdminSender {
   /** A node that has just answered coordinates, because the map may still name lost ones. */
   CompletableFuture<RecoveryReport> recover(
       RecoveryOptions options, Consumer<RecoveryReport> onProgress) {
-    var coordinator = new CompletableFuture<String>();
-    findReadyNode(createDeadline(), coordinator);
-    return coordinator.thenCompose(
-        address -> new RecoveryPoller(rpc, address, timeoutNanos, onProgress).start(options));
+    var readyAddress = new CompletableFuture<String>();
+    findReadyNode(createDeadline(), readyAddress);
+    return readyAddress
+        .thenCompose(address -> chooseCoordinator(address, options))
+        .thenCompose(
+            address -> new RecoveryPoller(rpc, address, timeoutNanos, onProgress).start(options));
   }
 
   /** Brings the cached map up to date with some node. */
@@ -250,6 +262,58 @@ final class AdminSender {
                 .schedule(MILLISECONDS.toNanos(50), () -> findReadyNode(deadlineNanos, future));
           }
         });
+  }
+
+  /**
+   * Yields {@code readyAddress}, unless it runs an earlier release and an upgraded node answers.
+   */
+  private CompletableFuture<String> chooseCoordinator(
+      String readyAddress, RecoveryOptions options) {
+    var upgradedAddress = new CompletableFuture<Optional<String>>();
+    synchronizer.sync(readyAddress, () -> findUpgradedNode(readyAddress, upgradedAddress));
+    return upgradedAddress.thenApply(
+        address -> {
+          if (address.isEmpty() && options.acceptsDataLoss() && !options.isDryRun()) {
+            throw new CoppiceException(
+                ErrorCode.UNAVAILABLE,
+                ("--accept-data-loss needs a release after 0.5.0, which %s does not run; upgrade"
+                        + " the present nodes first. Nothing was changed")
+                    .formatted(readyAddress));
+          }
+          return address.orElse(readyAddress);
+        });
+  }
+
+  private void findUpgradedNode(String readyAddress, CompletableFuture<Optional<String>> future) {
+    Set<String> addresses =
+        map.getNodes().stream()
+            .filter(node -> node.state() != NodeState.REPLACED)
+            .filter(node -> node.featureLevel() >= COORDINATOR_FEATURE_LEVEL)
+            .map(NodeRecord::address)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    // A seed's address can be an alias, which no record has.
+    if (addresses.contains(readyAddress)
+        || FeatureLevel.getClusterLevel(map.getNodes()) >= COORDINATOR_FEATURE_LEVEL) {
+      future.complete(Optional.of(readyAddress));
+      return;
+    }
+    if (addresses.isEmpty()) {
+      future.complete(Optional.empty());
+    }
+    for (String address : List.copyOf(addresses)) {
+      rpc.call(
+          address,
+          new StatsRequest(),
+          timeoutNanos,
+          2,
+          reply -> {
+            if (reply instanceof StatsReply) {
+              future.complete(Optional.of(address));
+            } else if (addresses.remove(address) && addresses.isEmpty()) {
+              future.complete(Optional.empty());
+            }
+          });
+    }
   }
 
   private long createDeadline() {

@@ -14,12 +14,14 @@ import dev.coppice.protocol.rpc.ReadTarget;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.protocol.status.RecoveryReport;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,12 @@ public final class ClientCore {
 
   AdminSender getAdmin() {
     return adminSender;
+  }
+
+  /** See {@link CoppiceClient#recover}. */
+  public CompletableFuture<RecoveryReport> recoverGroups(
+      RecoveryOptions options, Consumer<RecoveryReport> onProgress) {
+    return adminSender.recover(options, onProgress);
   }
 
   public CompletableFuture<SearchResult> search(Query query) {

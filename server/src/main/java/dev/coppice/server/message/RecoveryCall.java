@@ -3,13 +3,23 @@ package dev.coppice.server.message;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.codec.Added;
 import java.util.List;
 
 /** A request of a recovery's coordinator. Each is safe to repeat, except {@link ReadRows}. */
 public sealed interface RecoveryCall {
-  /** Asks a node for its map since {@code mapVersion}, and its replicas of {@code groupIds}. */
-  record InspectNode(long mapVersion, long[] groupIds) implements RecoveryCall {}
+  /**
+   * Asks a node for its map since {@code mapVersion}, and its replicas of {@code groupIds}.
+   *
+   * @param coordinatorLevel the sender's {@link FeatureLevel}; 0 from 0.5.0 and earlier
+   */
+  record InspectNode(long mapVersion, long[] groupIds, @Added int coordinatorLevel)
+      implements RecoveryCall {
+    public InspectNode(long mapVersion, long[] groupIds) {
+      this(mapVersion, groupIds, FeatureLevel.CURRENT);
+    }
+  }
 
   /** Ends the restart rule of a node's replicas of {@code groupIds} for this run of the node. */
   record TrustDisks(long[] groupIds) implements RecoveryCall {}

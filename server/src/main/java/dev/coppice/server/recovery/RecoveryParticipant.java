@@ -73,6 +73,8 @@ final class RecoveryParticipant {
   void handleRequest(RecoveryRequest message, Request request) {
     long groupId = message.groupId();
     switch (message.call()) {
+      // An error ends that coordinator's run before any change. Without a reply it would evict.
+      case InspectNode inspect when inspect.coordinatorLevel() == 0 -> refuseCoordinator(request);
       case InspectNode inspect -> request.reply(new RecoveryReply(inspectNode(inspect)));
       case TrustDisks trust -> {
         replicas.trustDisks(trust.groupIds());
@@ -171,12 +173,16 @@ final class RecoveryParticipant {
     if (survivor != null) {
       action.accept(survivor);
     } else if (memberId == 0) {
-      request.replyError(
-          ErrorCode.INVALID_ARGUMENT,
-          "the coordinating node runs an earlier release; upgrade all present nodes");
+      refuseCoordinator(request);
     } else {
       request.replyError(ErrorCode.NOT_FOUND, "the halted replica is gone");
     }
+  }
+
+  private static void refuseCoordinator(Request request) {
+    request.replyError(
+        ErrorCode.INVALID_ARGUMENT,
+        "the coordinating node runs an earlier release; use the new release's coppice recover");
   }
 
   /** Any replica can serve the read, so that one with a damaged row does not stop the recovery. */

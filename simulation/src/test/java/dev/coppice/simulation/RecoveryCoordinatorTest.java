@@ -1,0 +1,88 @@
+package dev.coppice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.RecoveryOptions;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.ClientMessage.StatsRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.RecoveryCall.InspectNode;
+import dev.coppice.simulation.ManualCluster.Server;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A coordinator of 0.5.0 can discard writes that a present replica has. */
+final class RecoveryCoordinatorTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final OldNodeStub oldNode = new OldNodeStub(cluster);
+  private final List<Server> servers = oldNode.foundCluster(ADDRESSES);
+  private final ClientCore client = cluster.connect(ADDRESSES);
+  private int oldNodeRunCount;
+
+  @BeforeEach
+  void enableOldCoordinator() {
+    Message stats = cluster.await(() -> cluster.call(ADDRESSES.getFirst(), new StatsRequest()));
+    ClusterMap map = ClusterMap.create(servers.getFirst().node.getContext().map().createDelta(0));
+    var _ = new MapSynchronizer(oldNode.rpc, map, ADDRESSES);
+    var report = new RecoveryReport(State.SUCCEEDED, List.of(), List.of(), false, List.of(), "");
+    oldNode.rpc.setRequestHandler(
+        request -> {
+          switch (request.getMessage()) {
+            case StatsRequest _ -> request.reply(stats);
+            case RecoverRequest _ -> {
+              oldNodeRunCount++;
+              request.reply(new RecoverReply(report));
+            }
+            default -> request.replyError(ErrorCode.UNAVAILABLE, "the stub has no such handler");
+          }
+        });
+  }
+
+  @Test
+  void upgradedNodeCoordinates() {
+    servers.subList(1, 3).forEach(Server::kill);
+
+    for (int index = 0; index < 10; index++) {
+      assertThat(runRecovery(new RecoveryOptions(true, false, false)).state()).isNotNull();
+    }
+
+    assertThat(oldNodeRunCount).isZero();
+  }
+
+  @Test
+  void oldNodeCoordinatesAloneButGetsNoConsentToDataLoss() {
+    servers.forEach(Server::kill);
+
+    assertThatThrownBy(() -> runRecovery(new RecoveryOptions(false, false, true)))
+        .hasMessageContaining("upgrade");
+    assertThat(oldNodeRunCount).isZero();
+    assertThat(runRecovery(new RecoveryOptions(false, false, false)).state())
+        .isEqualTo(State.SUCCEEDED);
+  }
+
+  @Test
+  void upgradedNodeRefusesTheSurveyOfAnOldCoordinator() {
+    var survey = new RecoveryRequest(0, 0, new InspectNode(0, new long[0], 0));
+
+    assertThat(cluster.await(() -> cluster.call(ADDRESSES.getFirst(), survey)))
+        .isInstanceOfSatisfying(
+            ErrorReply.class, error -> assertThat(error.message()).contains("earlier release"));
+  }
+
+  private RecoveryReport runRecovery(RecoveryOptions options) {
+    return cluster.await(() -> client.recoverGroups(options, _ -> {}));
+  }
+}
