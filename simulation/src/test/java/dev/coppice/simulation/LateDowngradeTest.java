@@ -11,6 +11,8 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node goes back to 0.5.0, and the directory hears of that only after the last upgrade. */
 final class LateDowngradeTest {
@@ -27,6 +29,24 @@ final class LateDowngradeTest {
     cluster.runSeconds(10);
 
     assertThat(map.getNode(record.nodeId()).version()).isGreaterThan(record.version());
+    assertThat(FeatureLevel.getClusterLevel(map.getNodes())).isEqualTo(FeatureLevel.CURRENT);
+  }
+
+  /** A node supersedes its record after a reboot, which changes its {@code machineId}. */
+  @ParameterizedTest
+  @CsvSource({"2, REPLACED", "3, DOWN"})
+  void removedNodeReturnsOnlyAtTheCommittedLevel(int level, NodeState expectedState) {
+    var cluster = new ManualCluster(1);
+    Server server = cluster.foundCluster(List.of("a0:1", "a1:1", "a2:1"), 3).getFirst();
+    ClusterMap map = server.node.getContext().map();
+    NodeRecord removed = createNode(1, 1, "old:1", 2).withState(NodeState.REPLACED);
+    server.process.execute(() -> map.learnFacts(List.of(removed)));
+    cluster.runSeconds(5);
+
+    server.process.execute(() -> map.learnFacts(List.of(createNode(1, 1L << 40, "old:1", level))));
+    cluster.runSeconds(40);
+
+    assertThat(map.getNode(1).state()).isEqualTo(expectedState);
     assertThat(FeatureLevel.getClusterLevel(map.getNodes())).isEqualTo(FeatureLevel.CURRENT);
   }
 

@@ -252,12 +252,13 @@ public final class ClusterMap {
 
   /**
    * Returns the level whose behaviors may be used. The records alone do not decide it, because they
-   * may be of different times, and so show a level that the nodes never had together.
+   * may be of different times, and so show a level that the nodes never had together. No record
+   * lowers a committed level, on which other nodes and callers already rely.
    */
   public int getFeatureLevel() {
-    return Math.min(
-        FeatureLevel.getClusterLevel(nodes.values()),
-        Math.max(committedFeatureLevel, FeatureLevel.MAX_UNCOMMITTED));
+    return committedFeatureLevel > 0
+        ? committedFeatureLevel
+        : Math.min(FeatureLevel.getClusterLevel(nodes.values()), FeatureLevel.MAX_UNCOMMITTED);
   }
 
   /** Returns whether {@code fact} is newer than the record that the map holds for its key. */

@@ -38,6 +38,17 @@ final class CommittedFeatureLevelTest {
         .isEqualTo(3);
   }
 
+  @Test
+  void recordOfAnEarlierReleaseDoesNotLowerTheCommittedLevel() {
+    directoryMap.publishFacts(
+        List.of(createNode(1, 1, 3), createNode(2, 1, 2).withState(NodeState.REPLACED)));
+    ClusterMap map = ClusterMap.create(directoryMap.createDelta(0));
+
+    map.learnFacts(List.of(createNode(2, 1L << 40, 2)));
+
+    assertThat(map.getFeatureLevel()).isEqualTo(3);
+  }
+
   private static NodeRecord createNode(long nodeId, long version, int featureLevel) {
     return new NodeRecord(nodeId, version, "a:" + nodeId, "", "", NodeState.UP, "", featureLevel);
   }

@@ -144,14 +144,23 @@ public final class DirectoryLeader implements LeaderRole {
   }
 
   /**
-   * Returns {@code reported}, unless its node has gone back below the committed feature level. A
-   * later version of {@code known} then shows that level to the node, which exits.
+   * Returns {@code reported}, unless its node has gone back below the committed feature level, or
+   * was removed and returns below the cluster's. A later version of {@code known} then shows that
+   * level to the node, which exits.
    */
   private NodeRecord refuseLateDowngrade(NodeRecord known, NodeRecord reported) {
-    int minLevel = Math.min(known.featureLevel(), directory.map.getCommittedFeatureLevel());
+    int minLevel =
+        known.state() == NodeState.REPLACED && reported.state() != NodeState.REPLACED
+            ? getAdmissionLevel()
+            : Math.min(known.featureLevel(), directory.map.getCommittedFeatureLevel());
     return reported.featureLevel() < minLevel && !reported.isEvicted()
         ? known.withVersion(reported.version() + 1, known.state())
         : reported;
+  }
+
+  private int getAdmissionLevel() {
+    return Math.max(
+        FeatureLevel.getClusterLevel(nodes.values()), directory.map.getCommittedFeatureLevel());
   }
 
   private void registerNode(NodeRecord reported) {
@@ -182,7 +191,7 @@ public final class DirectoryLeader implements LeaderRole {
     List<NodeRecord> predecessors = findNodes(node.address());
     // A delayed report must not displace the node that now reports from this address.
     if (predecessors.stream().allMatch(other -> other.state() == NodeState.DOWN)
-        && node.featureLevel() >= FeatureLevel.getClusterLevel(nodes.values())) {
+        && node.featureLevel() >= getAdmissionLevel()) {
       predecessors.forEach(other -> updateNode(other.withState(NodeState.REPLACED)));
       updateNode(node);
     }

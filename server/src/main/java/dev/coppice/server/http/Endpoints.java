@@ -211,7 +211,9 @@ final class Endpoints {
                 upsert.checkPoints(cluster.getDimension());
               }
               String token = request.getWriteToken();
-              return token == null || !node.areFencesChecked()
+              // Another node may have issued a token before this one learns of the feature level.
+              return token == null
+                      || (token.equals(WriteTokens.INITIAL_TOKEN) && !node.areFencesChecked())
                   ? writeWithoutToken(request, write, cluster)
                   : writeWithToken(request, write, cluster, WriteTokens.parseToken(token));
             })

@@ -18,6 +18,9 @@ import java.util.regex.Pattern;
 final class WriteTokens {
   static final String HEADER = "Coppice-Write-Token";
 
+  /** The value with which a caller that has no token asks for one. */
+  static final String INITIAL_TOKEN = "0".repeat(48);
+
   private static final Pattern TOKEN =
       Pattern.compile("([0-9a-f]{16})([0-9a-f]{16})([0-7][0-9a-f]{15})");
 

@@ -3,6 +3,7 @@ package dev.coppice.server.replica;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.StatsReply;
 import dev.coppice.protocol.message.ClientMessage.StatsRequest;
@@ -48,7 +49,8 @@ public final class GroupFounder {
    */
   public static void prepareVoters(
       NodeContext context, Placement placement, Consumer<Boolean> onDone) {
-    boolean isSupported = context.map().getFeatureLevel() >= MIN_FEATURE_LEVEL;
+    boolean isSupported =
+        FeatureLevel.getClusterLevel(context.map().getNodes()) >= MIN_FEATURE_LEVEL;
     Message request = isSupported ? new PrepareGroup(placement) : new StatsRequest();
     callNodes(context, placement.voterNodeIds(), request, onDone);
   }

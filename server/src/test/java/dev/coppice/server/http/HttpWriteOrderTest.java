@@ -133,6 +133,17 @@ final class HttpWriteOrderTest {
   }
 
   @Test
+  void issuedTokenIsCheckedBeforeTheNodeLearnsOfTheFeatureLevel() throws IOException {
+    cluster.areFencesChecked = false;
+    var reading = new ClockReply(FakeCluster.OTHER_NODE_ID, FakeCluster.CLOCK_ID, 1);
+    cluster.clockNanos = 1 + TOKEN_AGE_NANOS;
+
+    assertThat(deleteWithToken(WriteTokens.formatToken(reading)).status()).isEqualTo(200);
+
+    assertThat(cluster.lastCaller.getNanosSinceWaiting()).isGreaterThan(TOKEN_AGE_NANOS);
+  }
+
+  @Test
   void malformedTokenIsInvalid() throws IOException {
     assertThat(deleteWithToken("abc").status()).isEqualTo(400);
     assertThat(cluster.lastWrite).isNull();
