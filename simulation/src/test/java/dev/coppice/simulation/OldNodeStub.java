@@ -2,18 +2,11 @@ package dev.coppice.simulation;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.protocol.rpc.ClusterMap;
-import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
-import dev.coppice.server.message.NodeMessage.RecoveryReply;
-import dev.coppice.server.message.NodeMessage.RecoveryRequest;
-import dev.coppice.server.message.RecoveryCall.InspectNode;
-import dev.coppice.server.message.RecoveryResult.Applied;
-import dev.coppice.server.message.RecoveryResult.NodeInspection;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;
@@ -47,21 +40,6 @@ final class OldNodeStub {
     cluster.waitUntilRecovered(servers);
     cluster.runSeconds(60);
     return servers;
-  }
-
-  /** Makes the stub a present node without replicas, so that a rebuild does not evict it. */
-  void answerRecoveryCalls(ClusterMap map) {
-    var _ = new MapSynchronizer(rpc, map, List.of(ADDRESS));
-    rpc.setRequestHandler(
-        request -> {
-          if (request.getMessage() instanceof RecoveryRequest recovery) {
-            request.reply(
-                new RecoveryReply(
-                    recovery.call() instanceof InspectNode
-                        ? new NodeInspection(RECORD, map.createDelta(0), List.of())
-                        : new Applied(RECORD.nodeId())));
-          }
-        });
   }
 
   private static void answerJoin(Request request) {

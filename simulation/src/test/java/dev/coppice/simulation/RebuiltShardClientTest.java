@@ -11,7 +11,10 @@ import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.server.idshard.ShardRecovery;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
@@ -23,11 +26,12 @@ final class RebuiltShardClientTest {
   private static final long SHARD = Ids.getShardGroupId(0);
 
   private final ManualCluster cluster = new ManualCluster(1);
-  private final List<Server> servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+  private List<Server> servers = List.of();
   private long sequence;
 
   @Test
   void reportAndHealthStateTheDurationOfTheRefusal() {
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     RecoveryReport report = rebuildShard();
 
     assertThat(report.steps()).anyMatch(step -> step.contains("30 minutes"));
@@ -37,6 +41,7 @@ final class RebuiltShardClientTest {
 
   @Test
   void callerWritesOnceTheReadOnlyPeriodHasEnded() {
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
     assertThat(upsertPoint().refusedIds()).isEmpty();
     rebuildShard();
     cluster.runSeconds(130);
@@ -46,6 +51,33 @@ final class RebuiltShardClientTest {
     assertThat(reply.refusedIds().length == 0 || reply.reason().contains("lost its sequences"))
         .isTrue();
     KnownIssue.expectFailure(() -> assertThat(reply.refusedIds()).isEmpty());
+  }
+
+  /** The stub cannot take part in a recovery, so the test commits only that run's refill. */
+  @Test
+  void callerWritesOrGetsATokenWhileANodeRunsAnEarlierRelease() {
+    servers = new OldNodeStub(cluster).foundCluster(ADDRESSES);
+    byte[] refill =
+        ShardRecovery.encodeCommand(new Refill(new PointChanges(List.of(), List.of()), 0));
+    for (Server server : servers) {
+      server.process.execute(
+          () ->
+              server.node.getReplicas().stream()
+                  .filter(
+                      replica -> replica.getGroupId() == SHARD && replica.getLeaderRole() != null)
+                  .forEach(replica -> replica.propose(refill, _ -> {})));
+    }
+    cluster.runSeconds(130);
+
+    WriteReply reply = upsertPoint();
+
+    boolean canWrite =
+        reply.refusedIds().length == 0
+            || servers.getFirst().node.getContext().map().getFeatureLevel() >= 3;
+    assertThat(canWrite || reply.reason().contains("upgraded from 0.5.0"))
+        .as(reply.reason())
+        .isTrue();
+    KnownIssue.expectFailure(() -> assertThat(canWrite).isTrue());
   }
 
   private RecoveryReport rebuildShard() {

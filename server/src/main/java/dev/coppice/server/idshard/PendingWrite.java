@@ -435,8 +435,13 @@ final class PendingWrite {
             : null;
     if (reason != null) {
       refusalReason =
-          "ID shard %d %s, so a new client_id needs the header Coppice-Write-Token"
-              .formatted(message.shardIndex(), reason);
+          "ID shard %d %s, so a new client_id needs the header Coppice-Write-Token%s"
+              .formatted(
+                  message.shardIndex(),
+                  reason,
+                  view.canExtendAdmissions()
+                      ? ""
+                      : ", which is issued once every node is upgraded from 0.5.0");
       finishAdmission();
     }
     return reason != null;
