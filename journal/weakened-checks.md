@@ -55,3 +55,5 @@ A model that made none of these changes read each one, and removed a fix where t
 | `QueryRoutingTest`, `QueryLoadTest`, `HotspotScaleOutTest`, `RaftSimulationTest`, `SchemaTest` | Further cases or tighter bounds | Stricter |
 
 The other changes add tests, constructor arguments, or options whose defaults are the old values.
+
+**Open.** On bca1739f, the mutation `restarted-seed-needs-no-proof` survives 10,000 seeds. The cause was not traced.
