@@ -27,6 +27,10 @@ NO_ANSWER: Reply = None
 ISOLATED_MESSAGE = "isolated"
 
 
+def format_token(request_count: int) -> str:
+    return f"1{request_count:047x}"
+
+
 class ScriptedServer(ThreadingHTTPServer):
     """Answers each POST with the next of `replies`, and repeats the last one."""
 
@@ -36,6 +40,7 @@ class ScriptedServer(ThreadingHTTPServer):
         self.replies_by_sequence: dict[int, list[Reply]] = {}
         self.bodies: list[bytes] = []
         self.has_write_tokens = True
+        self.received_tokens: list[str] = []
 
     def connect_client(self, concurrency: int = 1) -> coppice.Client:
         url = f"127.0.0.1:{self.server_port}"
@@ -53,6 +58,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         self.server.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.received_tokens.append(self.headers["Coppice-Write-Token"])
         replies = self.server.replies
         if self.server.replies_by_sequence:
             replies = self.server.replies_by_sequence.get(json.loads(self.server.bodies[-1])["sequence"], replies)
@@ -63,7 +69,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def send_reply(self, status: int, body: bytes) -> None:
         self.send_response(status)
         if self.server.has_write_tokens and ISOLATED_MESSAGE.encode() not in body:
-            self.send_header("Coppice-Write-Token", "1" * 48)
+            self.send_header("Coppice-Write-Token", format_token(len(self.server.bodies)))
         self.end_headers()
         self.wfile.write(body)
 
@@ -160,6 +166,12 @@ def test_rows_are_sent_after_a_last_attempt_without_an_answer(server: ScriptedSe
     with pytest.raises(coppice.WriteError) as failure:
         server.connect_client().delete(np.arange(10_001))
     assert (failure.value.refused_ids.tolist(), failure.value.unknown_ids.tolist()) == ([], [0])
+
+
+def test_retry_has_the_token_of_a_refusal_for_a_lost_cell(server: ScriptedServer) -> None:
+    server.replies = [create_write_error([1, 2], []), OK]
+    server.connect_client().delete([1, 2])
+    assert server.received_tokens == [format_token(0), format_token(1)]
 
 
 def test_rows_after_a_lost_cell_are_sent(server: ScriptedServer) -> None:

@@ -64,6 +64,7 @@ class Failure:
         is_timeout: Whether the node was silent, unlike one that refuses the connection.
         renewal: After a stale write token, the node to ask again and its new token.
         is_isolated: Whether the node is cut off from the others, and so has issued no write token.
+        write_token: The token of the response, if it has one.
     """
 
     error: CoppiceError
@@ -74,6 +75,7 @@ class Failure:
     is_timeout: bool = False
     renewal: TokenRenewal | None = None
     is_isolated: bool = False
+    write_token: str = ""
 
 
 class Transport:
@@ -151,12 +153,14 @@ class Transport:
                 break
         raise failure.error
 
-    def send(self, method: str, path: str, body: bytes, media_type: str, timeout_s: float) -> Response | Failure:
+    def send(
+        self, method: str, path: str, body: bytes, media_type: str, timeout_s: float, write_token: str = ""
+    ) -> Response | Failure:
         """Makes one attempt on one node of the cluster."""
         rejected_urls = set()
         url = self._select_url()
         while True:
-            reply = self.send_to_node(url, method, path, body, media_type, timeout_s)
+            reply = self.send_to_node(url, method, path, body, media_type, timeout_s, write_token)
             if isinstance(reply, Response) or not reply.is_foreign:
                 return reply
             rejected_urls.add(url)
@@ -248,7 +252,7 @@ class Transport:
             return replace(failure, renewal=TokenRenewal(url, new_token))
         if failure.is_transient:
             self.record_failure(url)
-        return replace(failure, is_isolated=self.has_write_token() and not new_token)
+        return replace(failure, is_isolated=self.has_write_token() and not new_token, write_token=new_token or "")
 
     def _is_foreign(self, url: str) -> bool:
         return time.monotonic() - self._rejection_times.get(url, -math.inf) < _FOREIGN_NODE_PENALTY_S

@@ -153,6 +153,7 @@ class Writer:
         pending_ids = ids
         uncertain_ids = _NO_IDS
         renewal: TokenRenewal | None = None
+        write_token = ""
 
         def needs_backoff() -> bool:
             """A new token is used at once, before the ids are written again."""
@@ -160,11 +161,13 @@ class Writer:
 
         for _ in self._transport.generate_attempts(needs_backoff):
             start_time = time.monotonic()
-            reply = self._send_attempt(write, body, renewal)
+            reply = self._send_attempt(write, body, renewal, write_token)
             if isinstance(reply, Response):
                 return None
             failure = reply
             renewal = failure.renewal
+            # The error of one row can hide that the token is stale for others.
+            write_token = failure.write_token
             if failure.is_unanswered:
                 uncertain_ids = ids
             elif "refused_ids" in failure.fields:
@@ -187,11 +190,13 @@ class Writer:
         is_uncertain = np.isin(pending_ids, uncertain_ids)
         return _Incomplete(failure.error, pending_ids[~is_uncertain], pending_ids[is_uncertain], allows_further_batches)
 
-    def _send_attempt(self, write: Write, body: bytes, renewal: TokenRenewal | None) -> Response | Failure:
+    def _send_attempt(
+        self, write: Write, body: bytes, renewal: TokenRenewal | None, write_token: str
+    ) -> Response | Failure:
         # A shorter timeout would turn a late refusal into an unknown outcome.
         request = (write.method, write.path, body, write.media_type, NODE_TIMEOUT_S)
         if renewal is None:
-            return self._transport.send(*request)
+            return self._transport.send(*request, write_token)
         return self._transport.send_to_node(renewal.url, *request, renewal.write_token)
 
 
