@@ -5,8 +5,9 @@
 
 **Cause.** Only the write's own future noticed the end of a wait.
 
-**Fix.** Its dependent stages report a timed-out `get` and an early completion too (`ObservedFuture`). The write goes on, since other stages
-may need it, but yields to later writes.
+**Fix.** Its dependent stages report a timed-out `get` too (`ObservedFuture`), and each attempt checks whether one has completed (`CallerWait`).
+The write goes on, since other stages may need it, but yields to later writes. The first attempt overrode the completing methods; a further
+model tester showed that `applyToEither` and `minimalCompletionStage` bypass them.
 
 **Test.** `WriteFutureTest`. **Cost.** A reference per stage.
 

@@ -1,6 +1,7 @@
 package dev.coppice.client;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -8,16 +9,23 @@ import org.jspecify.annotations.Nullable;
 
 /** A future that reports when a caller stops waiting for it or for one of its dependent stages. */
 class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
-  private final Runnable onWaitEnd;
+  final CallerWait callerWait;
 
-  /** {@code onWaitEnd} runs before the caller continues, and may run repeatedly. */
-  ObservedFuture(Runnable onWaitEnd) {
-    this.onWaitEnd = onWaitEnd;
+  ObservedFuture(CallerWait callerWait) {
+    this.callerWait = callerWait;
   }
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new ObservedFuture<>(onWaitEnd);
+    var stage = new ObservedFuture<U>(callerWait);
+    callerWait.addStage(stage);
+    return stage;
+  }
+
+  /** The JDK's minimal stage does not use {@link #newIncompleteFuture}. */
+  @Override
+  public CompletionStage<T> minimalCompletionStage() {
+    return copy();
   }
 
   @Override
@@ -25,7 +33,7 @@ class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
     try {
       return super.get();
     } catch (InterruptedException e) {
-      onWaitEnd.run();
+      callerWait.recordEnd();
       throw e;
     }
   }
@@ -36,26 +44,8 @@ class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
     try {
       return super.get(timeout, unit);
     } catch (InterruptedException | TimeoutException e) {
-      onWaitEnd.run();
+      callerWait.recordEnd();
       throw e;
     }
-  }
-
-  @Override
-  public boolean complete(T value) {
-    onWaitEnd.run();
-    return super.complete(value);
-  }
-
-  @Override
-  public boolean completeExceptionally(Throwable failure) {
-    onWaitEnd.run();
-    return super.completeExceptionally(failure);
-  }
-
-  @Override
-  public boolean cancel(boolean mayInterruptIfRunning) {
-    onWaitEnd.run();
-    return super.cancel(mayInterruptIfRunning);
   }
 }

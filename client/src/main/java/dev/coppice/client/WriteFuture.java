@@ -1,6 +1,5 @@
 package dev.coppice.client;
 
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,21 +9,14 @@ import org.jspecify.annotations.Nullable;
  * to writes that start from then on.
  */
 final class WriteFuture extends ObservedFuture<@Nullable Void> implements WriteCaller {
-  private final AtomicReference<@Nullable Long> waitEndNanos;
-
   WriteFuture() {
-    this(new AtomicReference<>());
-  }
-
-  private WriteFuture(AtomicReference<@Nullable Long> waitEndNanos) {
-    super(() -> waitEndNanos.compareAndSet(null, System.nanoTime()));
-    this.waitEndNanos = waitEndNanos;
+    super(new CallerWait());
+    callerWait.addStage(this);
   }
 
   @Override
   public long getNanosSinceWaiting() {
-    Long endNanos = waitEndNanos.get();
-    return endNanos == null ? 0 : System.nanoTime() - endNanos;
+    return callerWait.getNanosSinceWaiting();
   }
 
   @Override

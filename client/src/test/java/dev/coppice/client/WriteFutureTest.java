@@ -39,6 +39,22 @@ class WriteFutureTest {
     assertThat(write.isAbandoned()).isFalse();
   }
 
+  @Test
+  void stageThatAnotherFutureCompletesEndsTheWait() throws InterruptedException {
+    var timeout = new CompletableFuture<Integer>();
+    var either = derived.applyToEither(timeout, value -> value);
+    timeout.complete(2);
+    assertThat(either.join()).isEqualTo(2);
+    assertThat(hasWaitEnded()).isTrue();
+  }
+
+  @Test
+  void timedOutGetOfAMinimalStageEndsTheWait() throws InterruptedException {
+    var stage = write.minimalCompletionStage().toCompletableFuture();
+    assertThatThrownBy(() -> stage.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    assertThat(hasWaitEnded()).isTrue();
+  }
+
   /** Expected to fail; see journal/derived-future-timeout.md. */
   @Test
   void timedOutGetOfAllOfEndsTheWait() throws InterruptedException {
