@@ -148,6 +148,11 @@ public final class AtomicFile implements Closeable {
       permissions.removeAll(PosixFilePermissions.fromString("--x--x--x"));
       // The group's bits are also the mask of an inherited ACL.
       permissions.addAll(actual.permissions());
+      // The directory's other writers may be in any class of this file, for example by an ACL.
+      if (attributes.permissions().contains(PosixFilePermission.GROUP_WRITE)
+          || attributes.permissions().contains(PosixFilePermission.OTHERS_WRITE)) {
+        permissions.addAll(PosixFilePermissions.fromString("rw-rw-rw-"));
+      }
     }
     // A file system with fixed permissions refuses the call.
     if (!actual.permissions().equals(permissions)) {

@@ -67,8 +67,7 @@ class PointWriterTest {
     exportPoints(directory.resolve("backup.npy"), 1);
 
     assertThat(Files.getPosixFilePermissions(directory.resolve(".backup.npy.lock")))
-        .containsAll(PosixFilePermissions.fromString("rw-rw----"))
-        .doesNotContainAnyElementsOf(PosixFilePermissions.fromString("--x--x-wx"));
+        .isEqualTo(PosixFilePermissions.fromString("rw-rw-rw-"));
   }
 
   /** The group's bits are also the mask of an ACL that the lock file has inherited. */
