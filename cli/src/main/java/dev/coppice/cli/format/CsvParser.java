@@ -104,12 +104,12 @@ final class CsvParser {
           "the row has %d fields, but the header has %d; with empty fields, use another delimiter than space"
               .formatted(fields.size(), layout.header().size()));
     }
-    // An unquoted delimiter shifts the later columns, the id among them.
+    // An unquoted delimiter or an unnamed row name shifts the later columns.
     if (!layout.header().isEmpty()
         && fields.size() > layout.header().size()
-        && layout.idColumn() > 0) {
+        && (layout.idColumn() > 0 || layout.vectorColumn() != Columns.NONE)) {
       throw new IllegalArgumentException(
-          "the row has %d fields, but the header has %d; quote fields that contain the delimiter"
+          "the row has %d fields, but the header has %d; name every column, and quote fields that contain the delimiter"
               .formatted(fields.size(), layout.header().size()));
     }
   }
