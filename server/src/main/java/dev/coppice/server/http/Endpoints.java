@@ -265,6 +265,10 @@ final class Endpoints {
           && node.canIssueWriteTokens()
           && unknownIds.length == 0) {
         error = new ApiError(409, "STALE_WRITE_TOKEN", error.message());
+      } else if (exception.getCode() == ErrorCode.TOO_LARGE
+          && refusedIds.length < Arrays.stream(write.ids()).distinct().count()) {
+        // Other ID shards have stored their rows, which 413 would deny.
+        error = ApiError.create(ErrorCode.UNAVAILABLE, error.message());
       }
     } else if (error.status() == 429 || error.status() == 503) {
       refusedIds = Arrays.stream(write.ids()).distinct().toArray();

@@ -215,6 +215,18 @@ class HttpApiTest {
   }
 
   @Test
+  void writeIsTooLargeOnlyIfNothingWasStored() throws IOException {
+    cluster.writeHandler =
+        _ ->
+            failedFuture(new WriteException(ErrorCode.TOO_LARGE, "m", new long[] {1}, new long[0]));
+
+    assertThat(call("POST /v1/points/delete", "{'ids':[1,1]}").status()).isEqualTo(413);
+    Reply reply = call("POST /v1/points/delete", "{'ids':[1,2]}");
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(reply.getText()).contains("\"refused_ids\":[\"1\"],\"unknown_ids\":[]");
+  }
+
+  @Test
   void refusesEveryIdUntilNodeIsReady() throws IOException {
     cluster.isReady = false;
     Reply reply = call("PUT /v1/points", "{'points':[{'id':1,'vector':[1,2,3]}]}");
