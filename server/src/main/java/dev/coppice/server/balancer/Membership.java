@@ -1,6 +1,7 @@
 package dev.coppice.server.balancer;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** An immutable set of voters and learners. The learners of a cell are its read replicas. */
@@ -59,10 +60,18 @@ record Membership(List<ReplicaModel> voters, List<ReplicaModel> learners) {
 
   /** Demoted voters do not count. */
   boolean hasLiveMajority() {
+    return hasMajority(node -> node.isLive);
+  }
+
+  boolean hasWritableMajority() {
+    return hasMajority(NodeModel::isWritable);
+  }
+
+  private boolean hasMajority(Predicate<NodeModel> isCounted) {
     int surplusCount = 0;
     for (int index = 0; index < voters.size(); index++) {
       ReplicaModel voter = voters.get(index);
-      surplusCount += voter.isDemoted ? 0 : voter.node.isLive ? 1 : -1;
+      surplusCount += voter.isDemoted ? 0 : isCounted.test(voter.node) ? 1 : -1;
     }
     return surplusCount > 0;
   }

@@ -56,18 +56,26 @@ final class MembershipPolicy {
                         && (group.isRepairing() ? hasLostAnotherVoter(group) : needsChange(group))
                         && group.members.hasLiveMajority())
             .sorted(
-                Comparator.<GroupModel>comparingInt(
+                Comparator.comparing((GroupModel group) -> !group.members.hasWritableMajority())
+                    .thenComparingInt(
                         group -> group.servingCount - group.members.voters().size() / 2)
                     .thenComparing(GroupModel::isCell))
             .toList();
     int remainingSelections = allocator.getSelectionLimit();
+    boolean isWritableGroupWaiting = false;
     for (GroupModel group : dueGroups) {
-      boolean canStart = remainingSelections > 0 && group.repairBackoff.isElapsed(model.nowNanos);
+      // A stalled majority may never commit the change, which holds copy budget until it times out.
+      boolean isWritable = group.members.hasWritableMajority();
+      boolean canStart =
+          (isWritable || !isWritableGroupWaiting)
+              && remainingSelections > 0
+              && group.repairBackoff.isElapsed(model.nowNanos);
       if (canStart) {
         remainingSelections--;
       }
       if (!canStart || !tryChange(group)) {
         tracker.addWaitingOperation();
+        isWritableGroupWaiting |= isWritable;
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterStatus.EventKind;
 import dev.coppice.server.message.Operation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,29 @@ final class MembershipTest {
     cluster.runFor(10);
     assertThat(node.groups).containsExactlyInAnyOrderElementsOf(groups);
     assertFullyReplicated(cluster);
+  }
+
+  @Test
+  void repairsGroupsWithAStalledMajorityLast() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 5, 80);
+    List<SimulatedNode> stalledNodes = cluster.getCells().getFirst().getNodes(true).subList(0, 2);
+    var stalledCounts = new HashMap<Long, Long>();
+    for (SimulatedGroup cell : cluster.getCells()) {
+      stalledCounts.put(
+          cell.id, cell.getNodes(true).stream().filter(stalledNodes::contains).count());
+    }
+    stalledNodes.forEach(node -> cluster.planner.recordDiskState(node.id, true));
+
+    cluster.runFor(120);
+
+    assertThat(
+            cluster.events.stream()
+                .filter(event -> event.decision().kind() == EventKind.REPAIR)
+                .map(event -> event.decision().operation().groupId())
+                .distinct()
+                .map(stalledCounts::get))
+        .contains(1L, 2L)
+        .isSorted();
   }
 
   @Test
