@@ -86,6 +86,11 @@ final class Leader {
     return progress == null ? 0 : progress.getMatchIndex();
   }
 
+  int getFailedTransferCount(long memberId) {
+    Progress progress = replication.findProgress(memberId);
+    return progress == null ? 0 : progress.failedTransferCount;
+  }
+
   boolean isCaughtUp(long memberId, long nowNanos) {
     Progress progress = replication.findProgress(memberId);
     return progress == null ? memberId == replica.memberId : progress.isCaughtUp(nowNanos);
@@ -267,6 +272,10 @@ final class Leader {
     }
     if (nowNanos >= transferDeadlineNanos) {
       replica.counters.increment(Event.TRANSFER_TIMED_OUT);
+      Progress progress = replication.findProgress(transfereeId);
+      if (progress != null) {
+        progress.failedTransferCount++;
+      }
       transfereeId = 0;
       return;
     }

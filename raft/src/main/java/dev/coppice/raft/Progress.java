@@ -25,6 +25,9 @@ final class Progress {
 
   final long memberId;
 
+  /** The leadership transfers to the member that have timed out. */
+  int failedTransferCount;
+
   private final Replica replica;
   private final RaftLog log;
   private final RaftOptions options;

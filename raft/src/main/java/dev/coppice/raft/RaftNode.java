@@ -446,6 +446,12 @@ public final class RaftNode {
     return replica.log.getSizeBytes(getCommitIndex(), getLastIndex());
   }
 
+  /** Returns whether the log has the entry that precedes those of {@code request}. */
+  public boolean matchesLog(RaftMessage.AppendRequest request) {
+    return request.previousIndex() < replica.log.getCompactedIndex()
+        || replica.log.matches(request.previousIndex(), request.previousTerm());
+  }
+
   /** Returns the size of all entries in memory. */
   public long getLogBytes() {
     return replica.log.getSizeBytes(0, getLastIndex());
@@ -490,6 +496,12 @@ public final class RaftNode {
   public long getMatchIndex(long memberId) {
     Leader leader = roles.getLeader();
     return leader == null ? 0 : leader.getMatchIndex(memberId);
+  }
+
+  /** On the leader, returns how many transfers to a member timed out in this term; otherwise 0. */
+  public int getFailedTransferCount(long memberId) {
+    Leader leader = roles.getLeader();
+    return leader == null ? 0 : leader.getFailedTransferCount(memberId);
   }
 
   /**

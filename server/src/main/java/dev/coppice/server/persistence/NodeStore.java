@@ -205,6 +205,11 @@ public final class NodeStore {
     return reserve.isInUse();
   }
 
+  /** Returns whether the WAL has over two spare files of space: one to fill, one for a start. */
+  public boolean hasReserveSpace() {
+    return reserve.getUsableBytes(0) - wal.getPendingBytes() > 2 * reserve.getSpareFileBytes();
+  }
+
   /**
    * Has {@link #truncateLog} replace all present log files, and returns the sequence after them.
    */

@@ -47,6 +47,10 @@ final class Leadership {
     return reconfigurer != null;
   }
 
+  boolean isBlockedByStalledDisks() {
+    return voterMonitor.isBlockedByStalledDisks();
+  }
+
   boolean isPacedCopy(long nodeId) {
     return reconfigurer != null && reconfigurer.isPacedCopy(nodeId);
   }

@@ -202,7 +202,11 @@ final class Reconfigurer {
     return successor != 0;
   }
 
-  /** Starts a transfer to the most advanced eligible voter, and returns it; 0 if none responds. */
+  /**
+   * Starts a transfer to the most advanced eligible voter, and returns it; 0 if none responds.
+   * Voters with fewer failed transfers come first, because one whose disk is full responds but
+   * never takes over.
+   */
   static long transferLeadership(Replica replica, LongPredicate isEligible) {
     RaftNode raft = replica.getRaft();
     Optional<Long> successor =
@@ -213,7 +217,10 @@ final class Reconfigurer {
                         && isEligible.test(voter)
                         && raft.isResponsive(voter))
             .boxed()
-            .max(Comparator.comparingLong(raft::getMatchIndex));
+            .max(
+                Comparator.<Long>comparingInt(raft::getFailedTransferCount)
+                    .reversed()
+                    .thenComparingLong(raft::getMatchIndex));
     successor.ifPresent(voter -> replica.updateRaft(node -> node.transferLeadership(voter)));
     return successor.orElse(0L);
   }

@@ -161,7 +161,6 @@ public final class RecoveryMonitor {
 
   /** A leader could not tell: the node answers its probes, and an idle group writes nothing. */
   private void announceDiskStall(List<Replica> all) {
-    replicas.getStalledNodes().recordStall(self.nodeId());
     if (context.map().getFeatureLevel() >= DISK_STALL_NOTICE_LEVEL) {
       all.stream()
           .map(replica -> replica.getRaft().getConfiguration().voters())

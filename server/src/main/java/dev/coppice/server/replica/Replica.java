@@ -171,6 +171,11 @@ public final class Replica {
     return leadership.isReconfiguring();
   }
 
+  /** See {@link VoterMonitor#isBlockedByStalledDisks}. */
+  boolean isBlockedByStalledDisks() {
+    return leadership.isBlockedByStalledDisks();
+  }
+
   /** See {@link Reconfigurer#isPacedCopy}. */
   boolean isPacedCopy(long nodeId) {
     return leadership.isPacedCopy(nodeId);

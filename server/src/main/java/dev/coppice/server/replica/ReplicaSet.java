@@ -99,7 +99,9 @@ public final class ReplicaSet {
             context.scheduler(),
             context.tuning().writeMemoryBytes(),
             context.tuning().chunkBytes());
-    backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
+    backpressure =
+        new LogBackpressure(
+            store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull, store::hasReserveSpace);
     contacts = new PeerContacts(context);
     stalledNodes = new StalledNodes(context.scheduler());
     founder = new GroupFounder(this);
@@ -323,8 +325,7 @@ public final class ReplicaSet {
     if (isDiskStalled() && packet.message() instanceof RaftMessage.TimeoutNow) {
       return;
     }
-    if (backpressure.shouldDrop(
-        packet.message(), replica != null && memory.isBufferFull(replica))) {
+    if (shouldDropMessage(replica, packet.message())) {
       return;
     }
     long senderNodeId = Ids.getNodeId(packet.fromMemberId());
@@ -345,6 +346,13 @@ public final class ReplicaSet {
     if (replica != null && replica.getRaft().getMemberId() == packet.toMemberId()) {
       stepReplica(replica, packet);
     }
+  }
+
+  private boolean shouldDropMessage(@Nullable Replica replica, RaftMessage message) {
+    return backpressure.shouldDrop(
+        message,
+        replica != null && memory.isBufferFull(replica),
+        append -> replica != null && replica.getRaft().matchesLog(append));
   }
 
   private void stepReplica(Replica replica, RaftPacket packet) {
@@ -393,6 +401,10 @@ public final class ReplicaSet {
       }
     }
     diskMonitor.tick();
+    if (isDiskStalled()) {
+      // The transfers below must not count this node as a writable voter.
+      stalledNodes.recordStall(context.nodeId());
+    }
     if (store.getWal().isStalled()) {
       transferAllLeaderships();
     } else if (isDiskStalled()) {
@@ -436,7 +448,9 @@ public final class ReplicaSet {
     boolean isDone = true;
     for (Replica replica : replicas.values()) {
       RaftNode raft = replica.getRaft();
+      // A successor that cannot commit the first entry of its term would serve no reads.
       if (raft.isLeader()
+          && (isStopping || !replica.isBlockedByStalledDisks())
           && (!raft.isReadyLeader()
               || Reconfigurer.transferLeadership(replica, hasWorkingDisk) != 0)) {
         isDone = false;

@@ -1,0 +1,143 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.Query;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.runtime.Workers.Lane;
+import dev.coppice.simulation.ManualCluster.Server;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The disks of several voters of a group are full or stalled. */
+final class FullDiskTest {
+  private static final int DIMENSION = 16;
+  private static final int BATCH_ROW_COUNT = 50;
+  private static final long SHARD_GROUP_ID = Ids.getShardGroupId(0);
+
+  /** Leaves space for the log, but less than a segment file must leave free. */
+  private static final long CAPACITY_BYTES = 30 << 20;
+
+  private ManualCluster cluster;
+  private List<String> addresses;
+  private List<Server> servers;
+  private ClientCore client;
+  private long nextId;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void leadershipReachesAVoterWithFreeSpace(int seed) {
+    startCluster(seed, 5);
+    fillDisk(seed % 2);
+    Server leader = ReplicaFinder.findLeader(servers, SHARD_GROUP_ID);
+    // The failed log write releases the reserve.
+    leader.disk.setCapacityBytes(CAPACITY_BYTES);
+    cluster.await(() -> client.delete(new long[] {0}, null));
+    cluster.runSeconds(2);
+
+    assertThatCode(this::upsertBatch).doesNotThrowAnyException();
+    assertThat(ReplicaFinder.findLeader(servers, SHARD_GROUP_ID)).isNotSameAs(leader);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void newLeaderServesReadsWhileAMajorityCannotFlush(int seed) {
+    startCluster(seed, 3);
+    fillTwoWriteBuffers();
+
+    restartServer(2);
+
+    assertReadsSucceed();
+  }
+
+  @Test
+  void leaderKeepsServingReadsIfNoSuccessorCouldCommit() {
+    startCluster(0, 3);
+    Server leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL);
+    Server follower = servers.get((servers.indexOf(leader) + 1) % servers.size());
+    for (Server server : List.of(follower, leader)) {
+      server.workers.stallLane(Lane.LOG, SECONDS.toNanos(120));
+      long[] ids = {1 + servers.indexOf(server)};
+      cluster.clientProcess.execute(
+          () -> {
+            var _ = client.delete(ids, null);
+          });
+      cluster.runSeconds(15);
+    }
+
+    assertReadsSucceed();
+  }
+
+  @Test
+  void deleteSucceedsWhileAMajorityCannotFlush() {
+    startCluster(0, 3);
+    fillTwoWriteBuffers();
+
+    KnownIssue.expectFailure(
+        () ->
+            assertThatCode(() -> cluster.await(() -> client.delete(new long[] {0}, null)))
+                .doesNotThrowAnyException());
+  }
+
+  private void startCluster(int seed, int nodeCount) {
+    cluster = new ManualCluster(seed);
+    cluster.settings = new ClusterSettings(DIMENSION, 1, 100_000, true, true);
+    cluster.limitWriteMemory(1 << 20);
+    addresses = IntStream.range(0, nodeCount).mapToObj(index -> "server" + index + ":1").toList();
+    servers = cluster.foundCluster(addresses, 3);
+    client = cluster.connect(addresses);
+    upsertBatch();
+  }
+
+  /** The restart makes the node measure its free space. */
+  private void fillDisk(int serverIndex) {
+    servers.get(serverIndex).disk.setCapacityBytes(CAPACITY_BYTES);
+    restartServer(serverIndex);
+  }
+
+  private void restartServer(int serverIndex) {
+    Server server = servers.get(serverIndex);
+    server.kill();
+    servers.set(serverIndex, cluster.start(server.address, addresses, server.disk));
+    cluster.runSeconds(15);
+  }
+
+  private void fillTwoWriteBuffers() {
+    fillDisk(0);
+    fillDisk(1);
+    assertThatCode(() -> IntStream.range(0, 100).forEach(_ -> upsertBatch()))
+        .isInstanceOf(CompletionException.class);
+    cluster.runSeconds(10);
+    assertThat(servers.subList(0, 2)).noneMatch(server -> server.node.isRecovered());
+  }
+
+  private void upsertBatch() {
+    long[] ids = LongStream.range(nextId, nextId + BATCH_ROW_COUNT).toArray();
+    nextId += BATCH_ROW_COUNT;
+    float[] vectors = new float[BATCH_ROW_COUNT * DIMENSION];
+    for (int row = 0; row < ids.length; row++) {
+      vectors[row * DIMENSION] = (float) ids[row];
+    }
+    cluster.await(() -> client.upsert(ids, vectors, null));
+  }
+
+  private void assertReadsSucceed() {
+    assertThat(
+            cluster
+                .await(() -> client.search(Query.create(new float[DIMENSION], 1)))
+                .neighbors()
+                .getFirst()
+                .id())
+        .isZero();
+    assertThat(cluster.await(() -> client.get(0))).isPresent();
+  }
+}
