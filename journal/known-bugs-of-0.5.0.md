@@ -126,12 +126,12 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | A locked data directory exits with 1 | Refuted by reading: the "duplicate node" of exit code 2 is a running copy (`NodeConflictException`), and a lock is another failure |
 | An `add` of 2 GiB throws | [Fixed](importer-interrupt-drops-rows.md): `CellSorterTest.addDoesNotCopyAllVectorsAtOnce` |
 | Contradiction 1: search by id and ties | [Fixed](search-by-id-omits-point.md): `test_search_by_id_includes_its_point_among_identical_vectors` |
-| 2: a demotion after 5 or 10 s | Open, in wording: the README omits the 10 s of idle groups |
+| 2: a demotion after 5 or 10 s | Fixed in the README |
 | 3: what `purge` erases, and when | Open, in wording: the changelog of 0.4.0 overstates it; see C4 |
 | 4: the meaning of `timeout_s` | Refuted by reading: it bounds one request, and a batch that has made progress starts another |
 | 5: chaos allows no overload failure | Fixed in `docs/chaos.md`: the check is stricter than the guarantee |
-| 6: repair stops without the directory | Open, in wording: the guarantees name only rebalancing. Demotions [now go on](no-demotion-without-directory.md): `IdleDemotionTest`. |
-| 7: frozen leaves need both cells, or stay readable | Open, in wording: the guarantees do not confine that to writes |
+| 6: repair stops without the directory | The guarantees now say so; only the directory places replicas. Demotions [now go on](no-demotion-without-directory.md): `IdleDemotionTest`. |
+| 7: frozen leaves need both cells, or stay readable | Fixed in the guarantees: only writes need both |
 | 8: the ids of a write that `close` fails | [Fixed](client-error-leaves-future.md): `CoppiceClientTest.closeListsTheIdsOfAnUnfinishedWrite` |
 
 ## Where the documents promised less than the requirements
