@@ -7,7 +7,8 @@
 
 **Fix.** Its dependent stages report a timed-out `get` too (`ObservedFuture`), and each attempt checks whether one has completed (`CallerWait`).
 The write goes on, since other stages may need it, but yields to later writes. The first attempt overrode the completing methods; a further
-model tester showed that `applyToEither` and `minimalCompletionStage` bypass them.
+model tester showed that `applyToEither` and `minimalCompletionStage` bypass them, and another that the `Either` methods need
+overrides for an operand that is already complete.
 
 **Test.** `WriteFutureTest`. **Cost.** A reference per stage.
 

@@ -3,8 +3,11 @@ package dev.coppice.client;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A future that reports when a caller stops waiting for it or for one of its dependent stages. */
@@ -17,9 +20,7 @@ class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    var stage = new ObservedFuture<U>(callerWait);
-    callerWait.addStage(stage);
-    return stage;
+    return trackStage(new ObservedFuture<U>(callerWait));
   }
 
   /** The JDK's minimal stage does not use {@link #newIncompleteFuture}. */
@@ -47,5 +48,64 @@ class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
       callerWait.recordEnd();
       throw e;
     }
+  }
+
+  // If other is complete, the JDK lets it create the stage of each of these methods.
+
+  @Override
+  public <U> CompletableFuture<U> applyToEither(
+      CompletionStage<? extends T> other, Function<? super T, U> action) {
+    return trackStage(super.applyToEither(other, action));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> action) {
+    return trackStage(super.applyToEitherAsync(other, action));
+  }
+
+  @Override
+  public <U> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
+    return trackStage(super.applyToEitherAsync(other, action, executor));
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptEither(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return trackStage(super.acceptEither(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return trackStage(super.acceptEitherAsync(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+    return trackStage(super.acceptEitherAsync(other, action, executor));
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
+    return trackStage(super.runAfterEither(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+    return trackStage(super.runAfterEitherAsync(other, action));
+  }
+
+  @Override
+  public CompletableFuture<Void> runAfterEitherAsync(
+      CompletionStage<?> other, Runnable action, Executor executor) {
+    return trackStage(super.runAfterEitherAsync(other, action, executor));
+  }
+
+  private <U> CompletableFuture<U> trackStage(CompletableFuture<U> stage) {
+    callerWait.addStage(stage);
+    return stage;
   }
 }

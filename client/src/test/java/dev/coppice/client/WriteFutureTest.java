@@ -49,6 +49,12 @@ class WriteFutureTest {
   }
 
   @Test
+  void stageWithAnExpiredDeadlineEndsTheWait() throws InterruptedException {
+    derived.applyToEither(CompletableFuture.completedFuture(2), value -> value).join();
+    assertThat(hasWaitEnded()).isTrue();
+  }
+
+  @Test
   void timedOutGetOfAMinimalStageEndsTheWait() throws InterruptedException {
     var stage = write.minimalCompletionStage().toCompletableFuture();
     assertThatThrownBy(() -> stage.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
