@@ -48,6 +48,7 @@ final class CsvParser {
     if (firstRow.isEmpty()) {
       return;
     }
+    int firstRecordSize = rows.getRecordSize();
     long firstLineNumber = rows.getLineNumber();
     lineNumber = firstLineNumber;
     boolean followsEmptyRecord = rows.pollSkippedRecord();
@@ -63,14 +64,16 @@ final class CsvParser {
               ? CsvLayout.inferFromRow(firstRow, options)
               : CsvLayout.parseHeader(commentedHeader, firstRow, options);
       checkRowIndex(layout, followsEmptyRecord);
-      checkFieldCount(layout, firstRow);
+      checkFieldCount(layout, firstRow.size());
       parseDataRow(layout, firstRow);
     }
     for (; !row.isEmpty(); row = rows.readRow()) {
       lineNumber = rows.getLineNumber();
       checkShape(layout, row);
       checkRowIndex(layout, rows.pollSkippedRecord());
-      checkFieldCount(layout, row);
+      // Trailing empty fields count unless the first row has them too.
+      checkFieldCount(
+          layout, rows.getRecordSize() > firstRecordSize ? rows.getRecordSize() : row.size());
       parseDataRow(layout, row);
     }
     if (layout.isIdColumnInferred() && couldLastColumnBeIds) {
@@ -97,20 +100,20 @@ final class CsvParser {
     }
   }
 
-  private void checkFieldCount(CsvLayout layout, List<String> fields) {
+  private void checkFieldCount(CsvLayout layout, int fieldCount) {
     // Spaces may be repeated, so an empty field disappears and the later ones shift.
-    if (rows.getDelimiter() == ' ' && fields.size() < layout.header().size()) {
+    if (rows.getDelimiter() == ' ' && fieldCount < layout.header().size()) {
       throw new IllegalArgumentException(
           "the row has %d fields, but the header has %d; with empty fields, use another delimiter than space"
-              .formatted(fields.size(), layout.header().size()));
+              .formatted(fieldCount, layout.header().size()));
     }
     // An unquoted delimiter or an unnamed row name shifts the later columns.
     if (!layout.header().isEmpty()
-        && fields.size() > layout.header().size()
+        && fieldCount > layout.header().size()
         && (layout.idColumn() > 0 || layout.vectorColumn() != Columns.NONE)) {
       throw new IllegalArgumentException(
           "the row has %d fields, but the header has %d; name every column, and quote fields that contain the delimiter"
-              .formatted(fields.size(), layout.header().size()));
+              .formatted(fieldCount, layout.header().size()));
     }
   }
 

@@ -28,6 +28,7 @@ final class CsvRows {
   private String leadingComment = "";
   private boolean hasSkippedRecord;
   private int lastFieldCount;
+  private int recordSize;
 
   /** Reads up to the first row, which determines the delimiter. */
   CsvRows(BufferedReader input, boolean hasCommentsBetweenRows) throws IOException {
@@ -93,6 +94,11 @@ final class CsvRows {
     return result;
   }
 
+  /** Returns the field count of the last row, including its trailing empty fields. */
+  int getRecordSize() {
+    return recordSize;
+  }
+
   /** Returns the next row without its trailing empty fields, or an empty list at the end. */
   List<String> readRow() {
     var fields = new ArrayList<String>();
@@ -104,6 +110,7 @@ final class CsvRows {
           fields.add(field.strip());
         }
       }
+      recordSize = fields.size();
       while (!fields.isEmpty() && fields.getLast().isEmpty()) {
         fields.removeLast();
       }

@@ -142,6 +142,14 @@ class PointReaderTest {
   }
 
   @Test
+  void emptyLastFieldHidesNoExtraField() throws IOException {
+    assertRejected(
+        writeText("a.tsv", "id\told\tv\tnote\n0\t7\t[0,0,1]\t[1,2,3]\t\n"),
+        parseOptions("--vector-column v"),
+        "the row has 5 fields, but the header has 4");
+  }
+
+  @Test
   void namedIdColumnIsNeverReplacedByTheRowIndex() throws IOException {
     var options = parseOptions("--id-column sku");
     assertRejected(writeText("a.csv", "x,y,z\n1,2,3"), options, "--id-column=sku matches 0");
