@@ -9,6 +9,7 @@ import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.runtime.Workers.Lane;
+import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -86,6 +87,30 @@ final class FullDiskTest {
         () ->
             assertThatCode(() -> cluster.await(() -> client.delete(new long[] {0}, null)))
                 .doesNotThrowAnyException());
+  }
+
+  @Test
+  void addedNodesRelieveAMajorityThatCannotFlush() {
+    startCluster(0, 3);
+    fillTwoWriteBuffers();
+    cluster.start("added0:1", addresses, new InMemoryDisk());
+    cluster.start("added1:1", addresses, new InMemoryDisk());
+    cluster.runSeconds(100);
+
+    KnownIssue.expectFailure(() -> assertThatCode(this::upsertBatch).doesNotThrowAnyException());
+  }
+
+  @Test
+  void readsSurviveTheRestartOfAFollowerThatCannotFlush() {
+    startCluster(0, 3);
+    fillTwoWriteBuffers();
+    assertReadsSucceed();
+
+    restartServer(0);
+    restartServer(1);
+
+    KnownIssue.expectFailure(
+        () -> assertThatCode(this::assertReadsSucceed).doesNotThrowAnyException());
   }
 
   private void startCluster(int seed, int nodeCount) {

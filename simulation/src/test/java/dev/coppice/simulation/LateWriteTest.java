@@ -11,6 +11,7 @@ import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -166,6 +167,18 @@ final class LateWriteTest {
 
     assertThat(write).isCompleted();
     assertThat(getPoint().orElseThrow()).containsExactly(1);
+  }
+
+  /** A gateway of 0.5.0 sends no fence, also in the second before it learns of its removal. */
+  @Test
+  void lateWriteThroughAnOldGatewayDoesNotUndoALaterDelete() {
+    var late = new WriteRequest(0, "old", 1, 1, IDS, new float[] {1}, 1000, null);
+    cluster.await(() -> second.delete(IDS, null));
+
+    cluster.await(() -> cluster.call(ReplicaFinder.findLeader(servers, SHARD_ID).address, late));
+
+    Optional<float[]> point = getPoint();
+    KnownIssue.expectFailure(() -> assertThat(point).isEmpty());
   }
 
   @Test
