@@ -242,7 +242,8 @@ final class NodeServices implements GroupFactory {
         replicas.getErasureRule().recordSender(notice);
         replicas.getContacts().recordReplacement(notice);
       }
-      case DiskStallNotice notice -> replicas.getStalledNodes().recordStall(notice.nodeId());
+      case DiskStallNotice notice ->
+          replicas.getStalledNodes().recordStall(notice.nodeId(), notice.restriction());
       case RecoveryNotice notice -> recoveryMonitor.handleNotice(notice);
       case WriteRequest write ->
           replicas.handleLeaderRequest(

@@ -78,39 +78,131 @@ final class FullDiskTest {
     assertReadsSucceed();
   }
 
-  @Test
-  void deleteSucceedsWhileAMajorityCannotFlush() {
-    startCluster(0, 3);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void deleteSucceedsWhileAMajorityCannotFlush(int seed) {
+    startCluster(seed, 3);
     fillTwoWriteBuffers();
 
-    KnownIssue.expectFailure(
-        () ->
-            assertThatCode(() -> cluster.await(() -> client.delete(new long[] {0}, null)))
-                .doesNotThrowAnyException());
+    assertThatCode(() -> cluster.await(() -> client.delete(new long[] {0}, null)))
+        .doesNotThrowAnyException();
   }
 
-  @Test
-  void addedNodesRelieveAMajorityThatCannotFlush() {
-    startCluster(0, 3);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void addedNodesRelieveAMajorityThatCannotFlush(int seed) {
+    startCluster(seed, 3);
     fillTwoWriteBuffers();
     cluster.start("added0:1", addresses, new InMemoryDisk());
     cluster.start("added1:1", addresses, new InMemoryDisk());
     cluster.runSeconds(100);
 
-    KnownIssue.expectFailure(() -> assertThatCode(this::upsertBatch).doesNotThrowAnyException());
+    assertThatCode(this::upsertBatch).doesNotThrowAnyException();
   }
 
-  @Test
-  void readsSurviveTheRestartOfAFollowerThatCannotFlush() {
-    startCluster(0, 3);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void readsSurviveTheRestartOfAFollowerThatCannotFlush(int seed) {
+    startCluster(seed, 3);
     fillTwoWriteBuffers();
     assertReadsSucceed();
 
     restartServer(0);
     restartServer(1);
 
-    KnownIssue.expectFailure(
-        () -> assertThatCode(this::assertReadsSucceed).doesNotThrowAnyException());
+    assertThatCode(this::assertReadsSucceed).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void upsertsLeaveTheReserveToDeletesAndElections(int seed) {
+    startCluster(seed, 3);
+    releaseTwoReserves();
+    limitFreeSpace(20 << 20);
+
+    assertThatCode(this::upsertBatch).hasMessageContaining("free disk space");
+    limitFreeSpace(6 << 20);
+    restartServer(2);
+
+    assertReadsSucceed();
+    assertDeleteSucceeds();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void deletesLeaveSpaceForElections(int seed) {
+    startCluster(seed, 3);
+    releaseTwoReserves();
+    limitFreeSpace(100 << 10);
+    assertThatCode(
+            () ->
+                LongStream.range(1, 2000)
+                    .forEach(id -> cluster.await(() -> client.delete(new long[] {id}, null))))
+        .isInstanceOf(CompletionException.class);
+
+    restartServer(2);
+
+    assertReadsSucceed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void newLeaderServesAfterAFullFollowerHasMissedDeletes(int seed) {
+    startCluster(seed, 3);
+    fillTwoWriteBuffers();
+    Server follower = servers.getFirst();
+    follower.kill();
+    cluster.await(() -> client.delete(new long[] {2}, null));
+    cluster.runSeconds(10);
+    servers.set(0, cluster.start(follower.address, addresses, follower.disk));
+    cluster.runSeconds(15);
+
+    servers.get(2).kill();
+    cluster.runSeconds(15);
+
+    assertReadsSucceed();
+    assertDeleteSucceeds();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void deleteSucceedsIfFlushesFailBeforeAnyLogWrite(int seed) {
+    startCluster(seed, 3);
+    for (Server server : servers) {
+      server.disk.setCapacityBytes(getUsedBytes(server.disk) + (2 << 20));
+      server.workers.stallLane(Lane.COPY, SECONDS.toNanos(300));
+      server.workers.stallLane(Lane.BACKGROUND, SECONDS.toNanos(300));
+    }
+    assertThatCode(() -> IntStream.range(0, 100).forEach(_ -> upsertBatch()))
+        .isInstanceOf(CompletionException.class);
+    cluster.runSeconds(10);
+
+    assertDeleteSucceeds();
+  }
+
+  /** Unlike {@link #fillDisk}, this turns the reserve's files into free space. */
+  private void releaseTwoReserves() {
+    for (int serverIndex = 0; serverIndex < 2; serverIndex++) {
+      servers.get(serverIndex).disk.setCapacityBytes(100 << 20);
+      restartServer(serverIndex);
+    }
+  }
+
+  /** Leaves {@code freeBytes} on the disks of a majority. */
+  private void limitFreeSpace(long freeBytes) {
+    for (Server server : servers.subList(0, 2)) {
+      server.disk.setCapacityBytes(getUsedBytes(server.disk) + freeBytes);
+    }
+    cluster.runSeconds(10);
+  }
+
+  private static long getUsedBytes(InMemoryDisk disk) {
+    return disk.list().stream().mapToLong(disk::getSize).sum();
+  }
+
+  private void assertDeleteSucceeds() {
+    cluster.await(() -> client.delete(new long[] {1}, null));
+    assertThat(cluster.await(() -> client.get(1))).isEmpty();
   }
 
   private void startCluster(int seed, int nodeCount) {

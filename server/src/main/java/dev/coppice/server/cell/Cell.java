@@ -319,11 +319,22 @@ public final class Cell implements StateMachine {
     accepted.applyTo(points);
     load.recordWrites(accepted.getCount());
     changeListener.accept(accepted);
-    return createWriteReply(unownedLeafIds.toLongArray(), fencedIds.toLongArray());
+    return createWriteReply(
+        unownedLeafIds.toLongArray(), fencedIds.toLongArray(), /* refusesUpserts= */ false);
   }
 
-  CellWriteReply createWriteReply(long[] unownedLeafIds, long[] fencedIds) {
-    return new CellWriteReply(unownedLeafIds, fencedIds, handoffs.getReadOnlyLeafIds());
+  CellWriteReply createWriteReply(long[] unownedLeafIds, long[] fencedIds, boolean refusesUpserts) {
+    return new CellWriteReply(
+        unownedLeafIds, fencedIds, handoffs.getReadOnlyLeafIds(), refusesUpserts);
+  }
+
+  @Override
+  public boolean hasInsertions(byte[] command) {
+    return switch (CellCommand.CODEC.decode(command)) {
+      case Write write -> !write.changes().insertions().isEmpty();
+      case StageChunk chunk -> !chunk.changes().insertions().isEmpty();
+      default -> false;
+    };
   }
 
   boolean isWritable(long leafId) {

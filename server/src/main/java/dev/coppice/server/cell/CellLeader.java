@@ -12,6 +12,7 @@ import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.PointChanges.Insertion;
 import dev.coppice.server.message.PointChanges.Removal;
+import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -62,7 +63,7 @@ public final class CellLeader implements LeaderRole {
   @Override
   public Message createProbeReply(QuorumProbe probe) {
     return probe.acceptsCellWriteReply()
-        ? cell.createWriteReply(new long[0], new long[0])
+        ? createWriteReply(new long[0], new long[0])
         : new OkReply();
   }
 
@@ -90,7 +91,7 @@ public final class CellLeader implements LeaderRole {
             selectWritable(write.changes().insertions(), Insertion::leafId, rejectedLeafIds),
             selectWritable(write.changes().removals(), Removal::leafId, rejectedLeafIds));
     if (changes.getCount() == 0 && !rejectedLeafIds.isEmpty()) {
-      request.reply(cell.createWriteReply(rejectedLeafIds.toLongArray(), new long[0]));
+      request.reply(createWriteReply(rejectedLeafIds.toLongArray(), new long[0]));
       return;
     }
     replica.propose(
@@ -98,12 +99,16 @@ public final class CellLeader implements LeaderRole {
         reply -> {
           if (reply instanceof CellWriteReply applied) {
             rejectedLeafIds.addAll(LongList.of(applied.unownedLeafIds()));
-            request.reply(
-                cell.createWriteReply(rejectedLeafIds.toLongArray(), applied.fencedIds()));
+            request.reply(createWriteReply(rejectedLeafIds.toLongArray(), applied.fencedIds()));
           } else {
             request.reply(reply);
           }
         });
+  }
+
+  private CellWriteReply createWriteReply(long[] unownedLeafIds, long[] fencedIds) {
+    return cell.createWriteReply(
+        unownedLeafIds, fencedIds, replica.isRestricted(WriteRestriction.UPSERTS));
   }
 
   private <T> List<T> selectWritable(

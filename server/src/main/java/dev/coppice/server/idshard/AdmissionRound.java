@@ -185,6 +185,9 @@ final class AdmissionRound {
       if (health != Health.AVAILABLE) {
         return health;
       }
+      if (write.checkFullDisks(leaf)) {
+        return Health.UNAVAILABLE;
+      }
     }
     Row old = view.getShard().getRows().find(id);
     if (write.checkDroppedWrite(row, old)) {

@@ -64,6 +64,7 @@ final class CellMonitor {
   private static final class CellState {
     final Set<Runnable> listeners = new LinkedHashSet<>();
     boolean isProbing;
+    boolean refusesUpserts;
     long probeStartNanos;
     long lastUseNanos;
     long availableUntilNanos;
@@ -118,6 +119,16 @@ final class CellMonitor {
     long nowNanos = scheduler.nanoTime();
     return nowNanos < state.failedUntilNanos
         || (state.isProbing && nowNanos - state.probeStartNanos > AVAILABLE_NANOS / 2);
+  }
+
+  /** Returns whether the cell's latest answer said that full disks allow no new upsert. */
+  boolean refusesUpserts(long label) {
+    CellState state = statesByLabel.get(label);
+    return state != null && state.refusesUpserts;
+  }
+
+  void setRefusesUpserts(long label, boolean refusesUpserts) {
+    getState(label).refusesUpserts = refusesUpserts;
   }
 
   void recordWriteAnswered(long label, long sentNanos) {

@@ -52,6 +52,11 @@ public final class CellWriter {
     final Deque<IntentTask> tasks = new ArrayDeque<>();
     int callCount;
     boolean isSendScheduled;
+    final boolean hasOnlyRemovals;
+
+    Destination(boolean hasOnlyRemovals) {
+      this.hasOnlyRemovals = hasOnlyRemovals;
+    }
   }
 
   private final NodeContext context;
@@ -61,6 +66,9 @@ public final class CellWriter {
   private final IntentBacklog backlog;
   private final int maxChangeCount;
   private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>();
+
+  /** The removals for cells with full disks, which must not wait behind refused insertions. */
+  private final Long2ObjectMap<Destination> removalDestinations = new Long2ObjectOpenHashMap<>();
 
   public CellWriter(NodeContext context, PeerContacts contacts) {
     this.context = context;
@@ -94,15 +102,22 @@ public final class CellWriter {
     }
     long label = task.routeSteps(context.map().getTree());
     backlog.recordStep(task);
-    Destination destination = destinations.computeIfAbsent(label, (long _) -> new Destination());
+    boolean hasOnlyRemovals = !task.isInsertionDue && monitor.refusesUpserts(label);
+    Destination destination =
+        getDestinations(hasOnlyRemovals)
+            .computeIfAbsent(label, (long _) -> new Destination(hasOnlyRemovals));
     destination.tasks.add(task);
     scheduleSend(label, destination);
+  }
+
+  private Long2ObjectMap<Destination> getDestinations(boolean hasOnlyRemovals) {
+    return hasOnlyRemovals ? removalDestinations : destinations;
   }
 
   private void scheduleSend(long label, Destination destination) {
     if (destination.tasks.isEmpty()) {
       if (destination.callCount == 0) {
-        destinations.remove(label);
+        getDestinations(destination.hasOnlyRemovals).remove(label);
       }
     } else if (!destination.isSendScheduled
         && destination.callCount
@@ -158,6 +173,7 @@ public final class CellWriter {
     if (outcome.reply() instanceof CellWriteReply reply) {
       readOnlyLeaves.recordAnswer(label, outcome.address(), sentNanos, reply.readOnlyLeafIds());
       monitor.recordWriteAnswered(label, sentNanos);
+      monitor.setRefusesUpserts(label, reply.refusesUpserts());
       var unownedLeafIds = new LongOpenHashSet(reply.unownedLeafIds());
       var fencedIds = new LongOpenHashSet(reply.fencedIds());
       for (IntentTask task : tasks) {
@@ -231,8 +247,14 @@ public final class CellWriter {
               sentNanos + timeoutNanos,
               outcome -> {
                 switch (outcome.reply()) {
-                  case CellWriteReply reply -> onConfirmed.accept(outcome, reply.readOnlyLeafIds());
-                  case OkReply _ -> onConfirmed.accept(outcome, new long[0]);
+                  case CellWriteReply reply -> {
+                    monitor.setRefusesUpserts(label, reply.refusesUpserts());
+                    onConfirmed.accept(outcome, reply.readOnlyLeafIds());
+                  }
+                  case OkReply _ -> {
+                    monitor.setRefusesUpserts(label, false);
+                    onConfirmed.accept(outcome, new long[0]);
+                  }
                   case RedirectReply _ ->
                       repairMap(
                           outcome.address(),

@@ -184,6 +184,13 @@ public final class IdShard implements StateMachine {
   }
 
   @Override
+  public boolean hasInsertions(byte[] command) {
+    ShardBatch batch = ShardBatch.CODEC.decode(command);
+    return batch.refill() != null
+        || batch.admissions().stream().anyMatch(admission -> admission.vectors().length > 0);
+  }
+
+  @Override
   public long getIntentBytes() {
     return intentBytes;
   }

@@ -333,6 +333,17 @@ final class PendingWrite {
     return health == Health.AVAILABLE ? checkLeaf(leaf) : health;
   }
 
+  /** Returns whether a vector for {@code leaf} must be refused, because too many disks are full. */
+  boolean checkFullDisks(TreeNode leaf) {
+    boolean isRefused = view.refusesUpserts(leaf.owner());
+    if (isRefused && refusalReason.isEmpty()) {
+      refusalReason =
+          "ID shard %d or cell %d has no majority with free disk space, and takes only deletes"
+              .formatted(message.shardIndex(), leaf.owner());
+    }
+    return isRefused;
+  }
+
   /** Returns whether the leaf's cell, which may have its majority, takes writes for it. */
   Health checkLeaf(TreeNode leaf) {
     Health health = view.checkLeafHealth(leaf);

@@ -14,6 +14,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.CellMonitor.Health;
 import dev.coppice.server.message.Watermark;
+import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -71,6 +72,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   private boolean isAdmissionScheduled;
   private boolean isCompletionDue;
   private boolean canExtendAdmissions;
+  private boolean refusesUpserts;
   private boolean isClosed;
 
   public ShardLeader(
@@ -168,6 +170,11 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public Health checkCellHealth(long label, long arrivalNanos) {
     return cellWriter.getMonitor().checkHealth(label, arrivalNanos, admissionTrigger);
+  }
+
+  @Override
+  public boolean refusesUpserts(long label) {
+    return refusesUpserts || cellWriter.getMonitor().refusesUpserts(label);
   }
 
   @Override
@@ -297,6 +304,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   }
 
   private void offerWaitingWrites(AdmissionRound round) {
+    refusesUpserts = replica.isRestricted(WriteRestriction.UPSERTS);
     for (int count = waitingWrites.size(); count > 0; count--) {
       // The write stays queued during the offer, so that close() answers it after an exception.
       PendingWrite write = waitingWrites.element();

@@ -29,6 +29,11 @@ interface ShardView {
   /** Passes to {@code onDone} whether the shard has its quorum, and then starts a new round. */
   void confirmQuorum(Consumer<Boolean> onDone);
 
+  /** Returns whether full disks keep the shard, or the cell {@code label}, from taking upserts. */
+  default boolean refusesUpserts(long label) {
+    return false;
+  }
+
   /** See {@link CellMonitor#isStalled}. */
   boolean isCellStalled(long label);
 }

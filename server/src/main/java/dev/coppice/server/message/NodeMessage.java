@@ -75,9 +75,9 @@ public sealed interface NodeMessage extends Message {
   /** Tells a group that {@code node} is a member that recovers, and finds no leader. */
   record RecoveryNotice(long groupId, NodeRecord node) implements NodeMessage {}
 
-  /** Tells a voter of the sender's groups, at each tick, that the sender's disk is stalled. */
+  /** Tells a voter of the sender's groups, at each tick, which writes its disk cannot take. */
   @Added
-  record DiskStallNotice(long nodeId) implements NodeMessage {}
+  record DiskStallNotice(long nodeId, WriteRestriction restriction) implements NodeMessage {}
 
   /** One Raft message between two members. */
   record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}
@@ -227,9 +227,13 @@ public sealed interface NodeMessage extends Message {
    *
    * @param fencedIds the insertions that were ignored, because a watermark has them as completed
    * @param readOnlyLeafIds all leaves to which a handoff of the cell forbids writes, sorted
+   * @param refusesUpserts no majority of the cell has the disk space for new upserts
    */
   record CellWriteReply(
-      long[] unownedLeafIds, @Added long[] fencedIds, @Added long[] readOnlyLeafIds)
+      long[] unownedLeafIds,
+      @Added long[] fencedIds,
+      @Added long[] readOnlyLeafIds,
+      @Added boolean refusesUpserts)
       implements NodeMessage {}
 
   /** Starts one attempt to copy a handoff's points, and discards those of earlier attempts. */

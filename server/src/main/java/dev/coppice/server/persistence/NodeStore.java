@@ -47,6 +47,7 @@ public final class NodeStore {
   private final WriteAheadLog wal;
   private final DiskSegmentStorage segments;
   private final CheckpointTracker checkpoints;
+  private final long reserveBytes;
   private final SpaceReserve reserve;
   private final CommitPositions commitPositions;
   private final RecoveredState state = new RecoveredState();
@@ -79,7 +80,8 @@ public final class NodeStore {
         .forEach(disk::delete);
     commitPositions = disk.getCommitPositions();
     segments = new DiskSegmentStorage(disk);
-    reserve = new SpaceReserve(disk, 2 * tuning.walFileBytes());
+    reserveBytes = 2 * tuning.walFileBytes();
+    reserve = new SpaceReserve(disk, reserveBytes);
     wal.setReserve(reserve);
     segments.setSpaceGuard(reserve::isInUse);
     checkpoints = new CheckpointTracker(wal, segments, workers);
@@ -205,9 +207,19 @@ public final class NodeStore {
     return reserve.isInUse();
   }
 
-  /** Returns whether the WAL has over two spare files of space: one to fill, one for a start. */
-  public boolean hasReserveSpace() {
-    return reserve.getUsableBytes(0) - wal.getPendingBytes() > 2 * reserve.getSpareFileBytes();
+  /** Returns the space that the WAL can still fill, as a fraction of the reserve's size. */
+  public double getUsableReserveFraction() {
+    return (double) (reserve.getUsableBytes(0) - wal.getPendingBytes()) / reserveBytes;
+  }
+
+  /**
+   * Releases the reserve if less than its size is free. Call it when flushes stall: a full write
+   * buffer stops the WAL's writes, so none of them would fail and release it.
+   */
+  public void releaseReserveIfSpaceIsLow() {
+    if (!isDiskFull() && reserve.getUsableBytes(Long.MAX_VALUE) < reserveBytes) {
+      reserve.release();
+    }
   }
 
   /**

@@ -40,6 +40,10 @@ final class DiskMonitor {
     return isStalled;
   }
 
+  boolean isLogSlow() {
+    return isLogSlow;
+  }
+
   void tick() {
     measureLog();
     measureFlushes();

@@ -6,6 +6,7 @@ import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.runtime.Counters.Counter;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,8 @@ final class Leadership {
     return reconfigurer != null;
   }
 
-  boolean isBlockedByStalledDisks() {
-    return voterMonitor.isBlockedByStalledDisks();
+  boolean isRestricted(WriteRestriction restriction) {
+    return voterMonitor.isRestricted(restriction);
   }
 
   boolean isPacedCopy(long nodeId) {
@@ -116,7 +117,7 @@ final class Leadership {
 
   /** Voters confirm a read without their disks, and an idle group has no proposal that stalls. */
   private boolean canCommit() {
-    return !proposals.isCommitStalled() && !voterMonitor.isBlockedByStalledDisks();
+    return !proposals.isCommitStalled() && !isRestricted(WriteRestriction.ALL_WRITES);
   }
 
   private void startReconfiguration(Reconfigure target) {

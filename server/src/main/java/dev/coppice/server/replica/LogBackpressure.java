@@ -5,51 +5,77 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
-import dev.coppice.raft.Entry;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.server.message.NodeMessage.CellWrite;
 import dev.coppice.server.message.NodeMessage.HandoffChunk;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.storage.WriteAheadLog;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops new log entries while the disk is full or too slow for the WAL or the flushes. Reads are
  * not affected.
  */
 final class LogBackpressure {
+  /** The replica that a message is for, and its node. */
+  interface ReplicaState {
+    /** See {@link MemoryUsage#isBufferFull}. */
+    boolean isBufferFull();
+
+    /** See {@link ReserveMonitor#getRestriction}. */
+    WriteRestriction getNodeRestriction();
+
+    /** See {@link ReserveMonitor#canAppendInsertions}. */
+    boolean canAppendInsertions();
+
+    /** See {@link VoterMonitor#isRestricted}. */
+    boolean isGroupRestricted(WriteRestriction restriction);
+
+    boolean isActiveVoter();
+
+    /** See {@link StateMachine#hasInsertions}. */
+    boolean hasInsertions(byte[] command);
+
+    /**
+     * Returns false for an append after a dropped one, whose rejection would make the leader resend
+     * both at once.
+     */
+    boolean matchesLog(RaftMessage.AppendRequest append);
+  }
 
   private final WriteAheadLog wal;
   private final long maxPendingBytes;
   private final BooleanSupplier isDiskFull;
-  private final BooleanSupplier hasReserveSpace;
 
-  LogBackpressure(
-      WriteAheadLog wal,
-      long maxPendingBytes,
-      BooleanSupplier isDiskFull,
-      BooleanSupplier hasReserveSpace) {
-    this.hasReserveSpace = hasReserveSpace;
+  LogBackpressure(WriteAheadLog wal, long maxPendingBytes, BooleanSupplier isDiskFull) {
     this.isDiskFull = isDiskFull;
     this.maxPendingBytes = maxPendingBytes;
     this.wal = wal;
   }
 
-  /**
-   * Returns whether a leader must refuse {@code request}, because it leads to a log entry.
-   *
-   * @param isBufferFull see {@link MemoryUsage#isBufferFull}
-   */
-  boolean shouldRefuse(Message request, boolean isBufferFull) {
+  /** Returns whether a leader must refuse {@code request}, because it leads to a log entry. */
+  boolean shouldRefuse(Message request, ReplicaState replica) {
     boolean isLogFull = wal.isStalled() || isBacklogFull();
+    boolean mustWait = isLogFull || (replica.isBufferFull() && !isDiskFull.getAsBoolean());
     return switch (request) {
-      case WriteRequest write when write.vectors().length > 0 && isDiskFull.getAsBoolean() -> true;
-      case HandoffChunk _ when isDiskFull.getAsBoolean() -> true;
-      case WriteRequest _, CellWrite _, HandoffChunk _ -> isLogFull || isBufferFull;
+      case WriteRequest write ->
+          mustWait || (write.vectors().length > 0 && isDiskFull.getAsBoolean());
+      case HandoffChunk _ ->
+          mustWait
+              || isDiskFull.getAsBoolean()
+              || replica.isGroupRestricted(WriteRestriction.UPSERTS);
+      case CellWrite write ->
+          mustWait || (!write.changes().insertions().isEmpty() && refusesInsertions(replica));
       case QuorumProbe _ -> isLogFull;
       default -> false;
     };
+  }
+
+  private static boolean refusesInsertions(ReplicaState replica) {
+    return replica.getNodeRestriction().includes(WriteRestriction.INSERTIONS)
+        || replica.isGroupRestricted(WriteRestriction.INSERTIONS);
   }
 
   ErrorReply createError(long groupId) {
@@ -59,40 +85,40 @@ final class LogBackpressure {
             .formatted(Ids.formatGroup(groupId), wal.getPendingBytes()));
   }
 
-  /**
-   * Returns whether to ignore {@code message}, which its sender repeats if it is still needed.
-   *
-   * @param matchesLog false for an append after a dropped one, whose rejection would make the
-   *     leader resend both at once
-   */
-  boolean shouldDrop(
-      RaftMessage message, boolean isBufferFull, Predicate<RaftMessage.AppendRequest> matchesLog) {
+  /** Returns whether to ignore {@code message}, which its sender repeats if it is still needed. */
+  boolean shouldDrop(RaftMessage message, @Nullable ReplicaState replica) {
     return switch (message) {
       // A candidate that cannot persist its term sends nothing until it can.
       case RaftMessage.TimeoutNow _ -> wal.isStalled() || isDiskFull.getAsBoolean();
       case RaftMessage.AppendRequest append ->
           !append.entries().isEmpty()
-              && (isBacklogFull()
-                  || (isBufferFull && (mustAwaitFlush(append) || !matchesLog.test(append))));
+              && (isBacklogFull() || (replica != null && mustAwaitFlush(append, replica)));
       default -> false;
     };
   }
 
+  private boolean mustAwaitFlush(RaftMessage.AppendRequest append, ReplicaState replica) {
+    return (replica.isBufferFull() || replica.getNodeRestriction() != WriteRestriction.NONE)
+        && (!replica.matchesLog(append)
+            || !append.entries().stream()
+                .allMatch(entry -> canAppendWithoutFlush(entry.command(), replica)));
+  }
+
   /**
-   * A new leader serves no reads until it has committed an empty entry, and with it the uncommitted
-   * entries of earlier terms. A full disk allows no flush, so these may exceed the buffer's limit.
+   * A full disk allows no flush, and a dropped entry blocks every later delete, election and
+   * membership change. So an active voter spends its reserve on the insertions in its leader's log.
    */
-  private boolean mustAwaitFlush(RaftMessage.AppendRequest append) {
-    boolean hasCommand = false;
-    for (Entry entry : append.entries()) {
-      if (entry.command().length > 0) {
-        if (entry.term() == append.term() || entry.index() <= append.commitIndex()) {
-          return true;
-        }
-        hasCommand = true;
-      }
+  private boolean canAppendWithoutFlush(byte[] command, ReplicaState replica) {
+    if (command.length == 0) {
+      return true;
     }
-    return hasCommand && !(isDiskFull.getAsBoolean() && hasReserveSpace.getAsBoolean());
+    if (!isDiskFull.getAsBoolean()) {
+      return false;
+    }
+    return replica.isActiveVoter()
+        ? replica.canAppendInsertions() || !replica.hasInsertions(command)
+        : !replica.getNodeRestriction().includes(WriteRestriction.INSERTIONS)
+            && !replica.hasInsertions(command);
   }
 
   private boolean isBacklogFull() {

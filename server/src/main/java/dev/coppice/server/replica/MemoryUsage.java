@@ -15,6 +15,9 @@ final class MemoryUsage {
   /** The ID shards use the part beyond the limit only for the leaves that keep up. */
   private static final int INTENT_LIMIT_FACTOR = 2;
 
+  /** The part of the limit by which a full disk lets proposed insertions exceed it. */
+  private static final int HEADROOM_DIVISOR = 4;
+
   private static final class Usage {
     long bufferedBytes;
     long intentBytes;
@@ -24,6 +27,7 @@ final class MemoryUsage {
   private final Map<Replica, Usage> usageByReplica = new LinkedHashMap<>();
   private long totalBufferedBytes;
   private long totalIntentBytes;
+  private boolean refusesUpserts;
 
   MemoryUsage(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -96,7 +100,20 @@ final class MemoryUsage {
 
   /** Returns whether {@code replica} must take no more entries until a flush has ended. */
   boolean isBufferFull(Replica replica) {
-    return totalBufferedBytes > limitBytes || hasOversizedBuffer(replica);
+    return areAllBuffersFull() || hasOversizedBuffer(replica);
+  }
+
+  boolean areAllBuffersFull() {
+    return totalBufferedBytes > limitBytes;
+  }
+
+  boolean hasBufferHeadroom() {
+    return totalBufferedBytes - limitBytes <= limitBytes / HEADROOM_DIVISOR;
+  }
+
+  /** Sets whether the node starts only deletes, which need no flush. */
+  void setRefusesUpserts(boolean refusesUpserts) {
+    this.refusesUpserts = refusesUpserts;
   }
 
   boolean isAnyBufferFull() {
@@ -119,6 +136,7 @@ final class MemoryUsage {
 
   /** Returns whether the node must start no client write until flushes or open writes end. */
   boolean isFull() {
-    return totalIntentBytes > INTENT_LIMIT_FACTOR * limitBytes || totalBufferedBytes > limitBytes;
+    return totalIntentBytes > INTENT_LIMIT_FACTOR * limitBytes
+        || (areAllBuffersFull() && !refusesUpserts);
   }
 }

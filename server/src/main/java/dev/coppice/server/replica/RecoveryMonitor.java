@@ -10,7 +10,6 @@ import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.status.NodeHealth.Outage;
 import dev.coppice.raft.RaftNode;
-import dev.coppice.server.message.NodeMessage.DiskStallNotice;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
 import dev.coppice.server.message.NodeMessage.RecoveryNotice;
@@ -18,7 +17,6 @@ import dev.coppice.server.message.NodeMessage.ReplacementNotice;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +29,6 @@ public final class RecoveryMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryMonitor.class);
   private static final long FIRST_WARNING_DELAY_NANOS = SECONDS.toNanos(3);
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(30);
-  private static final int DISK_STALL_NOTICE_LEVEL = 3;
 
   private final ReplicaSet replicas;
   private final NodeContext context;
@@ -71,9 +68,6 @@ public final class RecoveryMonitor {
     boolean isImpaired = all.stream().anyMatch(this::isImpaired);
     // A recovering replica may yet learn that its group has removed it.
     isMapChecked = isMapChecked || (checkMap() && isMapCurrent && !isImpaired);
-    if (replicas.isDiskStalled()) {
-      announceDiskStall(all);
-    }
     isRecovered = isMapChecked && !replicas.isDiskStalled() && !isImpaired && !isReplaced();
     logWaitingGroups();
   }
@@ -156,19 +150,6 @@ public final class RecoveryMonitor {
       for (long nodeId : MemberIds.remove(placement.voterNodeIds(), self.nodeId())) {
         context.sendToNode(nodeId, new RecoveryNotice(groupId, self));
       }
-    }
-  }
-
-  /** A leader could not tell: the node answers its probes, and an idle group writes nothing. */
-  private void announceDiskStall(List<Replica> all) {
-    if (context.map().getFeatureLevel() >= DISK_STALL_NOTICE_LEVEL) {
-      all.stream()
-          .map(replica -> replica.getRaft().getConfiguration().voters())
-          .flatMapToLong(Arrays::stream)
-          .map(Ids::getNodeId)
-          .distinct()
-          .filter(nodeId -> nodeId != self.nodeId())
-          .forEach(nodeId -> context.sendToNode(nodeId, new DiskStallNotice(self.nodeId())));
     }
   }
 

@@ -22,6 +22,7 @@ import dev.coppice.raft.RaftOptions;
 import dev.coppice.raft.RecoveryState;
 import dev.coppice.raft.SnapshotMetadata;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -171,9 +172,9 @@ public final class Replica {
     return leadership.isReconfiguring();
   }
 
-  /** See {@link VoterMonitor#isBlockedByStalledDisks}. */
-  boolean isBlockedByStalledDisks() {
-    return leadership.isBlockedByStalledDisks();
+  /** On the leader, see {@link VoterMonitor#isRestricted}. */
+  public boolean isRestricted(WriteRestriction restriction) {
+    return leadership.isRestricted(restriction);
   }
 
   /** See {@link Reconfigurer#isPacedCopy}. */

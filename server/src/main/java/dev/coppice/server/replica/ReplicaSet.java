@@ -18,8 +18,10 @@ import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.NodeMessage.DiskStallNotice;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -46,6 +48,7 @@ public final class ReplicaSet {
 
   private static final long MAX_PENDING_WAL_BYTES = 128 << 20;
   private static final int RUN_FENCE_FEATURE_LEVEL = 3;
+  private static final int DISK_STALL_NOTICE_LEVEL = 3;
 
   final NodeContext context;
   final NodeStore store;
@@ -62,6 +65,7 @@ public final class ReplicaSet {
   private final MemoryUsage memory;
   private final LogBackpressure backpressure;
   private final DiskMonitor diskMonitor;
+  private final ReserveMonitor reserveMonitor;
   private final StalledNodes stalledNodes;
   private final PeerContacts contacts;
   private final GroupFounder founder;
@@ -77,6 +81,7 @@ public final class ReplicaSet {
   private Consumer<Replica> changeListener = _ -> {};
   private long nextTransferNanos;
   private boolean areRunFencesEnabled;
+  private boolean isReserveCheckScheduled;
   private boolean isStopping;
   private boolean hadLeaseAtStop;
   private long leaseEndNanos = Long.MIN_VALUE;
@@ -99,9 +104,7 @@ public final class ReplicaSet {
             context.scheduler(),
             context.tuning().writeMemoryBytes(),
             context.tuning().chunkBytes());
-    backpressure =
-        new LogBackpressure(
-            store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull, store::hasReserveSpace);
+    backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
     contacts = new PeerContacts(context);
     stalledNodes = new StalledNodes(context.scheduler());
     founder = new GroupFounder(this);
@@ -111,6 +114,7 @@ public final class ReplicaSet {
     leaderMonitor = new LeaderMonitor(this);
     scrubber = new Scrubber(this);
     memory = new MemoryUsage(context.tuning().writeMemoryBytes());
+    reserveMonitor = new ReserveMonitor(store, memory);
     maintainer = new StoreMaintainer(context, scrubber, memory);
     writeAdmission = new WriteAdmission(context, memory, this::dispatchWrite);
     store.getWal().setCommitExecutor(writeAdmission::scheduleCommit);
@@ -121,7 +125,9 @@ public final class ReplicaSet {
     diskMonitor =
         new DiskMonitor(
             store.getWal(),
-            memory::isAnyBufferFull,
+            () ->
+                memory.isAnyBufferFull()
+                    || reserveMonitor.getRestriction() != WriteRestriction.NONE,
             () -> context.counters().get(Counter.MAINTENANCE_TASKS));
     enableRunFencesIfSupported();
   }
@@ -283,7 +289,7 @@ public final class ReplicaSet {
       }
       request.reply(createRedirect(groupId));
     } else if (replica.getLeaderRole() != null
-        && backpressure.shouldRefuse(request.getMessage(), memory.isBufferFull(replica))) {
+        && backpressure.shouldRefuse(request.getMessage(), new BackpressureState(replica))) {
       request.reply(backpressure.createError(groupId));
       if (store.isDiskFull()) {
         transferLeadershipsIfDue();
@@ -350,9 +356,7 @@ public final class ReplicaSet {
 
   private boolean shouldDropMessage(@Nullable Replica replica, RaftMessage message) {
     return backpressure.shouldDrop(
-        message,
-        replica != null && memory.isBufferFull(replica),
-        append -> replica != null && replica.getRaft().matchesLog(append));
+        message, replica == null ? null : new BackpressureState(replica));
   }
 
   private void stepReplica(Replica replica, RaftPacket packet) {
@@ -401,17 +405,59 @@ public final class ReplicaSet {
       }
     }
     diskMonitor.tick();
-    if (isDiskStalled()) {
-      // The transfers below must not count this node as a writable voter.
-      stalledNodes.recordStall(context.nodeId());
+    if (isDiskStalled() && !diskMonitor.isLogSlow()) {
+      store.releaseReserveIfSpaceIsLow();
     }
+    var _ = reserveMonitor.updateRestriction();
+    // The transfers below must not count this node as a writable voter.
+    announceRestriction();
     if (store.getWal().isStalled()) {
       transferAllLeaderships();
-    } else if (isDiskStalled()) {
+    } else if (getRestriction() != WriteRestriction.NONE) {
       transferLeadershipsIfDue();
     }
     truncator.truncateLog();
     memory.trimLogs();
+  }
+
+  private WriteRestriction getRestriction() {
+    return diskMonitor.isLogSlow() || (isDiskStalled() && !store.isDiskFull())
+        ? WriteRestriction.ALL_WRITES
+        : reserveMonitor.getRestriction();
+  }
+
+  /** A leader could not tell: the node answers its probes, and an idle group writes nothing. */
+  private void announceRestriction() {
+    WriteRestriction restriction = getRestriction();
+    if (restriction == WriteRestriction.NONE) {
+      return;
+    }
+    stalledNodes.recordStall(context.nodeId(), restriction);
+    if (context.map().getFeatureLevel() >= DISK_STALL_NOTICE_LEVEL) {
+      var notice = new DiskStallNotice(context.nodeId(), restriction);
+      getAll().stream()
+          .map(replica -> replica.getRaft().getConfiguration().voters())
+          .flatMapToLong(Arrays::stream)
+          .map(Ids::getNodeId)
+          .distinct()
+          .filter(nodeId -> nodeId != context.nodeId())
+          .forEach(nodeId -> context.sendToNode(nodeId, notice));
+    }
+  }
+
+  /** The upserts of one tick can exceed the reserve. */
+  private void scheduleReserveCheck() {
+    if (store.isDiskFull() && !isReserveCheckScheduled) {
+      isReserveCheckScheduled = true;
+      context.scheduler().defer(this::checkReserve);
+    }
+  }
+
+  private void checkReserve() {
+    isReserveCheckScheduled = false;
+    if (reserveMonitor.updateRestriction()) {
+      announceRestriction();
+    }
   }
 
   /**
@@ -450,7 +496,7 @@ public final class ReplicaSet {
       RaftNode raft = replica.getRaft();
       // A successor that cannot commit the first entry of its term would serve no reads.
       if (raft.isLeader()
-          && (isStopping || !replica.isBlockedByStalledDisks())
+          && (isStopping || !replica.isRestricted(WriteRestriction.INSERTIONS))
           && (!raft.isReadyLeader()
               || Reconfigurer.transferLeadership(replica, hasWorkingDisk) != 0)) {
         isDone = false;
@@ -482,6 +528,7 @@ public final class ReplicaSet {
   void onStoresChanged(Replica replica) {
     maintainer.recordWrite(replica);
     truncator.truncateLogIfGrown();
+    scheduleReserveCheck();
   }
 
   void onReplicaChanged(Replica replica) {
@@ -618,5 +665,48 @@ public final class ReplicaSet {
   private boolean isExcluded(Placement placement, long memberId) {
     return placement.version() >= Ids.getIncarnation(memberId)
         && !placement.hasNode(context.nodeId());
+  }
+
+  private final class BackpressureState implements LogBackpressure.ReplicaState {
+    private final Replica replica;
+
+    BackpressureState(Replica replica) {
+      this.replica = replica;
+    }
+
+    @Override
+    public boolean isBufferFull() {
+      return memory.isBufferFull(replica);
+    }
+
+    @Override
+    public WriteRestriction getNodeRestriction() {
+      return reserveMonitor.getRestriction();
+    }
+
+    @Override
+    public boolean canAppendInsertions() {
+      return reserveMonitor.canAppendInsertions();
+    }
+
+    @Override
+    public boolean isGroupRestricted(WriteRestriction restriction) {
+      return replica.isRestricted(restriction);
+    }
+
+    @Override
+    public boolean isActiveVoter() {
+      return replica.getRaft().getConfiguration().isVoter(replica.getRaft().getMemberId());
+    }
+
+    @Override
+    public boolean hasInsertions(byte[] command) {
+      return replica.getMachine().hasInsertions(command);
+    }
+
+    @Override
+    public boolean matchesLog(RaftMessage.AppendRequest append) {
+      return replica.getRaft().matchesLog(append);
+    }
   }
 }

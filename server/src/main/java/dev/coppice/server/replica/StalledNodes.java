@@ -3,27 +3,36 @@ package dev.coppice.server.replica;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.runtime.Scheduler;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import dev.coppice.server.message.WriteRestriction;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
-/** The nodes, possibly including this one, whose {@link DiskMonitor} has just reported a stall. */
+/** The nodes, possibly including this one, that have just reported a {@link WriteRestriction}. */
 public final class StalledNodes {
   /** Covers a few lost notices. */
   private static final long LIFETIME_NANOS = SECONDS.toNanos(2);
 
+  private record Report(WriteRestriction restriction, long timeNanos) {}
+
   private final Scheduler scheduler;
-  private final Long2LongMap lastStallNanos = new Long2LongOpenHashMap();
+  private final Long2ObjectMap<Report> reportsByNodeId = new Long2ObjectOpenHashMap<>();
 
   StalledNodes(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
-  public void recordStall(long nodeId) {
-    lastStallNanos.put(nodeId, scheduler.nanoTime());
+  public void recordStall(long nodeId, WriteRestriction restriction) {
+    reportsByNodeId.put(nodeId, new Report(restriction, scheduler.nanoTime()));
+  }
+
+  WriteRestriction getRestriction(long nodeId) {
+    Report report = reportsByNodeId.get(nodeId);
+    return report != null && scheduler.nanoTime() - report.timeNanos() < LIFETIME_NANOS
+        ? report.restriction()
+        : WriteRestriction.NONE;
   }
 
   boolean contains(long nodeId) {
-    return lastStallNanos.containsKey(nodeId)
-        && scheduler.nanoTime() - lastStallNanos.get(nodeId) < LIFETIME_NANOS;
+    return getRestriction(nodeId) != WriteRestriction.NONE;
   }
 }

@@ -45,6 +45,11 @@ public interface StateMachine {
     return new long[0];
   }
 
+  /** Returns whether {@code command} can add rows to the stores. */
+  default boolean hasInsertions(byte[] command) {
+    return false;
+  }
+
   /** Returns the heap that the vectors of incomplete writes take, apart from the stores. */
   default long getIntentBytes() {
     return 0;

@@ -6,6 +6,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.runtime.Counters.Counter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -68,7 +69,7 @@ final class VoterMonitor {
     Configuration current = raft.getConfiguration();
     for (long voter : current.demotedVoters()) {
       if (raft.isCaughtUp(voter)
-          && !hasStalledDisk(voter)
+          && (!hasStalledDisk(voter) || canStoreRemainingWrites(voter))
           && raft.proposeConfiguration(
               MemberIds.append(current.voters(), voter),
               MemberIds.remove(current.learners(), voter),
@@ -105,10 +106,21 @@ final class VoterMonitor {
         : new Reconfigure(replica.getGroupId(), targetNodeIds, new long[0], 0);
   }
 
-  /** Returns whether no majority can store an entry until a stalled disk works. */
-  boolean isBlockedByStalledDisks() {
-    return Arrays.stream(raft.getConfiguration().voters()).anyMatch(this::hasStalledDisk)
-        && !hasWorkingQuorum(_ -> true);
+  /** Returns whether the voters' disks leave no majority that is free of {@code restriction}. */
+  boolean isRestricted(WriteRestriction restriction) {
+    return Arrays.stream(raft.getConfiguration().voters())
+            .anyMatch(voter -> hasRestriction(voter, restriction))
+        && !hasResponsiveQuorum(voter -> !hasRestriction(voter, restriction));
+  }
+
+  /** A full disk is as good as any other in a group that takes only deletes. */
+  private boolean canStoreRemainingWrites(long voter) {
+    return !hasRestriction(voter, WriteRestriction.INSERTIONS)
+        && isRestricted(WriteRestriction.UPSERTS);
+  }
+
+  private boolean hasRestriction(long memberId, WriteRestriction restriction) {
+    return owner.getStalledNodes().getRestriction(Ids.getNodeId(memberId)).includes(restriction);
   }
 
   private boolean hasStalledDisk(long memberId) {
@@ -117,18 +129,17 @@ final class VoterMonitor {
 
   /**
    * Returns whether the other voters can commit a demotion. If not, the group must be able to go on
-   * with whichever disk works first.
+   * with whichever disk works first. A restarted voter knows of a full write buffer only once it
+   * has caught up.
    */
   private boolean hasWorkingQuorumWithout(long voter) {
-    return hasWorkingQuorum(other -> other != voter);
+    return hasResponsiveQuorum(
+        other -> other != voter && !hasStalledDisk(other) && raft.isCaughtUp(other));
   }
 
-  private boolean hasWorkingQuorum(LongPredicate isCounted) {
+  private boolean hasResponsiveQuorum(LongPredicate isCounted) {
     Configuration current = raft.getConfiguration();
-    return Arrays.stream(current.voters())
-            .filter(isCounted)
-            .filter(voter -> raft.isResponsive(voter) && !hasStalledDisk(voter))
-            .count()
+    return Arrays.stream(current.voters()).filter(isCounted).filter(raft::isResponsive).count()
         > current.voters().length / 2;
   }
 
