@@ -22,7 +22,8 @@ still knows which were committed.
 **What no merge can tell.** These need the loss of both current copies of the id, or a second fault:
 
 - If the only shard survivor is a deposed leader, its uncommitted write can take effect where no cell's survivor contradicts it.
-- A cell stores only a part of an ancestor with over 256 centers. If that node has changed since, the survivor proves no delete.
+- A cell stores only a part of an ancestor with over 256 centers. If that node has changed since, the survivor proves no delete,
+  unless it [has every commit](recover-revives-deletes-after-ball-drop.md).
 - The watermarks of a cell that has lost committed entries also exclude the rows that it has lost.
 
 **Tests.** `RecoveryStepTest` and `RowSelectionTest`. `RecoveryScripts` no longer clears the history: `PermittedLosses` adds only the

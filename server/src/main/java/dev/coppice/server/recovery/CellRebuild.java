@@ -121,7 +121,7 @@ final class CellRebuild {
       int[] shardIndexes, List<RowSource.Halted> survivors) {
     long firstRowCount = rowCount;
     return new SurvivorMerge(caller, ownership, assignment, shardIndexes, this::stageMergedRows)
-        .run(survivors)
+        .run(survivors, survey.getCompleteGroupIds())
         .thenAccept(watermarks::addAll)
         .exceptionallyCompose(
             failure -> {

@@ -30,11 +30,15 @@ final class CellSurvivors {
     this.shardCount = shardCount;
   }
 
-  void addSurvivor(RowSource source, CellSurvivor survivor) {
-    List<Region> regions =
-        survivor.regions().stream()
-            .map(region -> new Region(createArea(region.getPaths()), region.watermarks()))
-            .toList();
+  void addSurvivor(RowSource source, CellSurvivor survivor, boolean hasAllCommits) {
+    var regions = new ArrayList<Region>();
+    for (LeafTransfer region : survivor.regions()) {
+      Predicate<float[]> area = createArea(region.getPaths());
+      if (hasAllCommits) {
+        area = area.or(createOwnedArea(region.getPaths(), source.groupId()));
+      }
+      regions.add(new Region(area, region.watermarks()));
+    }
     Kind kind = survivor.hasHandoff() ? Kind.OTHER : Kind.STABLE;
     var holder = new RowHolder(source, kind, shardCount, regions, survivor.unappliedChanges());
     holders.add(holder);
@@ -78,6 +82,24 @@ final class CellSurvivors {
                 .allMatch(node -> node.isLeaf() || hasVersion(node.id(), node.version()));
     return vector ->
         isCurrent && streamPathIds(vector).anyMatch(id -> Arrays.binarySearch(leafIds, id) >= 0);
+  }
+
+  /**
+   * Returns what the cell {@code label} still owns of the leaves of {@code paths}, and of the nodes
+   * into which it has collapsed them. Only its own log can have enlarged those, so a replica with
+   * every commit has their rows, whichever balls other cells have dropped.
+   */
+  private Predicate<float[]> createOwnedArea(LeafPaths paths, long label) {
+    long[] leafIds = paths.getLeafIds();
+    var versionsById = new HashMap<Long, Long>();
+    paths.nodes().forEach(node -> versionsById.put(node.id(), node.version()));
+    paths.partialNodes().forEach(node -> versionsById.put(node.id(), node.version()));
+    return vector -> {
+      TreeNode leaf = tree.findLeaf(vector);
+      return leaf.owner() == label
+          && (leaf.version() > versionsById.getOrDefault(leaf.id(), Long.MAX_VALUE)
+              || streamPathIds(vector).anyMatch(id -> Arrays.binarySearch(leafIds, id) >= 0));
+    };
   }
 
   private boolean hasVersion(long nodeId, long version) {

@@ -64,6 +64,7 @@ final class Survey {
       new TreeSet<>(Comparator.comparing(Ids::isCell).thenComparingLong(Math::abs));
   private final Set<Long> answeredGroupIds = new HashSet<>();
   private final Map<Long, List<Holder>> holdersByGroupId = new HashMap<>();
+  private Set<Long> completeGroupIds = Set.of();
   private Recovery recovery = Recovery.NONE;
   private List<NodeRecord> absentNodes = List.of();
   private List<UnavailableGroup> groups = List.of();
@@ -128,6 +129,11 @@ final class Survey {
         .toArray();
   }
 
+  /** Returns the unavailable groups whose present replicas have every commit. */
+  Set<Long> getCompleteGroupIds() {
+    return completeGroupIds;
+  }
+
   boolean isDataAtRisk() {
     return mayShardsDiffer || mayBothKindsLackWrites;
   }
@@ -137,13 +143,13 @@ final class Survey {
     boolean canMerge = findOutdatedAddresses().isEmpty();
     return unavailableGroupIds.stream()
         .filter(isOfKind::test)
-        .allMatch(groupId -> canMerge && areAllCommitsPresent(groupId));
+        .allMatch(groupId -> canMerge && completeGroupIds.contains(groupId));
   }
 
   private boolean mayLackWrites(LongPredicate isOfKind) {
     return !Arrays.stream(getGroupIds(Action.REBUILD))
         .filter(isOfKind)
-        .allMatch(this::areAllCommitsPresent);
+        .allMatch(completeGroupIds::contains);
   }
 
   /**
@@ -315,6 +321,8 @@ final class Survey {
 
   /** A waiting group that can be rebuilt without loss needs no trust in its disks. */
   private void classifyGroups() {
+    completeGroupIds =
+        unavailableGroupIds.stream().filter(this::areAllCommitsPresent).collect(Collectors.toSet());
     boolean isLossless = hasAllWrites(Ids::isCell) || hasAllWrites(Ids::isShard);
     Action waitingAction = isLossless ? Action.REBUILD : Action.TRUST_DISKS;
     groups = unavailableGroupIds.stream().map(id -> classifyGroup(id, waitingAction)).toList();

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -71,8 +72,13 @@ final class SurvivorMerge {
     cells = new CellSurvivors(ownership.getTree(), shardCount);
   }
 
-  /** Passes the selected rows to {@code onRows}, and yields the watermarks of the lost shards. */
-  CompletableFuture<List<Watermark>> run(List<RowSource.Halted> survivors) {
+  /**
+   * Passes the selected rows to {@code onRows}, and yields the watermarks of the lost shards.
+   *
+   * @param completeGroupIds the groups whose latest survivor has every commit
+   */
+  CompletableFuture<List<Watermark>> run(
+      List<RowSource.Halted> survivors, Set<Long> completeGroupIds) {
     Map<Long, List<RowSource.Halted>> survivorsByGroupId =
         survivors.stream()
             .filter(each -> Ids.isCell(each.getGroupId()) || isLost(getShardIndex(each)))
@@ -81,7 +87,8 @@ final class SurvivorMerge {
                 Collectors.groupingBy(
                     RowSource.Halted::getGroupId, TreeMap::new, Collectors.toList()));
     return caller
-        .forEach(survivorsByGroupId.values(), this::addGroup)
+        .forEach(
+            survivorsByGroupId.values(), latestFirst -> addGroup(latestFirst, completeGroupIds))
         .thenCompose(
             _ ->
                 Futures.forEach(
@@ -94,9 +101,14 @@ final class SurvivorMerge {
    * Of a cell it uses every replica, because a later one may have handed rows to a cell that has
    * none. Of an ID shard it uses the latest log, and the unfilled groups that have replaced it.
    */
-  private CompletableFuture<?> addGroup(List<RowSource.Halted> latestFirst) {
-    if (Ids.isCell(latestFirst.getFirst().getGroupId())) {
-      return caller.forEach(latestFirst, survivor -> addCell(survivor.toSource()));
+  private CompletableFuture<?> addGroup(
+      List<RowSource.Halted> latestFirst, Set<Long> completeGroupIds) {
+    RowSource.Halted latest = latestFirst.getFirst();
+    if (Ids.isCell(latest.getGroupId())) {
+      boolean isComplete = completeGroupIds.contains(latest.getGroupId());
+      return caller.forEach(
+          latestFirst,
+          survivor -> addCell(survivor.toSource(), isComplete && survivor.equals(latest)));
     }
     for (RowSource.Halted survivor : latestFirst) {
       RowSource source = survivor.toSource();
@@ -109,11 +121,11 @@ final class SurvivorMerge {
     return Futures.createCompleted();
   }
 
-  private CompletableFuture<?> addCell(RowSource source) {
+  private CompletableFuture<?> addCell(RowSource source, boolean hasAllCommits) {
     return RowReader.inspectSurvivor(caller, source, CellSurvivor.class)
         .thenAccept(
             cell -> {
-              cells.addSurvivor(source, cell);
+              cells.addSurvivor(source, cell, hasAllCommits);
               ranksByHolder.put(cells.getAll().getLast(), ranksByHolder.size());
             });
   }
