@@ -10,6 +10,7 @@ import dev.coppice.index.StoreOptions;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.runtime.Workers.Lane;
+import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -29,6 +30,7 @@ final class CatchUpTest {
   private int offerCount;
   private int releaseCount;
   private int maxDownloadCount;
+  private int addedNodeChunkCount;
   private long linkIdleNanos;
 
   @Test
@@ -66,6 +68,34 @@ final class CatchUpTest {
     assertThat(offerCount).isBetween(2, 3);
   }
 
+  @Test
+  void receiverWithAHungDiskLeavesSessionsToOthers() {
+    Server hung = restartAfterWrites(32, NodeTuning.createDefault().writeMemoryBytes());
+    addRule(
+        type -> {
+          if (type.equals("ChunkReply")) {
+            hung.workers.stallLane(Lane.COPY, SECONDS.toNanos(200));
+          }
+          return 0;
+        });
+    cluster.runSeconds(5);
+    assertThat(offerCount - releaseCount)
+        .as("the sessions of both sources")
+        .isGreaterThanOrEqualTo(16);
+
+    Server added = cluster.start("d", SEEDS, new InMemoryDisk());
+    cluster.network.addRule(
+        (_, destination, type) -> {
+          addedNodeChunkCount +=
+              destination.equals(added.address) && type.equals("ChunkReply") ? 1 : 0;
+          return 0;
+        },
+        HOURS.toNanos(1));
+    cluster.runSeconds(90);
+
+    assertThat(addedNodeChunkCount).isPositive();
+  }
+
   /** Returns the delay of a chunk on a link that carries 20 per second, in order. */
   private long transmitChunk() {
     long nowNanos = cluster.events.getNowNanos();
@@ -86,6 +116,10 @@ final class CatchUpTest {
   }
 
   private Server restartAfterWrites(int shardCount) {
+    return restartAfterWrites(shardCount, WRITE_MEMORY_BYTES);
+  }
+
+  private Server restartAfterWrites(int shardCount, long writeMemoryBytes) {
     NodeTuning defaults = NodeTuning.createDefault();
     cluster.settings = new ClusterSettings(1, shardCount, 2 * POINT_COUNT, true, true);
     cluster.tuning = createTuning(defaults, defaults.writeMemoryBytes());
@@ -99,7 +133,7 @@ final class CatchUpTest {
     }
     cluster.await(() -> client.upsert(ids, vectors, null));
     cluster.runSeconds(10);
-    cluster.tuning = createTuning(defaults, WRITE_MEMORY_BYTES);
+    cluster.tuning = createTuning(defaults, writeMemoryBytes);
     return cluster.start(absent.address, SEEDS, absent.disk.copy());
   }
 

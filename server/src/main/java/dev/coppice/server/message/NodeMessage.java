@@ -118,8 +118,10 @@ public sealed interface NodeMessage extends Message {
    * Asks a replica to pin a snapshot whose index is at least {@code minIndex}.
    *
    * @param allowsRelay whether a replica that is still copying may offer what it receives
+   * @param nodeId the receiver; 0 from release 0.5.0
    */
-  record SnapshotRequest(long groupId, long minIndex, boolean allowsRelay) implements NodeMessage {}
+  record SnapshotRequest(long groupId, long minIndex, boolean allowsRelay, @Added long nodeId)
+      implements NodeMessage {}
 
   /** A pinned snapshot. {@code fileSizes} follows the order of {@code image.getFileIds()}. */
   record SnapshotOffer(

@@ -146,7 +146,7 @@ final class SnapshotFetch {
     long sourceNodeId = sources.nextLong();
     callNode(
         sourceNodeId,
-        new SnapshotRequest(replica.getGroupId(), minIndex, allowsRelay),
+        new SnapshotRequest(replica.getGroupId(), minIndex, allowsRelay, context.nodeId()),
         reply -> {
           String source = context.map().getAddress(sourceNodeId);
           if (reply instanceof SnapshotOffer offer && source != null) {

@@ -35,6 +35,9 @@ public final class SnapshotServer {
   /** Bounds the files that copies keep from being deleted. */
   private static final int MAX_SESSION_COUNT = 8;
 
+  /** The further sessions for receivers that have none while another receiver has several. */
+  private static final int MAX_EXTRA_SESSION_COUNT = 4;
+
   static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(8);
 
   /** Sending costs 3 to 7 ns of CPU per byte with TLS, so copies take up to half of a core. */
@@ -54,6 +57,7 @@ public final class SnapshotServer {
     final @Nullable PinnedImage pinned;
     final @Nullable SnapshotRelay relay;
     final long[] fileIds;
+    long receiverNodeId;
     long lastUseNanos;
 
     /** The least time per byte of a pinned snapshot, besides the limit of the node. */
@@ -133,7 +137,7 @@ public final class SnapshotServer {
     Replica replica = replicas.getServing(message.groupId());
     SnapshotFetch fetch = replicas.findSnapshotFetch(message.groupId());
     if (replica != null && replica.getRaft().getAppliedIndex() >= message.minIndex()) {
-      offerFiles(replica, request);
+      offerFiles(replica, message.nodeId(), request);
     } else if (fetch != null && message.allowsRelay()) {
       fetch.awaitRelay(relay -> offerRelay(relay, message, request));
     } else {
@@ -141,18 +145,24 @@ public final class SnapshotServer {
     }
   }
 
-  private void offerFiles(Replica replica, Request request) {
+  private void offerFiles(Replica replica, long receiverNodeId, Request request) {
     var pinned = new PinnedImage(replica.getMachine());
     long[] fileIds = pinned.getImage().getFileIds();
-    long pinnedCount = sessions.values().stream().filter(session -> session.pinned != null).count();
-    if (fileIds.length > 0 && pinnedCount >= MAX_SESSION_COUNT) {
+    long[] holderNodeIds =
+        sessions.values().stream()
+            .filter(session -> session.pinned != null)
+            .mapToLong(session -> session.receiverNodeId)
+            .toArray();
+    if (fileIds.length > 0 && !canOpenSession(receiverNodeId, holderNodeIds)) {
       pinned.close();
       request.replyError(
-          ErrorCode.OVERLOADED, "the node already serves %d snapshots".formatted(pinnedCount));
+          ErrorCode.OVERLOADED,
+          "the node already serves %d snapshots".formatted(holderNodeIds.length));
       return;
     }
     long[] fileSizes = Arrays.stream(fileIds).map(fileId -> mapFile(fileId).byteSize()).toArray();
     var session = new Session(pinned, null, fileIds);
+    session.receiverNodeId = receiverNodeId;
     double stagingNanosPerByte = (double) STAGING_COPY_NANOS / Arrays.stream(fileSizes).sum();
     session.nanosPerByte = () -> replica.getMachine().isStaging() ? stagingNanosPerByte : 0;
     sendOffer(
@@ -161,6 +171,14 @@ public final class SnapshotServer {
         pinned.getImage(),
         fileSizes,
         request);
+  }
+
+  /** One receiver with a slow disk or link can hold all regular sessions for minutes. */
+  private static boolean canOpenSession(long receiverNodeId, long[] holderNodeIds) {
+    return holderNodeIds.length < MAX_SESSION_COUNT
+        || (holderNodeIds.length < MAX_SESSION_COUNT + MAX_EXTRA_SESSION_COUNT
+            && !MemberIds.contains(holderNodeIds, receiverNodeId)
+            && Arrays.stream(holderNodeIds).distinct().count() < holderNodeIds.length);
   }
 
   private void offerRelay(@Nullable SnapshotRelay relay, SnapshotRequest message, Request request) {
