@@ -8,6 +8,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.runtime.Workers.Lane;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -180,6 +181,56 @@ final class FullDiskTest {
     assertDeleteSucceeds();
   }
 
+  @Test
+  void logIsTruncatedAlthoughCheckpointsExceedHalfOfTheReserve() {
+    fillDisksWithSmallReserves(20);
+
+    assertThatCode(this::deleteAbsentIds).doesNotThrowAnyException();
+    IntStream.range(0, 3).forEach(this::restartServer);
+    for (long id : LongStream.range(0, nextId).toArray()) {
+      assertThat(cluster.await(() -> client.get(id))).isPresent();
+    }
+  }
+
+  @Test
+  void logIsTruncatedAlthoughBufferedRowsExceedTheReserve() {
+    fillDisksWithSmallReserves(50);
+
+    KnownIssue.expectFailure(
+        () -> assertThatCode(this::deleteAbsentIds).doesNotThrowAnyException());
+    restartServer(0);
+    assertReadsSucceed();
+  }
+
+  /** The reserve is 128 KiB, and each batch leaves 4,000 bytes in the buffers of the ID shards. */
+  private void fillDisksWithSmallReserves(int batchCount) {
+    cluster = new ManualCluster(0);
+    cluster.settings = new ClusterSettings(DIMENSION, 32, 100_000, true, true);
+    NodeTuning defaults = cluster.tuning;
+    cluster.tuning =
+        new NodeTuning(
+            defaults.raft(),
+            defaults.store(),
+            64 << 10,
+            defaults.minWalBytes(),
+            defaults.chunkBytes(),
+            defaults.scrubIntervalNanos(),
+            defaults.writeMemoryBytes());
+    startServers(3);
+    IntStream.range(1, batchCount).forEach(_ -> upsertBatch());
+    cluster.runSeconds(10);
+    servers.forEach(server -> server.disk.setCapacityBytes(getUsedBytes(server.disk)));
+  }
+
+  /** Logs several reserves of ids, and leaves the buffered rows. */
+  private void deleteAbsentIds() {
+    long[] ids = LongStream.range(nextId, nextId + 100).toArray();
+    for (int round = 0; round < 150; round++) {
+      cluster.await(() -> client.delete(ids, null));
+      cluster.runSeconds(2);
+    }
+  }
+
   /** Unlike {@link #fillDisk}, this turns the reserve's files into free space. */
   private void releaseTwoReserves() {
     for (int serverIndex = 0; serverIndex < 2; serverIndex++) {
@@ -209,6 +260,10 @@ final class FullDiskTest {
     cluster = new ManualCluster(seed);
     cluster.settings = new ClusterSettings(DIMENSION, 1, 100_000, true, true);
     cluster.limitWriteMemory(1 << 20);
+    startServers(nodeCount);
+  }
+
+  private void startServers(int nodeCount) {
     addresses = IntStream.range(0, nodeCount).mapToObj(index -> "server" + index + ":1").toList();
     servers = cluster.foundCluster(addresses, 3);
     client = cluster.connect(addresses);

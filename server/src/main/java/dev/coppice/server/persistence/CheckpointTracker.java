@@ -1,9 +1,12 @@
 package dev.coppice.server.persistence;
 
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import dev.coppice.server.storage.WriteAheadLog;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -40,6 +43,10 @@ final class CheckpointTracker {
   private final Queue<Long> unreferencedFileIds = new ConcurrentLinkedQueue<>();
 
   private final LongSet unlinkingFileIds = new LongOpenHashSet();
+
+  /** The size of the buffered rows in each subject's newest checkpoint. */
+  private final Long2LongMap rowBytesBySubjectId = new Long2LongOpenHashMap();
+
   private long checkpointBytes;
 
   /** Checkpoints before this sequence are due, however short the WAL is. */
@@ -64,6 +71,19 @@ final class CheckpointTracker {
     checkpointBytes += byteCount;
   }
 
+  /** As {@link #add}, for the checkpoint of a replica. */
+  void addReplica(ReplicaCheckpoint checkpoint, long sequence, int byteCount) {
+    add(checkpoint.groupId(), sequence, byteCount, checkpoint.image().getFileIds());
+    rowBytesBySubjectId.put(
+        checkpoint.groupId(),
+        checkpoint.image().stores().stream()
+            .mapToLong(
+                store ->
+                    NodeStore.computeRowBytes(
+                        store.bufferedIds().length, store.bufferedVectors().length))
+            .sum());
+  }
+
   /** Drops the subject's checkpoint once the record at {@code sequence} is durable. */
   void remove(long subjectId, long sequence) {
     Checkpoint previous = newest.remove(subjectId);
@@ -71,6 +91,7 @@ final class CheckpointTracker {
       return;
     }
     checkpointBytes -= previous.byteCount();
+    rowBytesBySubjectId.remove(subjectId);
     wal.whenDurable(
         sequence,
         () -> {
@@ -133,6 +154,24 @@ final class CheckpointTracker {
     return checkpointBytes;
   }
 
+  /** Returns the subjects whose newest checkpoints start before {@code sequence}. */
+  long[] findSubjectsBefore(long sequence) {
+    return newest.long2ObjectEntrySet().stream()
+        .filter(entry -> entry.getValue().sequence() < sequence)
+        .mapToLong(Long2ObjectMap.Entry::getLongKey)
+        .toArray();
+  }
+
+  /** Returns the size of the subject's newest checkpoint without its buffered rows. */
+  long getMetadataBytes(long subjectId) {
+    return newest.get(subjectId).byteCount() - rowBytesBySubjectId.get(subjectId);
+  }
+
+  /** Returns whether the WAL still has a file from before the last {@link #expireLog}. */
+  boolean hasExpiredFiles() {
+    return wal.getFirstSequence() < minBoundary;
+  }
+
   long[] getFileIds(long subjectId) {
     Checkpoint checkpoint = newest.get(subjectId);
     return checkpoint == null ? new long[0] : checkpoint.fileIds();
@@ -152,9 +191,6 @@ final class CheckpointTracker {
     }
     long boundary =
         Math.max(minBoundary, wal.getRetentionBoundary(Math.max(minWalBytes, 4 * checkpointBytes)));
-    return newest.long2ObjectEntrySet().stream()
-        .filter(entry -> entry.getValue().sequence() < boundary)
-        .mapToLong(Long2ObjectMap.Entry::getLongKey)
-        .toArray();
+    return findSubjectsBefore(boundary);
   }
 }

@@ -21,11 +21,13 @@ import dev.coppice.server.storage.CommitPositions;
 import dev.coppice.server.storage.Disk;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import dev.coppice.server.storage.WriteAheadLog;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,11 +93,7 @@ public final class NodeStore {
     // durable.
     checkpoints.add(NODE_SUBJECT, 0, 0, new long[0]);
     for (var replica : replicas) {
-      checkpoints.add(
-          replica.checkpoint().groupId(),
-          replica.sequence(),
-          replica.byteCount(),
-          replica.checkpoint().image().getFileIds());
+      checkpoints.addReplica(replica.checkpoint(), replica.sequence(), replica.byteCount());
     }
     checkpoints.deleteOrphanFiles();
     recoveredReplicas = replicas.stream().map(RecoveredState.RecoveredReplica::checkpoint).toList();
@@ -170,10 +168,10 @@ public final class NodeStore {
   }
 
   public long checkpointReplica(ReplicaCheckpoint checkpoint) {
+    limitLogFileSize();
     byte[] payload = CODEC.encode(checkpoint);
     long sequence = wal.append(payload);
-    checkpoints.add(
-        checkpoint.groupId(), sequence, payload.length, checkpoint.image().getFileIds());
+    checkpoints.addReplica(checkpoint, sequence, payload.length);
     return sequence;
   }
 
@@ -244,7 +242,60 @@ public final class NodeStore {
     if (wal.isStalled() || (isDiskFull() && !hasSpaceForCheckpoints(bufferedBytes))) {
       return;
     }
-    for (long subjectId : dueSubjectIds) {
+    writeCheckpoints(dueSubjectIds, checkpointGroup);
+  }
+
+  /**
+   * Frees the oldest WAL file on a full disk that has no room for all checkpoints at once. It
+   * passes the groups that need this file to {@code checkpointGroup}, if their checkpoints fit.
+   *
+   * @param getUnflushedBytes returns the size of a group's buffered rows, open intents and
+   *     uncommitted entries
+   */
+  public void freeOldestLogFile(LongUnaryOperator getUnflushedBytes, LongConsumer checkpointGroup) {
+    // Spare files do not count: where they are needed, deleting a WAL file frees no usable space.
+    long freeBytes =
+        reserve.getUsableBytes(Long.MAX_VALUE)
+            - wal.getPendingBytes()
+            - reserve.getSpareFileBytes() / 2;
+    if (!isDiskFull() || wal.isStalled() || freeBytes <= 0) {
+      return;
+    }
+    limitLogFileSize();
+    LongUnaryOperator estimateBytes =
+        subjectId ->
+            checkpoints.getMetadataBytes(subjectId) + getUnflushedBytes.applyAsLong(subjectId);
+    long obsoleteBytes =
+        wal.getTotalBytes()
+            - Arrays.stream(checkpoints.findSubjectsBefore(Long.MAX_VALUE))
+                .map(estimateBytes)
+                .sum();
+    long[] subjectIds =
+        checkpoints.findSubjectsBefore(wal.getRetentionBoundary(wal.getTotalBytes() - 1));
+    if ((obsoleteBytes > 2 * reserve.getSpareFileBytes() || checkpoints.hasExpiredFiles())
+        && Arrays.stream(subjectIds).map(estimateBytes).sum() < freeBytes) {
+      writeCheckpoints(subjectIds, checkpointGroup);
+    }
+  }
+
+  /** The checkpoints of a small file need little free space to be written again. */
+  private void limitLogFileSize() {
+    if (isDiskFull()
+        && wal.getCurrentFileBytes() > reserve.getSpareFileBytes()
+        && reserve.getUsableBytes(Long.MAX_VALUE) > 0) {
+      wal.endFile();
+    }
+  }
+
+  /**
+   * Returns the size in a checkpoint of {@code rowCount} rows with {@code componentCount} floats.
+   */
+  public static long computeRowBytes(long rowCount, long componentCount) {
+    return 2 * Long.BYTES * rowCount + Float.BYTES * componentCount;
+  }
+
+  private void writeCheckpoints(long[] subjectIds, LongConsumer checkpointGroup) {
+    for (long subjectId : subjectIds) {
       if (subjectId != NODE_SUBJECT) {
         checkpointGroup.accept(subjectId);
       } else if (unwrittenPages == null) {

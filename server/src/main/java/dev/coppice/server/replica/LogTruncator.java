@@ -2,8 +2,11 @@ package dev.coppice.server.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.index.PointStore;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.function.LongConsumer;
 
@@ -37,6 +40,9 @@ final class LogTruncator {
     boolean wasIdle = dueGroupIds.isEmpty();
     store.truncateLog(
         context.tuning().minWalBytes(), memory.getTotalBufferedBytes(), dueGroupIds::add);
+    if (store.isDiskFull() && dueGroupIds.isEmpty()) {
+      store.freeOldestLogFile(measureUnflushedBytes(), dueGroupIds::add);
+    }
     checkedWalBytes = store.getWal().getTotalBytes();
     if (wasIdle) {
       scheduleCheckpoint();
@@ -52,6 +58,22 @@ final class LogTruncator {
     }
   }
 
+  private Long2LongMap measureUnflushedBytes() {
+    var bytesByGroupId = new Long2LongOpenHashMap();
+    for (Replica replica : memory.getReplicas()) {
+      long rowCount =
+          replica.getMachine().getStores().stream()
+              .mapToLong(PointStore::getBufferedRowCount)
+              .sum();
+      bytesByGroupId.put(
+          replica.getGroupId(),
+          NodeStore.computeRowBytes(rowCount, rowCount * context.getSettings().dimension())
+              + replica.getMachine().getIntentBytes()
+              + replica.getUncommittedBytes());
+    }
+    return bytesByGroupId;
+  }
+
   private void scheduleCheckpoint() {
     if (!dueGroupIds.isEmpty()) {
       context.scheduler().schedule(CHECKPOINT_INTERVAL_NANOS, this::writeCheckpoint);
@@ -59,7 +81,18 @@ final class LogTruncator {
   }
 
   private void writeCheckpoint() {
-    checkpointGroup.accept(dueGroupIds.removeFirstLong());
+    long groupId = dueGroupIds.removeFirstLong();
+    checkpointGroup.accept(groupId);
+    if (store.isDiskFull() && !memory.isAboveFlushThreshold()) {
+      // An oversized buffer would otherwise retain the whole WAL until a flush, which has no space.
+      memory.getReplicas().stream()
+          .filter(
+              replica ->
+                  replica.getGroupId() == groupId
+                      && !replica.isClosed()
+                      && memory.hasOversizedBuffer(replica))
+          .forEach(Replica::writeCheckpoint);
+    }
     scheduleCheckpoint();
   }
 }

@@ -196,6 +196,11 @@ public final class WriteAheadLog {
     return lastSequence + 1;
   }
 
+  /** Returns the size of the records in the file that the next record goes to. */
+  public long getCurrentFileBytes() {
+    return currentFile == null ? 0 : currentFileBytes;
+  }
+
   /** Returns the sequence of the oldest record that is not deleted or about to be. */
   public long getFirstSequence() {
     return fileSizes.isEmpty() ? 1 : fileSizes.firstKey();
