@@ -26,7 +26,7 @@ of the lost writes, the nodes can have the same state as after a power loss at t
 **Tests.** `RestartRuleTest.twoOldDisksStopTheirGroupsUntilTheyAreTrusted`, `RecoveryTest.twoOldDisksWithCommitPositionsElectNoLeader`,
 `CommitPositionFileTest`, and the [model](live-majority-waits.md). A simulated power loss erases the positions.
 
-**Cost.** Two `pwrite` calls to tmpfs whenever a commit index advances (not measured), and 128 bytes for each group that the node has held since
+**Cost.** Two `pwrite` calls to tmpfs whenever a commit index advances (not measured), and 128 bytes for each replica that the node has held since
 the boot. The files stay until a reboot. A deliberate restore of a majority, such as a single node, needs `coppice recover --trust-disks`
 or the removal of both files. No stored format or message changes.
 

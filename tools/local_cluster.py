@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -61,6 +62,13 @@ def find_base_port(port_count: int) -> int:
     raise OSError(f"found no range of port_count={port_count} free ports")
 
 
+def delete_commit_positions(directory: Path) -> None:
+    """Deletes the files in /dev/shm of the stopped nodes whose logs are under `directory`."""
+    for log_file in set(directory.rglob("*.log")) - set(directory.rglob("wal-*.log")):
+        for path in re.findall(r"/dev/shm/coppice-commits-[-\w]+", log_file.read_text(errors="replace")):
+            Path(path).unlink(missing_ok=True)
+
+
 @contextmanager
 def run_cluster(data_directory: Path, node_count: int, *options: object) -> Iterator[LocalCluster]:
     cluster = LocalCluster(data_directory)
@@ -70,3 +78,4 @@ def run_cluster(data_directory: Path, node_count: int, *options: object) -> Iter
         yield cluster
     finally:
         cluster.stop_nodes()
+        delete_commit_positions(data_directory)

@@ -6,7 +6,13 @@ import pytest
 from selenium.webdriver.chrome.webdriver import WebDriver
 
 from browser import start_browser
-from local_cluster import LocalCluster, run_cluster, run_command
+from local_cluster import LocalCluster, delete_commit_positions, run_cluster, run_command
+
+
+@pytest.fixture(scope="session", autouse=True)
+def clean_shared_memory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    yield
+    delete_commit_positions(tmp_path_factory.getbasetemp())
 
 
 @pytest.fixture

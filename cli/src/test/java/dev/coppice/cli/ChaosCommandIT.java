@@ -49,7 +49,7 @@ class ChaosCommandIT {
       Path refused = directory.resolve("refused.jsonl");
       assertThat(recordHistory(cluster, refused).errorOutput()).contains("id=7", "empty cluster");
     } finally {
-      cluster.stop();
+      cluster.destroy();
     }
     assertThat(runCoppice("chaos", "check", first, second).errorOutput())
         .contains("--max-clock-skew-ms");

@@ -72,6 +72,7 @@ class ClusterIT {
         cluster.readNodes().valueStream().map(node -> node.get("pid").asLong()).toList();
     assertThat(cluster.stop()).contains("Stopped %d nodes".formatted(pids.size()));
     assertThat(cluster.stop()).contains("Stopped 0 nodes");
+    cluster.destroy();
   }
 
   @Test
@@ -215,7 +216,7 @@ class ClusterIT {
           .checkSuccess();
       assertExportHasAllPoints(target, "--ca-certificate=" + ca, "--token-file=" + readToken);
     } finally {
-      target.stop();
+      target.destroy();
     }
   }
 

@@ -68,7 +68,7 @@ final class CoverTreeIT {
             .isGreaterThan(importedBallCount);
       }
     } finally {
-      cluster.stop();
+      cluster.destroy();
     }
   }
 

@@ -56,7 +56,7 @@ final class PurgeIT {
       assertThat(client.search(getVector(REMOVED_COUNT), 1).getFirst().id())
           .isEqualTo(REMOVED_COUNT);
     } finally {
-      cluster.stop();
+      cluster.destroy();
     }
   }
 

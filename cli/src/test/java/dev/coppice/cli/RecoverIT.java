@@ -40,7 +40,7 @@ class RecoverIT {
 
   @AfterEach
   void stopCluster() throws Exception {
-    cluster.stop();
+    cluster.destroy();
   }
 
   @Test

@@ -45,7 +45,7 @@ class RowIdImportIT {
         assertThat(client.get(1000).orElseThrow()).containsExactly(5, 6);
       }
     } finally {
-      cluster.stop();
+      cluster.destroy();
     }
   }
 
@@ -77,7 +77,7 @@ class RowIdImportIT {
         }
       }
     } finally {
-      cluster.stop();
+      cluster.destroy();
     }
   }
 }

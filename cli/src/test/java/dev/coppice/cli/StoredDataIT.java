@@ -50,7 +50,7 @@ class StoredDataIT {
 
   @AfterEach
   void stopCluster() throws Exception {
-    cluster.stop();
+    cluster.destroy();
   }
 
   @ParameterizedTest

@@ -38,6 +38,14 @@ final class TestCluster {
     return runCoppice("cluster", "stop", "--data-dir", directory).checkSuccess();
   }
 
+  /** Stops the nodes, and deletes their files outside the test's directory. */
+  void destroy() throws Exception {
+    stop();
+    try (LocalCluster cluster = LocalCluster.openDetached(directory, readOptions())) {
+      cluster.deleteCommitPositions();
+    }
+  }
+
   /** Runs a command with this cluster's seeds. */
   Launcher.Result run(Object... arguments) throws Exception {
     return runCoppice(

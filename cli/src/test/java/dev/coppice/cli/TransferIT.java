@@ -90,7 +90,7 @@ class TransferIT {
             .isEqualTo(Arrays.copyOf(ids, queries.size()));
       }
     } finally {
-      cluster.stop();
+      cluster.destroy();
     }
   }
 

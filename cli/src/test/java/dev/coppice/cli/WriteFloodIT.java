@@ -56,7 +56,7 @@ final class WriteFloodIT {
         assertThat(client.search(createVector(7, dimension), 1).getFirst().id()).isEqualTo(7);
       }
     } finally {
-      cluster.stop();
+      cluster.destroy();
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
@@ -57,6 +58,31 @@ final class NewGroupTest {
 
       cluster.waitUntilRecovered(servers);
     }
+  }
+
+  /** The copy has the seed's node id but no replica, like a first start. */
+  @Test
+  void seedFromBeforeTheFoundingIsNoQuorumWithALaggingVoter() {
+    Server restored = cluster.start(ADDRESSES.get(1), ADDRESSES, new InMemoryDisk());
+    Server lagging = cluster.start(ADDRESSES.get(2), ADDRESSES, new InMemoryDisk());
+    cluster.runSeconds(1);
+    InMemoryDisk copy = restored.disk.copy();
+    Server founder = cluster.start(ADDRESSES.get(0), ADDRESSES, ManualCluster.createFoundingDisk());
+    cluster.waitUntilRecovered(List.of(founder, restored, lagging));
+    lagging.kill();
+    ClientCore writer = cluster.connect(List.of(founder.address));
+    cluster.await(() -> writer.upsert(new long[] {1}, new float[] {1}, null));
+    List.of(founder, restored).forEach(Server::kill);
+
+    cluster.start(restored.address, ADDRESSES, copy);
+    cluster.start(lagging.address, ADDRESSES, lagging.disk);
+    cluster.runSeconds(10);
+
+    ClientCore reader = cluster.connect(List.of(lagging.address));
+    assertThat(
+            cluster.await(
+                () -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false)))
+        .isFalse();
   }
 
   @Test

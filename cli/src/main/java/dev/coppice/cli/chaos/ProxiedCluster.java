@@ -47,6 +47,7 @@ record ProxiedCluster(LocalCluster cluster, ProxyNetwork network) implements Clo
   public void close() throws IOException {
     try (network) {
       cluster.close();
+      cluster.deleteCommitPositions();
     }
   }
 }

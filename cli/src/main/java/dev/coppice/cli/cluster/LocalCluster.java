@@ -11,6 +11,7 @@ import dev.coppice.protocol.net.CredentialFiles;
 import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.NodeProcess;
+import dev.coppice.server.storage.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -141,6 +142,13 @@ public final class LocalCluster implements Closeable {
       node.awaitStop();
     }
     return runningNodes.size();
+  }
+
+  /** Deletes the files that stopped nodes have outside the directory, once that is obsolete. */
+  public void deleteCommitPositions() throws IOException {
+    for (LocalNode node : nodes) {
+      FileDisk.deleteCommitPositions(node.getDataDirectory(), node.getAddress());
+    }
   }
 
   /** Kills the nodes unless the cluster is detached, and unlocks the directory. Files stay. */

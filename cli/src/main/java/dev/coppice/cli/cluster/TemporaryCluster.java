@@ -27,6 +27,7 @@ public final class TemporaryCluster implements Closeable {
     cluster.close();
     if (Files.exists(directory)) {
       PathUtils.deleteDirectory(directory);
+      cluster.deleteCommitPositions();
     }
   }
 

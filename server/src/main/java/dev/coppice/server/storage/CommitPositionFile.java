@@ -66,7 +66,7 @@ final class CommitPositionFile implements AutoCloseable {
   CommitPositionFile(Path memoryDirectory, Path dataDirectory, String bootId) {
     this(
         memoryDirectory,
-        dataDirectory.toAbsolutePath().normalize().toString(),
+        getDirectoryKey(dataDirectory),
         bootId,
         System.currentTimeMillis() - NANOSECONDS.toMillis(Linux.readBootTimeNanos()));
   }
@@ -74,8 +74,7 @@ final class CommitPositionFile implements AutoCloseable {
   CommitPositionFile(Path memoryDirectory, String key, String bootId, long bootTimeMillis) {
     this.bootTimeMillis = bootTimeMillis;
     bootHash = UUID.nameUUIDFromBytes(bootId.getBytes(UTF_8)).getMostSignificantBits();
-    byte[] name = key.getBytes(UTF_8);
-    path = memoryDirectory.resolve("coppice-commits-2-" + UUID.nameUUIDFromBytes(name));
+    path = getPath(memoryDirectory, key);
     ByteBuffer bytes = ByteBuffer.allocate(0);
     try {
       bytes = readFile();
@@ -105,9 +104,29 @@ final class CommitPositionFile implements AutoCloseable {
 
   /** Keeps the commit positions in a second file, which any path of the data directory finds. */
   void addAddressFile(String address) {
-    String key = System.getProperty("user.name") + "@" + address;
+    String key = getAddressKey(address);
     addressFile = new CommitPositionFile(requireNonNull(path.getParent()), key, "", 0);
     positions.setAddressPositions(addressFile.positions);
+  }
+
+  /** Deletes the files of {@code dataDirectory} and of {@code address}. */
+  static void deleteFiles(Path memoryDirectory, Path dataDirectory, String address)
+      throws IOException {
+    Files.deleteIfExists(getPath(memoryDirectory, getDirectoryKey(dataDirectory)));
+    Files.deleteIfExists(getPath(memoryDirectory, getAddressKey(address)));
+  }
+
+  private static Path getPath(Path memoryDirectory, String key) {
+    return memoryDirectory.resolve(
+        "coppice-commits-2-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
+  }
+
+  private static String getDirectoryKey(Path dataDirectory) {
+    return dataDirectory.toAbsolutePath().normalize().toString();
+  }
+
+  private static String getAddressKey(String address) {
+    return System.getProperty("user.name") + "@" + address;
   }
 
   CommitPositions getPositions() {

@@ -1,10 +1,10 @@
 package dev.coppice.server.storage;
 
 import dev.coppice.raft.LogPosition;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitPositions {
   /**
-   * The position of the group's latest local member, and its index in the backing store.
+   * The position of a present or former local member, and its index in the backing store.
    *
    * @param intactIndex is valid only in {@code epoch}
    */
@@ -31,11 +31,14 @@ public final class CommitPositions {
    */
   record Header(long epoch, SyncPosition position) {}
 
+  /** A restored disk can bring back any former member of a group. */
+  private record SlotKey(long groupId, long memberId) {}
+
   private static final LogPosition USED_MARKER_POSITION = new LogPosition(1, 1);
   private static final Comparator<LogPosition> POSITION_ORDER =
       Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
 
-  private final Long2ObjectMap<Slot> slotsByGroupId = new Long2ObjectOpenHashMap<>();
+  private final Map<SlotKey, Slot> slotsByKey = new HashMap<>();
   private final Consumer<Header> writeHeader;
   private final Consumer<Slot> writeSlot;
   private @Nullable Header header;
@@ -53,7 +56,7 @@ public final class CommitPositions {
     this.writeHeader = writeHeader;
     this.writeSlot = writeSlot;
     for (Slot slot : storedSlots) {
-      slotsByGroupId.put(slot.groupId(), slot);
+      slotsByKey.put(new SlotKey(slot.groupId(), slot.memberId()), slot);
       slotCount = Math.max(slotCount, slot.index() + 1);
     }
   }
@@ -86,13 +89,13 @@ public final class CommitPositions {
     }
     if (!position.equals(findOwnPosition(groupId, memberId))
         || intactIndex != findIntactIndex(groupId, memberId)) {
-      Slot previous = slotsByGroupId.get(groupId);
+      Slot previous = findSlot(groupId, memberId);
       int index = previous == null ? slotCount++ : previous.index();
       var slot =
           header == null
               ? new Slot(index, groupId, memberId, position, 0, 0)
               : new Slot(index, groupId, memberId, position, intactIndex, header.epoch());
-      slotsByGroupId.put(groupId, slot);
+      slotsByKey.put(new SlotKey(groupId, memberId), slot);
       writeSlot.accept(slot);
     }
   }
@@ -138,11 +141,10 @@ public final class CommitPositions {
 
   /** Returns a copy without a backing store. */
   CommitPositions copy() {
-    return new CommitPositions(header, slotsByGroupId.values(), _ -> {}, _ -> {});
+    return new CommitPositions(header, slotsByKey.values(), _ -> {}, _ -> {});
   }
 
   private @Nullable Slot findSlot(long groupId, long memberId) {
-    Slot slot = slotsByGroupId.get(groupId);
-    return slot != null && slot.memberId() == memberId ? slot : null;
+    return slotsByKey.get(new SlotKey(groupId, memberId));
   }
 }

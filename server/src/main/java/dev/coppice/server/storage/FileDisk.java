@@ -79,6 +79,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     return commitPositionFile.getPositions();
   }
 
+  /** Deletes the {@link CommitPositions} of a stopped node of which no disk will start again. */
+  public static void deleteCommitPositions(Path dataDirectory, String address) throws IOException {
+    CommitPositionFile.deleteFiles(CommitPositionFile.DEFAULT_DIRECTORY, dataDirectory, address);
+  }
+
   /** Creates an empty file on the disk of a node that may be running. */
   public static void createMarker(Path dataDirectory, String name) {
     Path directory = dataDirectory.toAbsolutePath().resolve("store");

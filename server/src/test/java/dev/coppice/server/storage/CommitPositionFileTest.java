@@ -55,6 +55,49 @@ final class CommitPositionFileTest {
   }
 
   @Test
+  void laterMemberOfAGroupKeepsThePositionOfAnEarlierOne() {
+    storePosition(1, POSITION);
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {
+      file.getPositions().storePosition(1, 8, new LogPosition(4, 50), 0);
+    }
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {
+      assertThat(file.getPositions().findPosition(1, 7)).isEqualTo(POSITION);
+    }
+  }
+
+  /** Two containers with one tmpfs and equal paths overwrite each other's blocks of one file. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void sharedFileHidesNoOldDisk(boolean hasOtherSyncedLast) {
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID);
+        var other = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {
+      file.addAddressFile("a:1");
+      other.addAddressFile("b:1");
+      file.getPositions().storeSyncPosition(new SyncPosition(5, 99));
+      file.getPositions().storePosition(1, 7, new LogPosition(3, 39), 39);
+      for (var writer : hasOtherSyncedLast ? List.of(file, other) : List.of(other, file)) {
+        writer.getPositions().storeSyncPosition(new SyncPosition(writer.equals(file) ? 5 : 6, 100));
+        writer.getPositions().storePosition(1, writer.equals(file) ? 7 : 8, POSITION, 40);
+      }
+    }
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {
+      file.addAddressFile("a:1");
+      file.getPositions().verifyLog(List.of(new SyncPosition(5, 99)));
+      assertThat(file.getPositions().findIntactIndex(1, 7)).isZero();
+      assertThat(file.getPositions().findPosition(1, 7)).isEqualTo(POSITION);
+    }
+  }
+
+  @Test
+  void deletesBothFilesOfANode() throws IOException {
+    try (var file = new CommitPositionFile(memoryDirectory, DATA_DIRECTORY, BOOT_ID)) {
+      file.addAddressFile("a:1");
+    }
+    CommitPositionFile.deleteFiles(memoryDirectory, DATA_DIRECTORY, "a:1");
+    assertThat(memoryDirectory).isEmptyDirectory();
+  }
+
+  @Test
   void followsNoLinkAndWorksWithoutAFile() throws IOException {
     storePosition(1, POSITION);
     Path path;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.server.runtime.ThreadWorkers;
 import dev.coppice.server.runtime.Workers;
+import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDiskTest {
   @TempDir Path directory;
+
+  @AfterEach
+  void deleteCommitPositions() throws IOException {
+    FileDisk.deleteCommitPositions(directory, "");
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
