@@ -39,6 +39,10 @@
 #define CAN_RECONFIGURE 0
 #endif
 
+#ifndef CAN_REQUEST_FENCES /* See memory-snapshot-restores-sync-position.md. */
+#define CAN_REQUEST_FENCES 0
+#endif
+
 #define FOLLOWER 0
 #define CANDIDATE 1
 #define LEADER 2
@@ -246,6 +250,15 @@ inline append_entry(changed_node, known) {
   terms[SELF.term].log = entry_count
 }
 
+/* Voids the claims of a recovered node that are below its present one. */
+inline append_requested_fence(fenced_node) {
+  CAN_REQUEST_FENCES && fenced_node < NODE_COUNT && !HAS(recovering, fenced_node) &&
+  nodes[id].role == LEADER && !HAS(recovering, id) && entry_count < MAX_ENTRIES &&
+  machines[fenced_node].claim > LAST.fence[fenced_node] ->
+  append_entry(id, 0);
+  LAST.fence[fenced_node] = machines[fenced_node].claim
+}
+
 inline commit_entry(entry) {
   entry <= entry_count && nodes[id].role == LEADER && entries[entry].term == SELF.term &&
   (terms[SELF.term].commit == NONE || terms[SELF.term].commit < entry) &&
@@ -378,6 +391,7 @@ proctype run_node(byte id) {
   :: d_step { become_leader(); skip }
   APPEND_ENTRY(0) APPEND_ENTRY(1) APPEND_ENTRY(2) APPEND_ENTRY(3) APPEND_ENTRY(4)
   :: d_step { append_entry(id, recovering) }
+  FOR_EACH_INDEX(append_requested_fence)
   FOR_EACH_INDEX(commit_entry)
   ACCEPT_ANY_ENTRY(1) ACCEPT_ANY_ENTRY(2) ACCEPT_ANY_ENTRY(3)
   :: d_step { CAN_RESTART -> restart_process(); skip }

@@ -1,15 +1,30 @@
 # A memory snapshot restores the sync position together with the disk
 
 **Found** by the author of the [intact-disk rule](live-majority-waits.md). A machine that resumes a snapshot in which its node was stopped has
-the same boot id, tmpfs and disk as then. The node counts as intact, and with a lagging voter loses writes for which 0.5.0 waited.
+the same boot id, tmpfs and disk as then. The node counted as intact, and with a lagging voter lost writes for which 0.5.0 waited. So did
+the original of a copy that `recover --trust-disks` had released. Nothing here was run on a resumed virtual machine.
 
-**Partial fix.** The file also stores the wall clock minus the boot clock, as of the process's start. Time synchronization slews both
-clocks alike, and a suspend advances both, but a correction after a resume can step the wall clock alone. A difference of over 1 s voids the
-intact indexes (`CommitPositionFileTest.stepOfTheWallClockVoidsTheIntactIndex`).
-Neither the bug nor the fix was run on a resumed virtual machine, and the guarantees still exclude memory snapshots.
+**Cause.** Only a run without an intact index left a fence in the log, and a trusted run none.
 
-**Cost.** After any other step of the clock, the next restart counts as a reboot.
+**Partial fix.**
 
-**What remains.** The node starts before the correction, or the hypervisor advances both clocks. Its machine then has the same state as
-one whose node was stopped all along, and which must serve (`LiveMajorityTest.resumedMemorySnapshotLosesNoWrite`, expected to fail).
-The remedy is a reboot before the node starts.
+1. An intact or trusted run reports its first commit index above the previous run's, and the leader appends a fence with that value. The
+   other voters' logs then void the snapshot's index. The value is not the entry's own index, or a crash before the entry arrives would count as a reboot.
+2. The file in tmpfs stores the wall clock minus the boot clock, which a correction after a resume changes. A difference of over 1 s voids the intact indexes.
+
+**Tests.** `LiveMajorityTest.resumedMemorySnapshotLosesNoWrite`, `IntactDiskTest.originalWaitsAfterItsCopyWasTrusted` and
+`voterStaysIntactThroughoutItsRecovery`, and `CommitPositionFileTest.stepOfTheWallClockVoidsTheIntactIndex`.
+
+**Cost.** One more entry in each group after a voter's restart.
+
+**What remains.** The lagging voter C has missed the whole later run of B. Take two runs in which C is cut off from A, and B is stopped.
+
+1. B stays stopped, and then starts beside C. The two must serve.
+2. B starts, commits a write with A, and is reset to the snapshot. The hypervisor advances both of its clocks, and B starts beside C.
+
+B and C have the same state, clocks and messages in both, so neither a peer's clock nor its memory separates them. A peer's clock would show a snapshot
+whose clocks lag, but wall clocks may differ anyway; that was not built. Only the rule of 0.5.0, which waits in run 1, is safe in run 2.
+The remedy is a reboot before the node starts. The same holds for the original of a trusted copy.
+
+A running clone, or a node that resumes in the middle of a run, does not even restart. The expected failures are
+`LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed` and `secondInstanceOfARunningNodeLosesNoWrite`.

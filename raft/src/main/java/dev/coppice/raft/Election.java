@@ -27,6 +27,7 @@ final class Election {
   private static final int STAGGER_DIVISOR = 8;
 
   private static final long MAX_RANDOM_TERM_INCREMENT = 1 << 20;
+  private static final int MAX_BACKOFF_FACTOR = 15;
 
   final Ballot ballot;
 
@@ -49,6 +50,12 @@ final class Election {
   /** Another member campaigns in the same term, and this one is to repeat the election first. */
   private boolean isVoteSplit;
 
+  /** The last term in which this member has met a candidate that precedes it. */
+  private long lastSplitTerm;
+
+  /** The timeouts that the next such term adds. It doubles with each, until there is a leader. */
+  private int backoffFactor;
+
   private boolean areTermsRandom;
 
   Election(Replica replica, RandomGenerator random) {
@@ -70,6 +77,11 @@ final class Election {
    */
   boolean canCampaign() {
     return replica.isQuorumVoter(replica.memberId);
+  }
+
+  /** Returns twice the time that the last grant has taken, or 0 if none is recent. */
+  long getTimeoutExtensionNanos(long nowNanos) {
+    return voteLatency.getExtensionNanos(nowNanos);
   }
 
   void randomizeTerms() {
@@ -115,6 +127,7 @@ final class Election {
     replica.leaderId = leaderId;
     lastContactNanos = nowNanos;
     isProbing = false;
+    backoffFactor = 0;
     stopTimer();
   }
 
@@ -136,13 +149,32 @@ final class Election {
       stopTimer();
       isVoteUnsynced = true;
       sendGrant(candidateId, request, nowNanos);
-    } else if (phase == Phase.VOTING && replica.getConfiguration().voters().length <= 3) {
-      // Among more voters, two candidates do not imply a split.
+    } else if (replica.getVotedFor() == replica.memberId && phase != Phase.FOLLOWING) {
       boolean isLogEqual =
           replica.log.getLastTerm() == request.lastTerm()
               && replica.log.getLastIndex() == request.lastIndex();
-      isVoteSplit |= isLogLonger || (isLogEqual && replica.memberId < candidateId);
+      if (isLogLonger || (isLogEqual && replica.memberId < candidateId)) {
+        // Among more voters, two candidates do not imply a split.
+        isVoteSplit |= phase == Phase.VOTING && replica.getConfiguration().voters().length <= 3;
+      } else if (lastSplitTerm != replica.getTerm()) {
+        delayNextRound();
+      }
     }
+  }
+
+  /**
+   * Lets the preceding candidate campaign alone after repeated split votes. Random timeouts cannot
+   * separate the two if a message takes longer than they differ.
+   */
+  private void delayNextRound() {
+    lastSplitTerm = replica.getTerm();
+    if (backoffFactor > 0) {
+      if (phase == Phase.PRE_VOTING) {
+        phase = Phase.FOLLOWING;
+      }
+      timeoutDeadlineNanos += backoffFactor * replica.options.maxElectionTimeoutNanos();
+    }
+    backoffFactor = Math.min(2 * backoffFactor + 1, MAX_BACKOFF_FACTOR);
   }
 
   void onVoteGrant(long voterId, VoteGrant grant, long nowNanos) {
@@ -243,7 +275,10 @@ final class Election {
     } else {
       // The candidate may be unable to receive, so its demand must not depend on it alone.
       isProbing = true;
-      sendGrant(candidateId, request, nowNanos);
+      // The grant would leave together with the vote, and depose the leader that this elects.
+      if (!isVoteUnsynced) {
+        sendGrant(candidateId, request, nowNanos);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.coppice.raft;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,21 +8,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param command the host's command; empty in a leader's first entry and in a configuration entry
  * @param configuration takes effect on a member as soon as the entry is in its log
- * @param fencedMemberIds the members for which the entry is a {@link RunFence}
+ * @param fences all have the index of this entry
  */
 public record Entry(
     long term,
     long index,
     byte[] command,
     @Nullable Configuration configuration,
-    @Added long[] fencedMemberIds) {
+    @Added List<RunFence> fences) {
   static final byte[] EMPTY_COMMAND = new byte[0];
 
-  private static final long[] NO_MEMBER_IDS = {};
   private static final int OVERHEAD_BYTES = 64;
 
   public Entry(long term, long index, byte[] command, @Nullable Configuration configuration) {
-    this(term, index, command, configuration, NO_MEMBER_IDS);
+    this(term, index, command, configuration, List.of());
   }
 
   /** Returns the size that counts against the byte limits of {@link RaftOptions}. */

@@ -7,6 +7,7 @@ import dev.coppice.raft.RaftMessage.MemberStatus;
 import dev.coppice.raft.RaftMessage.ReadRequest;
 import dev.coppice.raft.RaftMessage.TimeoutNow;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,14 @@ final class Leader {
   /** The version of the last configuration whose voters are all known to have a fence. */
   private long fencedVersion;
 
-  Leader(Replica replica, ReadTracker localReads, Ballot ballot, long nowNanos) {
+  Leader(
+      Replica replica,
+      ReadTracker localReads,
+      Ballot ballot,
+      long minQuorumTimeoutNanos,
+      long nowNanos) {
     this.replica = replica;
-    replication = new Replication(replica, ballot);
+    replication = new Replication(replica, ballot, minQuorumTimeoutNanos);
     leases = new LeaseTable(replica);
     readConfirmer = new ReadConfirmer(replica, replication, leases, localReads);
     removalNotifier = new RemovalNotifier(replica);
@@ -185,6 +191,9 @@ final class Leader {
       replication.offerRecoveryPoint(appendFence(replication.streamUnprovenMembers(), nowNanos));
     }
     advanceCommitIndex();
+    if (transfereeId == 0 && areFencesEnabled()) {
+      appendRequestedFences(nowNanos);
+    }
     replication.releaseErasedVoters(termStartIndex);
     if (replica.getCommitIndex() >= termStartIndex) {
       readConfirmer.poll(nowNanos);
@@ -209,9 +218,26 @@ final class Leader {
             ? LongStream.concat(unprovenMembers, streamUnfencedVoters()).distinct().toArray()
             : new long[0];
     long index = replica.log.getLastIndex() + 1;
+    List<RunFence> fences =
+        Arrays.stream(fencedIds).mapToObj(id -> new RunFence(id, index, index)).toList();
     replica.appendEntry(
-        new Entry(replica.getTerm(), index, Entry.EMPTY_COMMAND, null, fencedIds), nowNanos);
+        new Entry(replica.getTerm(), index, Entry.EMPTY_COMMAND, null, fences), nowNanos);
     return index;
+  }
+
+  /** A requested fence keeps its member intact, even if that stops before it gets the entry. */
+  private void appendRequestedFences(long nowNanos) {
+    for (long voterId : replica.getConfiguration().voters()) {
+      Progress progress = replication.findProgress(voterId);
+      MemberStatus status = progress == null ? replica.getStatus() : progress.getStatus();
+      if (status.state() == RecoveryState.RECOVERED
+          && status.intactIndex() > replica.log.fences.findIndex(voterId)) {
+        long index = replica.log.getLastIndex() + 1;
+        var fences = List.of(new RunFence(voterId, index, status.intactIndex()));
+        replica.appendEntry(
+            new Entry(replica.getTerm(), index, Entry.EMPTY_COMMAND, null, fences), nowNanos);
+      }
+    }
   }
 
   /** Once a log has a fence, intact indexes count, so no later leader may omit one. */

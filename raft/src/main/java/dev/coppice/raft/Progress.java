@@ -99,6 +99,10 @@ final class Progress {
     return replica.classifyMember(memberId, status);
   }
 
+  MemberStatus getStatus() {
+    return status;
+  }
+
   boolean isRecovered() {
     return status.state() == RecoveryState.RECOVERED;
   }

@@ -11,7 +11,8 @@ public sealed interface RaftMessage {
   /**
    * Identifies one run of the sender by a random non-zero {@code bootId}, and gives its state.
    *
-   * @param intactIndex the argument of {@link RaftNode#restoreIntactIndex} while it recovers, or 0
+   * @param intactIndex the argument of {@link RaftNode#restoreIntactIndex} while it recovers;
+   *     afterwards the {@link RunFence#minIntactIndex} that the sender requests; or 0
    */
   record MemberStatus(long bootId, RecoveryState state, @Added long intactIndex) {
     public MemberStatus(long bootId, RecoveryState state) {

@@ -181,7 +181,7 @@ public final class RaftNode {
   public void trustDisk() {
     replica.earlierCommit = LogPosition.NONE;
     if (getRecoveryState() == RecoveryState.RECOVERING) {
-      replica.endRecovery();
+      replica.trustDisk();
     }
   }
 

@@ -41,6 +41,9 @@ final class Replica {
   private long commitIndex;
   private boolean isHalted;
 
+  /** The highest intact index that no fence of this run's recovery voids, or 0. */
+  private long unfencedIndex;
+
   Replica(long memberId, PersistentState state, RaftOptions options, RaftHost host, long bootId) {
     this.host = host;
     status =
@@ -121,7 +124,26 @@ final class Replica {
       durability.requireBarrier();
     }
     counters.increment(Event.RECOVERED);
+    unfencedIndex = Math.max(unfencedIndex, status.intactIndex());
     status = new MemberStatus(status.bootId(), RecoveryState.RECOVERED);
+    requestFence();
+  }
+
+  /** Ends the recovery without a leader, and so without a fence. */
+  void trustDisk() {
+    unfencedIndex = term > PersistentState.BOOTSTRAP_TERM ? log.getLastIndex() : 0;
+    endRecovery();
+  }
+
+  /**
+   * Asks the leader to void the intact index of the previous run, once this run has a higher one. A
+   * memory snapshot, or the original of a trusted copy, could still present that index.
+   */
+  private void requestFence() {
+    if (unfencedIndex != 0 && commitIndex > unfencedIndex) {
+      unfencedIndex = 0;
+      status = new MemberStatus(status.bootId(), RecoveryState.RECOVERED, commitIndex);
+    }
   }
 
   boolean isErased(long otherId) {
@@ -222,6 +244,7 @@ final class Replica {
       durability.requireRecord();
     }
     commitIndex = Math.max(commitIndex, index);
+    requestFence();
   }
 
   private void checkCommitIndex(long index) {

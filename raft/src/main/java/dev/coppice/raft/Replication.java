@@ -21,6 +21,7 @@ final class Replication {
   }
 
   private final Replica replica;
+  private final long quorumTimeoutNanos;
   private final Map<Long, Progress> progressByMemberId = new LinkedHashMap<>();
   private long lastSequence;
 
@@ -30,7 +31,12 @@ final class Replication {
   /** See {@link RaftHost#isErased}. Empty once the other voters hold an entry of this term. */
   private long[] erasedVoters;
 
-  Replication(Replica replica, Ballot ballot) {
+  /** {@code minQuorumTimeoutNanos} exceeds the round trip that the election has measured. */
+  Replication(Replica replica, Ballot ballot, long minQuorumTimeoutNanos) {
+    quorumTimeoutNanos =
+        Math.max(
+            minQuorumTimeoutNanos,
+            QUORUM_TIMEOUT_FACTOR * replica.options.maxElectionTimeoutNanos());
     this.replica = replica;
     erasedVoters = ballot.getRequiredErasedVoters();
   }
@@ -131,11 +137,10 @@ final class Replication {
 
   /** Returns when the quorum counts as lost unless a voter answers. */
   long getQuorumDeadlineNanos() {
-    long timeoutNanos = QUORUM_TIMEOUT_FACTOR * replica.options.maxElectionTimeoutNanos();
     return computeQuorumValue(
         Long.MIN_VALUE,
         Replica.NO_DEADLINE,
-        progress -> progress.getResponseDeadlineNanos(timeoutNanos),
+        progress -> progress.getResponseDeadlineNanos(quorumTimeoutNanos),
         (_, _) -> true,
         true);
   }

@@ -210,7 +210,9 @@ final class Roles {
       replica.counters.increment(Event.ELECTION_WON_AS_NON_VOTER);
     }
     election.onLeaderContact(replica.memberId, nowNanos);
-    leader = new Leader(replica, reads, election.ballot, nowNanos);
+    leader =
+        new Leader(
+            replica, reads, election.ballot, election.getTimeoutExtensionNanos(nowNanos), nowNanos);
   }
 
   private void stepDown() {

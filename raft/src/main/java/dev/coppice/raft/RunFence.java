@@ -1,7 +1,8 @@
 package dev.coppice.raft;
 
 /**
- * The entry at {@code index} voids each lower {@linkplain RaftNode#getIntactIndex intact index} of
- * the member, because a run that had none may have acknowledged later entries on another disk.
+ * The entry at {@code index} voids each {@linkplain RaftNode#getIntactIndex intact index} of the
+ * member below {@code minIntactIndex}, because a later run may have acknowledged entries that the
+ * disk with such an index lacks.
  */
-public record RunFence(long memberId, long index) {}
+public record RunFence(long memberId, long index, long minIntactIndex) {}

@@ -14,11 +14,11 @@ final class RunFences {
     return fences.isEmpty();
   }
 
-  /** Returns the index of the member's last fence, or 0. */
+  /** Returns the {@code minIntactIndex} of the member's last fence, or 0. */
   long findIndex(long memberId) {
     for (RunFence fence : fences.reversed()) {
       if (fence.memberId() == memberId) {
-        return fence.index();
+        return fence.minIntactIndex();
       }
     }
     return 0;
@@ -36,9 +36,7 @@ final class RunFences {
   }
 
   void append(Entry entry) {
-    for (long memberId : entry.fencedMemberIds()) {
-      fences.add(new RunFence(memberId, entry.index()));
-    }
+    entry.fences().forEach(fences::add);
   }
 
   /** Removes the fences from {@code firstIndex} on. */

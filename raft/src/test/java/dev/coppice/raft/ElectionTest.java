@@ -3,7 +3,6 @@ package dev.coppice.raft;
 import static dev.coppice.raft.Scheduler.MILLISECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.raft.RaftCounters.Event;
 import org.junit.jupiter.api.Test;
@@ -48,25 +47,24 @@ final class ElectionTest {
   @ParameterizedTest
   @ValueSource(longs = {100, 400})
   void majorityElectsLeaderDespiteLongRoundTrips(long roundTripMillis) {
-    assertThat(countFailovers(roundTripMillis)).isEqualTo(20);
+    assertThat(countFailovers(3, roundTripMillis)).isEqualTo(20);
+    assertThat(countFailovers(5, roundTripMillis)).isEqualTo(20);
   }
 
-  /** An expected failure; see journal/long-round-trip-prevents-failover.md. */
-  @Test
-  void majorityElectsLeaderDespiteRoundTripsAboveTheElectionTimeout() {
-    int failoverCount = countFailovers(1000);
-    assertThatThrownBy(
-            () -> assertThat(failoverCount).isEqualTo(20), "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @ValueSource(longs = {500, 550, 700, 1000, 1500, 2000})
+  void majorityElectsLeaderDespiteRoundTripsAboveTheElectionTimeout(long roundTripMillis) {
+    assertThat(countFailovers(3, roundTripMillis)).isEqualTo(20);
+    assertThat(countFailovers(5, roundTripMillis)).isEqualTo(20);
   }
 
   /**
    * Returns in how many of 20 seeds the followers serve a read within 60 s of the leader's crash.
    */
-  private static int countFailovers(long roundTripMillis) {
+  private static int countFailovers(int voterCount, long roundTripMillis) {
     int failoverCount = 0;
     for (long seed = 0; seed < 20; seed++) {
-      SimulatedGroup group = SimulatedGroup.createIdle(seed, 3, 0);
+      SimulatedGroup group = SimulatedGroup.createIdle(seed, voterCount, 0);
       group.network.latencyNanos = roundTripMillis * MILLISECOND / 2;
       group.getMember(1).crash();
       group.getMember(2).startRead();

@@ -85,6 +85,44 @@ final class IntactDiskTest {
     checkWaitForMemberOne();
   }
 
+  @Test
+  void originalWaitsAfterItsCopyWasTrusted() {
+    createGroup(3);
+    SimulatedMember moved = group.getMember(2);
+    group.getMember(1).crash();
+    moved.moveToCopy();
+    moved.restart();
+    group.scheduler.runFor(3 * SECOND);
+    moved.submit(RaftNode::trustDisk);
+    group.writeUntilReported(2, 3);
+    group.getMember(1).restart();
+    group.waitUntilIdle();
+    group.getMember(3).crash();
+    group.writeUntilReported(1, 2);
+
+    group.getMember(1).crash();
+    moved.returnToOtherMachine();
+    moved.restart();
+    group.getMember(3).restart();
+
+    checkWaitForMemberOne();
+  }
+
+  @Test
+  void voterStaysIntactThroughoutItsRecovery() {
+    for (long uptimeNanos = 0; uptimeNanos < SECOND / 4; uptimeNanos += SECOND / 2000) {
+      createGroup(3);
+      SimulatedMember restarted = group.getMember(2);
+      group.getMember(3).crash();
+      restarted.crash();
+      restarted.restart();
+      group.scheduler.runFor(uptimeNanos);
+      restarted.crash();
+      restarted.restart();
+      group.writeUntilReported(1, 2);
+    }
+  }
+
   /** The copy recovers with members 1 and 3, and member 3 then forgets its fence. */
   @Test
   void intactVoterDoesNotCountAsHalfOfFour() {

@@ -78,8 +78,7 @@ final class LiveMajorityTest {
   @Test
   void resumedMemorySnapshotLosesNoWrite() {
     second.kill();
-    InMemoryDisk snapshot = second.disk.copy();
-    snapshot.adoptCommitPositions(second.disk);
+    InMemoryDisk snapshot = copyMachine(second);
     Server restarted = restartServer(second);
     cluster.waitUntilRecovered(List.of(restarted));
     third.kill();
@@ -93,7 +92,42 @@ final class LiveMajorityTest {
     var point = cluster.await(() -> client.get(2).exceptionally(_ -> null));
 
     // The get may fail, since only the first node has the write.
-    expectFailure(() -> assertThat(point).isNotEqualTo(Optional.empty()));
+    assertThat(point).isNotEqualTo(Optional.empty());
+  }
+
+  @Test
+  void memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed() {
+    List.of(second, third).forEach(Server::kill);
+    InMemoryDisk snapshot = copyMachine(second);
+    Server restarted = restartServer(second);
+    upsertPoint(first, 2);
+    List.of(first, restarted).forEach(Server::kill);
+    cluster.start(second.address, SEEDS, snapshot);
+    restartServer(third);
+
+    expectLostWrite(2);
+  }
+
+  /** A paused original stands for a snapshot of the running node, and any other for a clone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondInstanceOfARunningNodeLosesNoWrite(boolean isOriginalPaused) {
+    List<String> writers = List.of(first.address, "a3:1");
+    List<String> readers = List.of(second.address, third.address);
+    cluster.network.addRule(
+        (source, destination, _) ->
+            (writers.contains(source) && readers.contains(destination))
+                    || (readers.contains(source) && writers.contains(destination))
+                ? Rule.DROP
+                : 0,
+        SECONDS.toNanos(120));
+    if (isOriginalPaused) {
+      second.process.pause(SECONDS.toNanos(10));
+    }
+    cluster.start(writers.getLast(), SEEDS, copyMachine(second));
+    upsertPoint(first, 2);
+
+    expectLostWrite(2);
   }
 
   @Test
@@ -198,6 +232,19 @@ final class LiveMajorityTest {
     second.kill();
     cluster.runSeconds(10);
     return restartServer(third);
+  }
+
+  private static InMemoryDisk copyMachine(Server server) {
+    InMemoryDisk copy = server.disk.copy();
+    copy.adoptCommitPositions(server.disk);
+    return copy;
+  }
+
+  private void expectLostWrite(long id) {
+    cluster.runSeconds(20);
+    ClientCore client = cluster.connect(List.of(third.address));
+    var point = cluster.await(() -> client.get(id).exceptionally(_ -> null));
+    expectFailure(() -> assertThat(point).isNotEqualTo(Optional.empty()));
   }
 
   private void checkService(Server restarted) {
