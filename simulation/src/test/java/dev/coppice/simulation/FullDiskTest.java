@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -13,6 +14,7 @@ import dev.coppice.server.runtime.Workers.Lane;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -182,6 +184,54 @@ final class FullDiskTest {
   }
 
   @Test
+  void deleteOvertakesInsertionsThatTheReserveCannotTake() {
+    startCluster(0, 3);
+    releaseTwoReserves();
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("RaftBatch") ? MILLISECONDS.toNanos(100) : 0,
+        SECONDS.toNanos(2));
+    startUpserts(40);
+    cluster.runSeconds(1);
+    limitFreeSpace(12 << 20);
+    assertThat(ReplicaFinder.findLeader(servers, SHARD_GROUP_ID).node.getReplicas())
+        .anyMatch(replica -> replica.getMachine().getIntentBytes() > 0);
+
+    assertDeleteSucceeds();
+  }
+
+  @Test
+  void deleteFollowsInsertionsThatWereProposedBeforeTheNotice() {
+    proposeInsertionsAndLimitFreeSpace(6 << 20);
+
+    assertDeleteSucceeds();
+  }
+
+  @Test
+  void addedNodesRelieveAMajorityThatCannotStoreProposedInsertions() {
+    proposeInsertionsAndLimitFreeSpace(1 << 20);
+    cluster.start("added0:1", addresses, new InMemoryDisk());
+    cluster.start("added1:1", addresses, new InMemoryDisk());
+    cluster.runSeconds(100);
+
+    KnownIssue.expectFailure(() -> assertThatCode(this::upsertBatch).doesNotThrowAnyException());
+  }
+
+  @Test
+  void readsSurviveTheLossOfTheLeaderAlthoughAFullVoterLacksUpserts() {
+    startCluster(0, 3);
+    fillDisk(0);
+    IntStream.range(0, 100).forEach(_ -> upsertBatch());
+    cluster.runSeconds(10);
+    upsertBatch();
+    fillDisk(1);
+    servers.get(2).kill();
+    cluster.runSeconds(15);
+
+    KnownIssue.expectFailure(
+        () -> assertThatCode(this::assertReadsSucceed).doesNotThrowAnyException());
+  }
+
+  @Test
   void logIsTruncatedAlthoughCheckpointsExceedHalfOfTheReserve() {
     fillDisksWithSmallReserves(20);
 
@@ -190,6 +240,18 @@ final class FullDiskTest {
     for (long id : LongStream.range(0, nextId).toArray()) {
       assertThat(cluster.await(() -> client.get(id))).isPresent();
     }
+  }
+
+  @Test
+  void logIsTruncatedAlthoughAWriteBufferIsFull() {
+    startClusterWithSmallReserves(1, 128 << 10);
+    servers
+        .subList(0, 2)
+        .forEach(server -> server.disk.setCapacityBytes(getUsedBytes(server.disk)));
+    assertThatCode(() -> IntStream.range(0, 100).forEach(_ -> upsertBatch()))
+        .isInstanceOf(CompletionException.class);
+
+    assertThatCode(this::deleteAbsentIds).doesNotThrowAnyException();
   }
 
   @Test
@@ -202,10 +264,31 @@ final class FullDiskTest {
     assertReadsSucceed();
   }
 
-  /** The reserve is 128 KiB, and each batch leaves 4,000 bytes in the buffers of the ID shards. */
-  private void fillDisksWithSmallReserves(int batchCount) {
+  private void proposeInsertionsAndLimitFreeSpace(long freeBytes) {
+    startCluster(0, 3);
+    releaseTwoReserves();
+    upsertBatch();
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("DiskStallNotice") ? SimulatedNetwork.Rule.DROP : 0,
+        SECONDS.toNanos(11));
+    limitFreeSpace(freeBytes);
+    startUpserts(1);
+    cluster.runSeconds(5);
+  }
+
+  private void startUpserts(int batchCount) {
+    cluster.clientProcess.execute(
+        () -> {
+          for (int index = 0; index < batchCount; index++) {
+            var _ = sendBatch();
+          }
+        });
+  }
+
+  /** The reserve is 128 KiB. */
+  private void startClusterWithSmallReserves(int shardCount, long writeMemoryBytes) {
     cluster = new ManualCluster(0);
-    cluster.settings = new ClusterSettings(DIMENSION, 32, 100_000, true, true);
+    cluster.settings = new ClusterSettings(DIMENSION, shardCount, 100_000, true, true);
     NodeTuning defaults = cluster.tuning;
     cluster.tuning =
         new NodeTuning(
@@ -215,8 +298,13 @@ final class FullDiskTest {
             defaults.minWalBytes(),
             defaults.chunkBytes(),
             defaults.scrubIntervalNanos(),
-            defaults.writeMemoryBytes());
+            writeMemoryBytes);
     startServers(3);
+  }
+
+  /** Each batch leaves 4,000 bytes in the buffers of the ID shards. */
+  private void fillDisksWithSmallReserves(int batchCount) {
+    startClusterWithSmallReserves(32, 256 << 20);
     IntStream.range(1, batchCount).forEach(_ -> upsertBatch());
     cluster.runSeconds(10);
     servers.forEach(server -> server.disk.setCapacityBytes(getUsedBytes(server.disk)));
@@ -293,13 +381,17 @@ final class FullDiskTest {
   }
 
   private void upsertBatch() {
+    cluster.await(this::sendBatch);
+  }
+
+  private CompletableFuture<?> sendBatch() {
     long[] ids = LongStream.range(nextId, nextId + BATCH_ROW_COUNT).toArray();
     nextId += BATCH_ROW_COUNT;
     float[] vectors = new float[BATCH_ROW_COUNT * DIMENSION];
     for (int row = 0; row < ids.length; row++) {
       vectors[row * DIMENSION] = (float) ids[row];
     }
-    cluster.await(() -> client.upsert(ids, vectors, null));
+    return client.upsert(ids, vectors, null);
   }
 
   private void assertReadsSucceed() {

@@ -686,7 +686,10 @@ public final class ReplicaSet {
 
     @Override
     public boolean canAppendInsertions() {
-      return reserveMonitor.canAppendInsertions();
+      long[] nodeIds = replica.getVoterNodeIds();
+      long unrestrictedCount =
+          Arrays.stream(nodeIds).filter(nodeId -> !stalledNodes.contains(nodeId)).count();
+      return reserveMonitor.canAppendInsertions(unrestrictedCount <= nodeIds.length / 2);
     }
 
     @Override

@@ -18,6 +18,7 @@ final class ReserveMonitor {
   private static final double INSERTION_FRACTION = 2.0 / 8;
   private static final double PROPOSED_INSERTION_FRACTION = 1.0 / 8;
   private static final double DELETE_FRACTION = 1.0 / 16;
+  private static final double BLOCKING_INSERTION_FRACTION = 1.0 / 32;
 
   private final NodeStore store;
   private final MemoryUsage memory;
@@ -43,9 +44,14 @@ final class ReserveMonitor {
     return !previous.includes(restriction);
   }
 
-  /** Returns whether insertions fit that a leader proposed before it knew the restriction. */
-  boolean canAppendInsertions() {
-    return store.getUsableReserveFraction() > PROPOSED_INSERTION_FRACTION
+  /**
+   * Returns whether insertions fit that a leader proposed before it knew the restriction.
+   *
+   * @param isNeededForQuorum the group commits nothing until a full disk has stored them
+   */
+  boolean canAppendInsertions(boolean isNeededForQuorum) {
+    return store.getUsableReserveFraction()
+            > (isNeededForQuorum ? BLOCKING_INSERTION_FRACTION : PROPOSED_INSERTION_FRACTION)
         && memory.hasBufferHeadroom();
   }
 
