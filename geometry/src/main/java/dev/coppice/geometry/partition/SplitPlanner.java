@@ -27,6 +27,8 @@ public final class SplitPlanner {
   /** The share of the weight that a cut aims for, which is safely under half. */
   private static final double CUT_SHARE = 0.45;
 
+  private static final int MAX_CUT_COUNT = 2;
+
   private SplitPlanner() {}
 
   /**
@@ -75,23 +77,31 @@ public final class SplitPlanner {
     if (undivided.isPresent() && undivided.get().cost() <= MAX_UNDIVIDED_COST) {
       return undivided;
     }
-    List<List<Region>> units = centerSeparator.separateCenters(draft.listLeaves());
+    List<List<Region>> units = new ArrayList<>(centerSeparator.separateCenters(draft.listLeaves()));
     Optional<Bipartition> uncut = new AffinityGraph(units).findBipartition(minShare, maxShare);
     int totalWeight = Region.computeWeight(draft.listLeaves());
     if (totalWeight < 2 || (uncut.isPresent() && uncut.get().cost() <= ACCEPTABLE_COST)) {
       return uncut;
     }
-    List<Region> heaviest =
-        Collections.max(units, Comparator.comparingInt(unit -> Region.computeWeight(unit)));
-    double share =
-        Math.min(CUT_SHARE, maxShare - 0.03) * totalWeight / Region.computeWeight(heaviest);
-    List<List<Region>> cutUnits = new ArrayList<>(units);
-    cutUnits.remove(heaviest);
-    cutUnits.addAll(ClusterCutter.cutInTwo(heaviest, Math.min(0.5, share), random));
-    Optional<Bipartition> cut = new AffinityGraph(cutUnits).findBipartition(minShare, maxShare);
-    return Stream.of(undivided, uncut, cut)
-        .flatMap(Optional::stream)
-        .min(Comparator.comparingDouble(Bipartition::cost));
+    double cutWeight = Math.min(CUT_SHARE, maxShare - 0.03) * totalWeight;
+    // Repeated vectors can leave both parts of a cut above maxShare, so a part is cut again.
+    for (int cutCount = 1; ; cutCount++) {
+      List<Region> heaviest =
+          Collections.max(units, Comparator.comparingInt(unit -> Region.computeWeight(unit)));
+      double share = Math.min(0.5, cutWeight / Region.computeWeight(heaviest));
+      List<List<Region>> parts = ClusterCutter.cutInTwo(heaviest, share, random);
+      units.remove(heaviest);
+      units.addAll(parts);
+      Optional<Bipartition> best =
+          Stream.of(undivided, uncut, new AffinityGraph(units).findBipartition(minShare, maxShare))
+              .flatMap(Optional::stream)
+              .min(Comparator.comparingDouble(Bipartition::cost));
+      if (best.isPresent()
+          || cutCount == MAX_CUT_COUNT
+          || parts.stream().anyMatch(part -> Region.computeWeight(part) == 0)) {
+        return best;
+      }
+    }
   }
 
   /**

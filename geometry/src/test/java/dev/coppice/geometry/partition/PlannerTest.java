@@ -1,7 +1,6 @@
 package dev.coppice.geometry.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.CoverInvariants;
 import dev.coppice.geometry.Distance;
@@ -162,21 +161,23 @@ class PlannerTest {
     assertThat(trees.getFirst()).usingRecursiveComparison().isEqualTo(trees.getLast());
   }
 
-  /** An expected failure: any of the four vectors could move, with a quarter of the points. */
   @Test
   void oversizedCellOfOneHotVectorsSplits() {
     int maxCellSize = 20_000;
-    SplittableRandom random = new SplittableRandom(1);
-    ModelCluster cluster = new ModelCluster(4, maxCellSize, 1);
-    for (int index = 0; index <= maxCellSize; index++) {
-      float[] point = new float[4];
-      point[random.nextInt(point.length)] = 1;
-      cluster.insert(point);
+    for (int dimension : new int[] {3, 4, 64}) {
+      for (int seed = 1; seed <= 3; seed++) {
+        SplittableRandom random = new SplittableRandom(seed);
+        ModelCluster cluster = new ModelCluster(dimension, maxCellSize, seed);
+        for (int index = 0; index <= maxCellSize; index++) {
+          float[] point = new float[dimension];
+          point[random.nextInt(point.length)] = 1;
+          cluster.insert(point);
+        }
+        assertThat(cluster.getLabels())
+            .as("dimension=%d, seed=%d", dimension, seed)
+            .hasSizeGreaterThan(1);
+      }
     }
-    int cellCount = cluster.getLabels().size();
-    assertThatThrownBy(
-            () -> assertThat(cellCount).isGreaterThan(1), "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
   }
 
   @Test
