@@ -118,6 +118,7 @@ def write_parquet_samples() -> None:
         ("zstd", pa.large_list(pa.float64())),
         ("gzip", pa.list_(pa.int16())),
         ("lz4", pa.list_(pa.uint8())),
+        ("brotli", pa.list_(pa.float32())),
     ):
         table = pa.table({"text": ["a"] * 10, "id": IDS, "v": pa.array(rows).cast(element_type)})
         pq.write_table(table, f"{codec}.parquet", compression=codec, row_group_size=4)

@@ -73,12 +73,3 @@ def test_csv_header_of_decimal_numbers_is_not_stored(node: LocalCluster, tmp_pat
     (tmp_path / "points.csv").write_text("0.5,1.5\n3.25,-4.75\n")
 
     assert "Imported 2 points" not in run_import(node, tmp_path / "points.csv").stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no Brotli decoder; see journal/import-and-export.md")
-def test_parquet_with_brotli_is_imported(node: LocalCluster, tmp_path: Path) -> None:
-    pq.write_table(pa.table({"vector": [[1.0, 2.0]]}), tmp_path / "points.parquet", compression="brotli")
-
-    result = run_import(node, tmp_path / "points.parquet")
-
-    assert result.returncode == 0, result.stderr

@@ -62,6 +62,7 @@ class PythonFilesTest {
     "zstd.parquet, '', 100",
     "gzip.parquet, '', 100",
     "lz4.parquet, '', 100",
+    "brotli.parquet, '', 100",
     "components.parquet, '', 100",
     "labels.parquet, --id-column labels, 100",
     "range-index.parquet, --row-ids, 0",
