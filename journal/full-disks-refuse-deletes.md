@@ -1,16 +1,29 @@
-# Deletes are refused after upserts have filled the disks of a majority (open)
+# Deletes were refused after upserts had filled the disks of a majority
 
-Found by a model tester. After upserts had filled three disks, every delete got 503, although the reserves were not used up. No data is lost.
+Found by a model tester. After upserts had filled three disks, every delete got 503, although the reserves were not used up. No data was lost.
 
-**Cause.** The writes in flight leave a write buffer above its limit, and a full disk allows no flush. `DiskMonitor` then reports the disk as
-stalled, and `VoterMonitor.isBlockedByStalledDisks` refuses the writes of every group with a majority on such nodes.
+**Cause.** The backpressure came too late. Only a full *leader* refused upserts. A follower that could not flush dropped entries that were
+already in the leader's log, which blocked all later ones, and reported its disk as stalled for every kind of write. Nothing kept a part of the reserve for elections.
 
-**No fix was attempted,** for lack of time. From reading, it needs all of these:
+**Fix.** A full node announces a `WriteRestriction` as soon as it rises. Leaders apply that of their majority before they append.
 
-- `DiskStallNotice` must tell a flush stall from a log stall, and `QuorumProbe` a delete from an upsert.
-- `LogBackpressure` and `WriteAdmission` must let removals pass a full buffer, and `CellWriter` must send them apart from refused insertions.
-- Followers must accept the insertions that already precede a removal in the log, without using up the reserve.
+| State of a full node | Refused |
+|---|---|
+| A write buffer is full, or 24 MiB remain | New upserts, by the ID shard. Admitted ones complete. |
+| The write memory is full, or 16 MiB remain | Their insertions too. Removals go in batches of their own. |
+| 4 MiB remain | All writes. The rest is for elections and membership changes. |
 
-**Test.** `FullDiskTest.deleteSucceedsWhileAMajorityCannotFlush`, expected to fail.
+An active voter stores the insertions that were proposed anyway while 8 MiB remain, or 2 MiB if its group needs it. A demoted voter stores none.
+A stalled flush now also releases the reserve; only a failed log write did, which a full buffer prevents.
 
-**Workaround.** Free or add disk space.
+**Tests.** `FullDiskTest`, above all `deleteSucceedsWhileAMajorityCannotFlush`, `upsertsLeaveTheReserveToDeletesAndElections` and
+`deletesLeaveSpaceForElections`; `LogBackpressureTest`.
+
+**Cost.** `DiskStallNotice` and `CellWriteReply` have one more component. Buffers can exceed the write memory by a quarter. Deletes stop 4 MiB
+earlier, or at the last [spare file](reserve-is-unusable.md). A node fails `/readyz` from 24 MiB down.
+
+**Open,** each with a test that is expected to fail, because the entries have no space:
+
+- Proposed insertions exceed what the voters can store, as when the free space falls faster than the notices travel. They block the group's log:
+  `addedNodesRelieveAMajorityThatCannotStoreProposedInsertions`.
+- A full voter that was demoted lacks later upserts, so it cannot replace a lost one: `readsSurviveTheLossOfTheLeaderAlthoughAFullVoterLacksUpserts`.
