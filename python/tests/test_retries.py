@@ -345,3 +345,39 @@ def test_search_without_progress_raises(server: ScriptedServer) -> None:
     server.replies = [create_results([[]], [{"index": 0, "error": {"code": "OVERLOADED", "message": "scripted"}}])]
     with pytest.raises(coppice.CoppiceError, match="OVERLOADED"):
         server.connect_client().search([1.0])
+
+
+def test_worker_sends_nothing_after_an_interrupt_has_ended_the_call(
+    server: ScriptedServer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The interrupt arrives while the caller joins a worker that is backing off."""
+    client = server.connect_client(concurrency=2)
+    caller = threading.current_thread()
+    workers: list[threading.Thread] = []
+    is_backing_off = threading.Event()
+    has_call_ended = threading.Event()
+    join_thread = threading.Thread.join
+
+    def sleep(_: float) -> None:
+        if threading.current_thread() is caller:
+            assert is_backing_off.wait(60)
+            server.replies = [OK]
+        else:
+            workers.append(threading.current_thread())
+            is_backing_off.set()
+            has_call_ended.wait(60)
+
+    def interrupt_join(_: threading.Thread) -> None:
+        raise KeyboardInterrupt
+
+    server.replies = [NO_ANSWER]
+    with monkeypatch.context() as patches:
+        patches.setattr(time, "sleep", sleep)
+        patches.setattr(threading.Thread, "join", interrupt_join)
+        with pytest.raises(KeyboardInterrupt):
+            client.delete(np.arange(100))
+    request_count = len(server.bodies)
+    has_call_ended.set()
+    join_thread(workers[0])
+
+    assert len(server.bodies) == request_count

@@ -55,8 +55,8 @@ def run_tasks(tasks: Sequence[Callable[[StopFlag], T]], concurrency: int) -> lis
         for thread in threads:
             thread.join()
     finally:
-        pending_tasks.clear()
         stop.set()
+        pending_tasks.clear()
         for thread in threads:
             thread.join()
     if errors:

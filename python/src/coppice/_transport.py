@@ -122,6 +122,9 @@ class Transport:
         with self._lock:
             return any(failure_time > start_time for failure_time in self._failure_times.values())
 
+    def get_write_token(self) -> str:
+        return self._write_token
+
     def has_write_token(self) -> bool:
         """Returns False until a node has issued one, which none does while the cluster has a node of 0.5.0."""
         return self._write_token != _INITIAL_WRITE_TOKEN

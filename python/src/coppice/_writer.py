@@ -154,17 +154,23 @@ class Writer:
         uncertain_ids = _NO_IDS
         renewal: TokenRenewal | None = None
         write_token = ""
+        error: CoppiceError | None = None
 
         def needs_backoff() -> bool:
             """A new token is used at once, before the ids are written again."""
             return renewal is None
 
         for _ in self._transport.generate_attempts(needs_backoff):
+            # An interrupt can end the call before this thread. A token that is read before the check precedes that.
+            write_token = write_token or self._transport.get_write_token()
+            if stop.is_set():
+                break
             start_time = time.monotonic()
             reply = self._send_attempt(write, body, renewal, write_token)
             if isinstance(reply, Response):
                 return None
             failure = reply
+            error = failure.error
             renewal = failure.renewal
             # The error of one row can hide that the token is stale for others.
             write_token = failure.write_token
@@ -188,7 +194,7 @@ class Writer:
             if not failure.is_transient or stop.is_set() or (has_earlier_failure and id_failure_count == 2):
                 break
         is_uncertain = np.isin(pending_ids, uncertain_ids)
-        return _Incomplete(failure.error, pending_ids[~is_uncertain], pending_ids[is_uncertain], allows_further_batches)
+        return _Incomplete(error, pending_ids[~is_uncertain], pending_ids[is_uncertain], allows_further_batches)
 
     def _send_attempt(
         self, write: Write, body: bytes, renewal: TokenRenewal | None, write_token: str
