@@ -3,30 +3,32 @@ package dev.coppice.client;
 import dev.coppice.client.SearchResult.Exact;
 import dev.coppice.client.SearchResult.Neighbor;
 import dev.coppice.client.SearchResult.Partial;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Keeps the point of a search by id in its result, although ties otherwise go to lower ids. */
+/**
+ * Keeps the point of a search by id in its result. A search can omit it, because ties go to lower
+ * ids, and because a write can replace it after its vector was read.
+ */
 final class QueryPoint {
   private QueryPoint() {}
 
-  /** Replaces the last neighbor by {@code id} if all {@code k} have its vector and lower ids. */
+  /** Returns the nearest {@code k - 1} others, and {@code id} at distance 0. */
   static SearchResult includeInResult(long id, int k, SearchResult result) {
-    if (result.neighbors().size() < k
-        || result.neighbors().getLast().squaredDistance() > 0
-        || Long.compareUnsigned(result.neighbors().getLast().id(), id) >= 0) {
-      return result;
-    }
-    var neighbors = new ArrayList<>(result.neighbors());
-    neighbors.set(k - 1, new Neighbor(id, 0));
+    List<Neighbor> neighbors =
+        Stream.concat(
+                Stream.of(new Neighbor(id, 0)),
+                result.neighbors().stream().filter(neighbor -> neighbor.id() != id).limit(k - 1L))
+            .sorted(
+                Comparator.comparingDouble(Neighbor::squaredDistance)
+                    .thenComparing(Neighbor::id, Long::compareUnsigned))
+            .toList();
     return switch (result) {
-      case Exact exact -> new Exact(List.copyOf(neighbors), exact.stats());
+      case Exact exact -> new Exact(neighbors, exact.stats());
       case Partial partial ->
           new Partial(
-              List.copyOf(neighbors),
-              partial.stats(),
-              partial.missingCells(),
-              partial.exactWithinDistance());
+              neighbors, partial.stats(), partial.missingCells(), partial.exactWithinDistance());
     };
   }
 }

@@ -1,0 +1,32 @@
+package dev.coppice.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.SearchResult.Neighbor;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A write has replaced the point between the read of its vector and the search. */
+final class QueryPointTest {
+  private static final Neighbor POINT = new Neighbor(7, 0);
+  private static final Neighbor IDENTICAL = new Neighbor(3, 0);
+  private static final Neighbor NEAR = new Neighbor(1, 1);
+  private static final Neighbor FAR = new Neighbor(2, 9);
+
+  @Test
+  void pointThatHasLeftTheResultReplacesTheLastNeighbor() {
+    assertThat(includePoint(IDENTICAL, NEAR, FAR)).containsExactly(IDENTICAL, POINT, NEAR);
+    assertThat(includePoint(NEAR)).containsExactly(POINT, NEAR);
+  }
+
+  @Test
+  void pointThatHasMovedWithinTheResultIsListedOnce() {
+    assertThat(includePoint(NEAR, new Neighbor(POINT.id(), 4), FAR))
+        .containsExactly(POINT, NEAR, FAR);
+  }
+
+  private static List<Neighbor> includePoint(Neighbor... neighbors) {
+    var result = new SearchResult.Exact(List.of(neighbors), new SearchResult.Stats(1, 1, 1));
+    return QueryPoint.includeInResult(POINT.id(), 3, result).neighbors();
+  }
+}
