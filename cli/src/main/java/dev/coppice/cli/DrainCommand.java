@@ -11,7 +11,9 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -54,9 +56,10 @@ final class DrainCommand implements Callable<Integer> {
       if (isCancel) {
         client.setDraining(address, false);
       } else {
-        checkDrainCanFinish(client.getStatusSummary());
+        ClusterStatus firstStatus = client.getStatusSummary();
+        checkDrainCanFinish(firstStatus);
         client.setDraining(address, true);
-        waitUntilEmpty(client);
+        waitUntilEmpty(client, createNodeFilter(address, firstStatus.nodes()));
       }
     }
     String summary = isCancel ? " takes replicas again." : " has no replicas and can be stopped.";
@@ -83,11 +86,23 @@ final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  private void waitUntilEmpty(CoppiceClient client) throws InterruptedException {
+  /**
+   * Accepts the node that has {@code address} in {@code nodes} at any address, and its successors
+   * there.
+   */
+  static Predicate<NodeStatus> createNodeFilter(String address, List<NodeStatus> nodes) {
+    Predicate<NodeStatus> hasAddress = node -> node.address().equals(address);
+    List<Long> nodeIds = nodes.stream().filter(hasAddress).map(NodeStatus::nodeId).toList();
+    return hasAddress.or(node -> nodeIds.contains(node.nodeId()));
+  }
+
+  private void waitUntilEmpty(CoppiceClient client, Predicate<NodeStatus> isTarget)
+      throws InterruptedException {
     String previousProgress = "";
     while (true) {
       ClusterStatus status = client.getStatusSummary();
-      long replicaCount = countReplicas(status);
+      long replicaCount =
+          status.nodes().stream().filter(isTarget).mapToLong(NodeStatus::replicaCount).sum();
       if (status.isDirectoryAvailable() && replicaCount == 0) {
         return;
       }
@@ -117,12 +132,5 @@ final class DrainCommand implements Callable<Integer> {
     return status.nodes().stream()
         .filter(node -> node.state() == NodeState.UP && !node.address().equals(address))
         .count();
-  }
-
-  private long countReplicas(ClusterStatus status) {
-    return status.nodes().stream()
-        .filter(node -> node.address().equals(address))
-        .mapToLong(NodeStatus::replicaCount)
-        .sum();
   }
 }
