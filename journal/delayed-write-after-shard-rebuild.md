@@ -6,6 +6,7 @@
 
 **Fix.** A [fence](timed-out-write-overtakes-later-write.md) from before the rebuild is stale for every id. For 30 minutes, the shard refuses
 a write that has a `client_id` that it does not know and no token. Copying the sessions of a surviving replica would not do: it may lag, or not exist.
+The leader knows of the rebuild from its term. A stored marker came first, but the checkpoint of a 0.5.0 replica lacked it.
 
 **Tests.** `SessionTableTest.rebuiltShardRefusesUnknownClientsFor30Minutes`, `WriteOrderTest.rebuiltShardIgnoresTheLogIndexOfItsPredecessor`.
 

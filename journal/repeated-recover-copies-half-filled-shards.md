@@ -13,4 +13,4 @@ earlier runs too.
 
 **Test.** `RecoveryStepTest` crashes the coordinator and loses a further node at each step, and compares each id with the remaining disks.
 
-**Cost.** None. A shard that 0.5.0 has left half filled still counts as full.
+**Cost.** None. A shard that 0.5.0 has left half filled needs [another proof](upgraded-recover-trusts-half-filled-shard.md).

@@ -38,9 +38,6 @@ final class SessionTable {
   /** The heap that a session takes with its key and a few requests. */
   private static final int SESSION_BYTES = 400;
 
-  /** No client has this id. Its session lasts as long as those that a rebuild has lost would. */
-  private static final String REBUILD_CLIENT_ID = "";
-
   /** The stored form of the table. */
   record Image(long clockMillis, List<SessionImage> sessions) {}
 
@@ -68,6 +65,7 @@ final class SessionTable {
 
   private long clockMillis;
   private long heapBytes;
+  private boolean isRebuilt;
 
   void load(Image image) {
     clockMillis = image.clockMillis();
@@ -130,7 +128,7 @@ final class SessionTable {
       return null;
     }
     long retentionMinutes = MILLISECONDS.toMinutes(RETENTION_MILLIS);
-    if (retainedSessions.containsKey(REBUILD_CLIENT_ID)) {
+    if (mayLackSessions()) {
       return "lost its sequences in a rebuild in the last %d minutes".formatted(retentionMinutes);
     }
     return retainedSessions.size() >= MAX_SESSION_COUNT + maxSurplusBytes / SESSION_BYTES
@@ -141,8 +139,17 @@ final class SessionTable {
 
   /** Returns whether {@link #findRefusalReason} may depend on {@link #advanceClock}. */
   boolean mayRefuseClients() {
-    return retainedSessions.containsKey(REBUILD_CLIENT_ID)
-        || retainedSessions.size() >= MAX_SESSION_COUNT;
+    return mayLackSessions() || retainedSessions.size() >= MAX_SESSION_COUNT;
+  }
+
+  /** The clock of a rebuilt shard starts at 0. */
+  private boolean mayLackSessions() {
+    return isRebuilt && clockMillis <= RETENTION_MILLIS;
+  }
+
+  /** Returns whether the shard has applied a batch that is not a refill. */
+  boolean hasRecordedBatch() {
+    return clockMillis > 0 || !fencedSessions.isEmpty() || !retainedSessions.isEmpty();
   }
 
   long getHeapBytes() {
@@ -168,9 +175,12 @@ final class SessionTable {
     return 8 * heapBytes < allowedEighths * limitBytes;
   }
 
-  /** Records that the shard replaces one whose sessions are lost. */
+  /**
+   * Records that the shard replaces one whose sessions are lost. That is not stored, because the
+   * image of an earlier release would lack it.
+   */
   void recordRebuild() {
-    renewSession(REBUILD_CLIENT_ID, _ -> {});
+    isRebuilt = true;
   }
 
   void recordAdmission(ShardBatch.Admission admission) {
@@ -232,8 +242,7 @@ final class SessionTable {
   private void putSession(String clientId, ClientSession session, boolean isNew) {
     String sharedId = clientId.intern();
     session.ownsClientId |= isNew && sharedId == clientId;
-    boolean isRetained = session.reliesOnSequence || clientId.equals(REBUILD_CLIENT_ID);
-    (isRetained ? retainedSessions : fencedSessions).put(sharedId, session);
+    (session.reliesOnSequence ? retainedSessions : fencedSessions).put(sharedId, session);
     heapBytes += session.estimateHeapBytes(clientId);
   }
 

@@ -15,6 +15,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.server.idshard.CellMonitor.Health;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.message.WriteRestriction;
+import dev.coppice.server.replica.GroupReplacer;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
@@ -84,6 +85,9 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     this.cellWriter = cellWriter;
     reservations = new IdReservations(context.scheduler(), admissionTrigger);
     lastBatchNanos = context.nanoTime();
+    if (GroupReplacer.isReplacement(replica)) {
+      shard.getSessions().recordRebuild();
+    }
     context.counters().add(Counter.INTENTS_RESUMED, shard.getOpenIntents().size());
     shard.getOpenIntents().forEach(this::startTask);
     shard.setIntentListener(this::startTask);
@@ -108,6 +112,8 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
         canExtendAdmissions || context.map().getFeatureLevel() >= EXTENDED_ADMISSION_LEVEL;
     SessionTable sessions = shard.getSessions();
     if (context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS
+        // A batch proves to a later recovery that the refill has ended.
+        && !context.map().getRecovery().isRebuilding(replica.getGroupId())
         && (sessions.mayRefuseClients() || sessions.getHeapBytes() >= getSessionLimitBytes())) {
       isCompletionDue = true;
       scheduleAdmission();

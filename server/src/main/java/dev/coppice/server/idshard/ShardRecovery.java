@@ -32,6 +32,18 @@ public final class ShardRecovery {
     return placementVersion << FIRST_VERSION_SHIFT;
   }
 
+  /**
+   * Returns whether the shard is known to have all its rows. The last entry of a refill gives a
+   * rebuilt shard its first version. Release 0.5.0 has no such entry, so only a later batch shows
+   * that its refill has ended.
+   *
+   * @param replacementVersion the placement version at which the shard was rebuilt, or 0
+   */
+  public static boolean isFilled(IdShard shard, long replacementVersion) {
+    return shard.getLastVersion() >= createFirstVersion(replacementVersion)
+        || shard.getSessions().hasRecordedBatch();
+  }
+
   /** Returns a counter of the writes that have changed a point. */
   public static long getWriteCount(IdShard shard) {
     return shard.getLastVersion() & ((1L << FIRST_VERSION_SHIFT) - 1);

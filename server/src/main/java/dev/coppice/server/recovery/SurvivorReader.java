@@ -155,9 +155,10 @@ final class SurvivorReader {
     return new CellSurvivor(regions, changes, hasHandoff);
   }
 
-  /** The last entry of a refill gives a rebuilt shard its first version. */
+  /** Refills are applied, so an unapplied command follows the last one. */
   private static boolean hasAllRows(IdShard shard, HaltedReplica replica) {
-    return shard.getLastVersion() > 0 || !GroupReplacer.isReplacementTerm(replica.getLastTerm());
+    return ShardRecovery.isFilled(shard, GroupReplacer.getReplacementVersion(replica.getLastTerm()))
+        || !replica.getUnappliedCommands().isEmpty();
   }
 
   private static LeafTransfer createRegion(LeafPaths paths, Cell cell) {

@@ -62,9 +62,16 @@ public final class GroupReplacer {
         new long[0]);
   }
 
-  /** Returns whether {@code term} is of a group that has replaced another. */
-  public static boolean isReplacementTerm(long term) {
-    return term >>> FIRST_TERM_SHIFT > 0;
+  /**
+   * Returns the placement version at which the group of {@code term} has replaced another, or 0.
+   */
+  public static long getReplacementVersion(long term) {
+    return term >>> FIRST_TERM_SHIFT;
+  }
+
+  /** Returns whether the replica's group has replaced another. */
+  public static boolean isReplacement(Replica replica) {
+    return getReplacementVersion(replica.getRaft().getTerm()) > 0;
   }
 
   public static HaltedReplica getHaltedState(Replica replica) {

@@ -72,10 +72,11 @@ class SessionTableTest {
   @Test
   void rebuiltShardRefusesUnknownClientsFor30Minutes() {
     var original = new SessionTable();
-    original.recordRebuild();
     admit(original, "known", 1);
+    original.advanceClock(MINUTES.toMillis(10));
     SessionTable table = restoreTable(original);
-    table.advanceClock(MINUTES.toMillis(30));
+    table.recordRebuild();
+    table.advanceClock(MINUTES.toMillis(20));
 
     assertThat(table.findRefusalReason("unknown", 0)).contains("rebuild");
     assertThat(table.findRefusalReason("known", 0)).isNull();
