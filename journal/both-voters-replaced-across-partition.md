@@ -21,4 +21,4 @@ two, it would stop half of the groups even where a disk is replaced without a re
 **Test.** `ErasedVoterTest`. The change only removes cases in which Raft counts an erased voter, and was not modelled again.
 
 **Cost.** If the lower of two active voters returns empty after a reboot or in a new container, the group needs `recover`. No rule avoids
-that: the survivor sees the same as one side of the partition above. Each Raft batch has 12 more bytes.
+that: the survivor sees the same as one side of the partition above, for any length of time, so no lease helps. A demoted voter cannot break the tie while it is absent. Each Raft batch has 12 more bytes.

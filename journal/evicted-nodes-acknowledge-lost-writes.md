@@ -2,28 +2,33 @@
 
 **Found** by the simulator (seed 1064385 at 6219308), and shown on real processes by a model tester of 0.5.0.
 
-**Symptom.** Of three nodes, one was demoted, and the others died. `recover` on the first evicted them. All three restarted, the evicted
-ones first. Those served old points, and acknowledged a write that was lost when the third started.
+**Symptom.** Of three nodes, C was demoted, and A and B died. `recover` on C evicted them. All three restarted, the evicted
+ones first. Those served old points, and acknowledged a write that was lost when C started. With [intact disks](live-majority-waits.md) that needed no demotion.
 
-**Cause.** The two were all active voters of each group, which the restart rule accepts. Their eviction check ended with its timeouts.
+**Cause.** A and B were a quorum of each group, and their eviction check ended with its timeouts.
 
-**Fix.** If all voters of a quorum have restarted, the candidate first merges the map of each demoted voter (`DemotedVoterCheck`). So
-after a restart of all its voters, a group hears from every voter's node, and no recovery that used one of their replicas goes unnoticed.
-A successor at that address answers in its place, and `recover --trust-disks` ends the wait.
+**Fix.** A recovery leaves no trace on the evicted machines, but it takes time.
+
+1. A node stores a *membership lease* of 20 s beside its sync position, on the machine's boot clock. It renews the lease from 3 s after its start. A run has the
+   lease if it starts before the expiry with an intact disk, or once it has recovered (`MembershipLease`).
+2. A rebuild first probes the absent nodes for 27 s without a gap, and then plans again (`AbsenceMonitor`). That covers the lease, 5% of clock drift, and 3 s
+   at either end in which the probes may miss a running node.
+3. If all voters of a quorum have restarted, the candidate needs the lease, or the map of any node that has one, or the maps of all absent and demoted
+   voters (`DemotedVoterCheck`). A successor at a voter's address answers in its place, and `recover --trust-disks` ends the wait.
+
+The Raft models have no eviction and no time, so this rule is tested, but not model-checked.
+
+**Failed attempt.** The first fix always waited for the demoted voters, and for no other. It missed the intact case, and stopped the cluster after a quick restart of two nodes.
 
 **Rejected.** Waiting for a majority of the nodes: the evicted ones are a majority. Waiting for all nodes: one dead node would stop every
 cell after a power loss.
 
-**Test.** `DemotedVoterTest`.
+**Tests.** `DemotedVoterTest`, `KnownIssuesTest.bothActiveVotersRestartWhileTheThirdIsDemoted`, and in `LiveMajorityTest`
+`evictedMajorityServesNothingWhileTheRecoveredNodeIsDown` and the tests that name a lease.
 
-**Cost.** If a node is down and *both* others restart together, a group now waits even though that node was demoted. In 0.5.0 it served.
-The two restarted nodes see the same with and without the recovery, so they cannot both serve in one run and refuse in the other. A rolling
-restart is unaffected, and with four or more nodes the planner soon replaces a demoted voter. The scenario `ABSENT_VOTER` now releases
-exactly the groups that wait for this reason.
+**Cost.** A rebuild with absent nodes takes about 30 s longer. If *every* running node has rebooted or was stopped for over 20 s, a group waits for its
+absent voter; 0.5.0 served if that was demoted. No rule avoids that: A and B then have the same disks, clocks and messages whether or not C has
+run `recover`, which must work without them (`servesAfterAllStopForAMinuteAndTwoRestart`, expected to fail). A longer lease delays every rebuild as much.
 
-**An intact disk does not lift the wait.** The recovery leaves no trace on the two machines, so their [proof](live-majority-waits.md) is the same in
-both runs. Only a `recover` that refuses a demoted replica would tell the runs apart. But that replica is the last copy once both others are
-destroyed, and its node cannot tell that from two stopped processes. So either this wait stays, or evicted nodes acknowledge lost writes.
-
-**Limit.** Evicted nodes that kept running, or that reach no node outside their groups, are the case of
+**Limit.** Evicted nodes that kept running, or that are all voters of a group and reach no remaining node, are the case of
 [a recovery during a partition](recover-during-partition.md).

@@ -41,6 +41,8 @@ no leases, reads, compaction or unsynced writes; the simulators do. The searches
 | 3, 3 | 2, 2 | 2 | Membership changes | 24 | No violation |
 | 3, 2 | 2, 2 | 3 | Membership changes | 82 | No violation |
 | 3, 3 | 2, 3 | 2 | Membership changes | 130 | None until the timeout |
+| 3, 3 | 2, 2 | 2 | Requested fences | 12 | No violation |
+| 3, 3 | 2, 3 | 2 | Requested fences | 230 | None until the timeout |
 | 3, 3 | 2, 2 | Any | | 106 | None until the timeout |
 | 4, 4 | 2, 2 | 2 | Two losses | 142 | None until the timeout |
 
@@ -54,11 +56,7 @@ no leases, reads, compaction or unsynced writes; the simulators do. The searches
 **After a reboot, no rule can serve.** The two nodes have the same state as if one had been restored to before a write that only the absent
 node also has (`LiveMajorityTest.servesAfterOneFailsAndAnotherReboots`). [A demoted voter](returned-voter-cannot-restore-majority.md) cannot stand in either.
 
-**Evicted nodes can now start without the node that evicted them.** Take two runs in which A and B are killed, and later start while C is down.
-In the first, which must serve, C was killed with them. In the second, C ran `recover --accept-data-loss` in between. A and B have the same
-disks, memory and messages in both, so they serve in both, as they do [across a partition](recover-during-partition.md). Their writes are kept and
-reported in the same way (`evictedMajorityKeepsItsWrites`). It takes a rebuild of nodes whose machines never rebooted, and a start that reaches
-no remaining node. A lossless rebuild cannot cause it on three nodes: the absent nodes are then no quorum.
+**After a stop of all nodes for over 20 s, a majority waits,** because the absent node [may have evicted it](evicted-nodes-acknowledge-lost-writes.md).
 
 **Two empty disks, or an old and an empty one,** are no intact majority. The third voter sees the same whether or not it missed a write of
 the other two, so the group waits for `recover` (`RestartRuleTest.oldAndEmptyDiskTogetherStopTheirGroups`).
@@ -67,5 +65,5 @@ the other two, so the group waits for `recover` (`RestartRuleTest.oldAndEmptyDis
 [inquiry](restart-rule.md#new-groups), and starts splits without it. Pausing the splits of upgraded nodes would leave those, and stop all
 splits for as long as one old node is down. It was not tried (`NewGroupTest.newCellToleratesALostDiskWhileANodeRunsAnOldRelease`).
 
-**Two cases escape the fence.** A memory snapshot restores tmpfs together with the disk, which [only the clock can show](memory-snapshot-restores-sync-position.md). And
-`recover --trust-disks` ends a copy's recovery without a quorum, so the original must not start afterwards.
+**Two cases can escape the fence:** a memory snapshot, and the original of a copy that `recover --trust-disks` has released. Each needs a
+second voter that [has missed the later run](memory-snapshot-restores-sync-position.md).

@@ -62,7 +62,10 @@ final class Ballot {
     return Quorum.isReached(replica, id -> withErasedVoter(id, findGrantedState(id)))
         && replica.mayLead(
             Arrays.stream(replica.getQuorumVoters())
-                .noneMatch(id -> findGrantedState(id) == RecoveryState.RECOVERED))
+                .noneMatch(id -> findGrantedState(id) == RecoveryState.RECOVERED),
+            Arrays.stream(replica.getQuorumVoters())
+                .filter(id -> findGrantedState(id) == null)
+                .toArray())
         && !replica.lacksEarlierCommit();
   }
 

@@ -53,8 +53,9 @@ public interface RaftHost {
    * the group has gone on with other members. The candidate asks again in each round.
    *
    * @param areAllRecovering every voter of the quorum has restarted
+   * @param absentVoters the voters whose grants the quorum lacks
    */
-  default boolean mayLead(boolean areAllRecovering) {
+  default boolean mayLead(boolean areAllRecovering, long[] absentVoters) {
     return true;
   }
 

@@ -150,8 +150,8 @@ final class Replica {
     return host.isErased(otherId);
   }
 
-  boolean mayLead(boolean areAllRecovering) {
-    return host.mayLead(areAllRecovering);
+  boolean mayLead(boolean areAllRecovering, long[] absentVoters) {
+    return host.mayLead(areAllRecovering, absentVoters);
   }
 
   /** Halts this member durably, and then tells the others. */

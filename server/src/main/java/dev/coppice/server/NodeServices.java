@@ -171,6 +171,7 @@ final class NodeServices implements GroupFactory {
 
   /** Starts the periodic work, and the replicas that the founding of the cluster gave this node. */
   void start() {
+    replicas.getMembershipLease().start();
     health.start();
     recovery.tick();
     for (Placement placement : context.map().getActivePlacements()) {
@@ -321,6 +322,7 @@ final class NodeServices implements GroupFactory {
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());
+    replicas.getMembershipLease().tick(recoveryMonitor.isRecovered());
     health.tick();
     reporter.scheduleReport();
   }

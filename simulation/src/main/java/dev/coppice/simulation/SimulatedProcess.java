@@ -155,6 +155,11 @@ final class SimulatedProcess implements Loop {
   }
 
   @Override
+  public long getMachineNanos() {
+    return events.getNowNanos();
+  }
+
+  @Override
   public long currentTimeMillis() {
     return NANOSECONDS.toMillis(owner.wallClockOffsetNanos + events.getNowNanos());
   }

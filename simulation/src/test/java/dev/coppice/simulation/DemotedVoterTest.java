@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.replica.MembershipLease;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -77,6 +78,7 @@ final class DemotedVoterTest {
 
   private List<Server> restartActiveVoters() {
     activeVoters.forEach(Server::kill);
+    cluster.events.runFor(MembershipLease.EVICTION_DELAY_NANOS);
     List<Server> restarted = activeVoters.stream().map(this::restartServer).toList();
     cluster.runSeconds(30);
     return restarted;

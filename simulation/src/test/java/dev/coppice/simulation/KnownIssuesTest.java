@@ -96,7 +96,7 @@ final class KnownIssuesTest {
             .toList();
     cluster.runSeconds(60);
 
-    expectFailure(() -> assertThat(restarted).allMatch(server -> server.node.isRecovered()));
+    assertThat(restarted).allMatch(server -> server.node.isRecovered());
   }
 
   @Test

@@ -195,17 +195,14 @@ final class LiveMajorityTest {
   void evictedMajorityServesNothingWhileTheRecoveredNodeIsDown() {
     List<Server> evicted = restartEvictedMajority();
 
-    expectFailure(
-        () ->
-            assertThat(evicted)
-                .flatMap(server -> server.node.getReplicas())
-                .allMatch(Replica::isRecovering));
+    assertThat(evicted)
+        .flatMap(server -> server.node.getReplicas())
+        .allMatch(Replica::isRecovering);
   }
 
   @Test
-  void evictedMajorityKeepsItsWrites() {
+  void evictedMajorityKeepsItsData() {
     List<Server> evicted = restartEvictedMajority();
-    upsertPoint(evicted.getFirst(), 2);
 
     restartServer(third);
 
@@ -213,7 +210,68 @@ final class LiveMajorityTest {
     assertThat(evicted).allMatch(server -> server.node.mayHaveDivergedWrites());
   }
 
-  /** The two see the same as in {@link #servesAfterAllStopAndTwoRestart}. */
+  /** The two see the same as in {@link #restartEvictedMajority}. */
+  @Test
+  void servesAfterAllStopForAMinuteAndTwoRestart() {
+    servers.forEach(Server::kill);
+    cluster.runSeconds(60);
+    restartServer(first);
+    Server restarted = restartServer(second);
+    cluster.runSeconds(60);
+
+    expectFailure(() -> assertThat(restarted.node.isRecovered()).isTrue());
+  }
+
+  @Test
+  void leaseOfAnotherNodeEndsTheWaitForAnAbsentVoter() {
+    var larger = new ManualCluster(1);
+    var addresses = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
+    List<Server> all = larger.foundCluster(addresses, 3);
+    var cell = all.getFirst().node.getContext().map().getPlacement(Ids.FIRST_LABEL);
+    List<Server> voters = all.stream().filter(server -> cell.hasNode(server.getNodeId())).toList();
+    voters.forEach(Server::kill);
+    larger.runSeconds(60);
+
+    larger.waitUntilRecovered(
+        voters.stream().skip(1).map(old -> larger.start(old.address, SEEDS, old.disk)).toList());
+  }
+
+  @Test
+  void repeatedRestartGivesAnEvictedMajorityNoLease() {
+    List<Server> evicted = restartEvictedMajority().stream().map(this::restartServer).toList();
+    cluster.runSeconds(30);
+
+    assertThat(evicted)
+        .flatMap(server -> server.node.getReplicas())
+        .allMatch(Replica::isRecovering);
+  }
+
+  /** The coordinator stops as soon as it has evicted the others. */
+  @Test
+  void leaseExpiresBeforeTheEviction() {
+    List.of(first, second).forEach(Server::kill);
+    var _ = cluster.call(third.address, new RecoverRequest(1, false, false, true));
+    cluster.waitUntil(() -> third.node.getContext().map().getNode(first.getNodeId()).isEvicted());
+    third.kill();
+    List<Server> evicted = Stream.of(first, second).map(this::restartServer).toList();
+    cluster.runSeconds(30);
+
+    assertThat(evicted)
+        .flatMap(server -> server.node.getReplicas())
+        .allMatch(Replica::isRecovering);
+  }
+
+  @Test
+  void recoveryEvictsNoNodeThatReturnsDuringItsLease() {
+    List.of(first, second).forEach(Server::kill);
+    var _ = cluster.call(third.address, new RecoverRequest(1, false, false, true));
+    cluster.runSeconds(15);
+    List<Server> returned = Stream.of(first, second).map(this::restartServer).toList();
+    cluster.runSeconds(60);
+
+    assertThat(returned).allMatch(server -> !server.isEvicted && server.node.isRecovered());
+  }
+
   private List<Server> restartEvictedMajority() {
     List.of(first, second).forEach(Server::kill);
     assertThat(runRecovery(third, /* acceptsDataLoss= */ true).state()).isEqualTo(State.SUCCEEDED);

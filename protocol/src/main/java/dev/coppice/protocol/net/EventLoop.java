@@ -117,6 +117,11 @@ public final class EventLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public long getMachineNanos() {
+    return clock.getAsLong();
+  }
+
+  @Override
   public long currentTimeMillis() {
     return System.currentTimeMillis();
   }

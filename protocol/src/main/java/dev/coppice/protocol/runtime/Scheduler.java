@@ -13,6 +13,11 @@ public interface Scheduler {
   /** Returns a monotonic, positive time that keeps advancing while the process is paused. */
   long nanoTime();
 
+  /** Returns a monotonic time whose origin the machine's processes share until a reboot. */
+  default long getMachineNanos() {
+    return nanoTime();
+  }
+
   /** Returns the wall-clock time, which may jump. */
   long currentTimeMillis();
 

@@ -14,7 +14,8 @@ public sealed interface RecoveryResult {
   record Applied(long nodeId) implements RecoveryResult {}
 
   /** The reply to {@link RecoveryCall.InspectNode}. */
-  record NodeInspection(NodeRecord node, MapDelta map, List<ReplicaState> replicas)
+  record NodeInspection(
+      NodeRecord node, MapDelta map, List<ReplicaState> replicas, @Added boolean hasMembershipLease)
       implements RecoveryResult {}
 
   /**

@@ -219,7 +219,11 @@ final class RecoveryParticipant {
                             ? null
                             : GroupReplacer.getCommittedPlacement(replica)))
             .toList();
-    return new NodeInspection(self, context.map().createDelta(inspect.mapVersion()), states);
+    return new NodeInspection(
+        self,
+        context.map().createDelta(inspect.mapVersion()),
+        states,
+        replicas.getMembershipLease().isHeld());
   }
 
   private void updateNode(UpdateNode update) {

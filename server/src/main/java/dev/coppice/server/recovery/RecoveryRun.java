@@ -21,23 +21,29 @@ import org.slf4j.LoggerFactory;
 final class RecoveryRun {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryRun.class);
 
+  private static final int MAX_LEASE_WAIT_COUNT = 3;
+
   private final RecoveryCaller caller;
+  private final AbsenceMonitor absences;
   private final RecoverRequest request;
   private final List<String> steps = new ArrayList<>();
   private RecoveryReport.State state = RecoveryReport.State.PLANNING;
   private @Nullable Survey plan;
   private String error = "";
+  private int leaseWaitCount;
 
   RecoveryRun(NodeContext context, RecoverRequest request) {
     caller = new RecoveryCaller(context);
+    absences = new AbsenceMonitor(caller);
     this.request = request;
   }
 
   void start() {
-    var _ =
-        Survey.takeSurvey(caller)
-            .thenCompose(this::executeSteps)
-            .whenComplete((_, cause) -> endRun(cause));
+    var _ = planAndExecute().whenComplete((_, cause) -> endRun(cause));
+  }
+
+  private CompletableFuture<Void> planAndExecute() {
+    return Survey.takeSurvey(caller, absences).thenCompose(this::executeSteps);
   }
 
   RecoveryReport getReport() {
@@ -59,7 +65,6 @@ final class RecoveryRun {
 
   private CompletableFuture<Void> executeSteps(Survey survey) {
     plan = survey;
-    state = RecoveryReport.State.RUNNING;
     if (request.isDryRun()) {
       return Futures.createCompleted();
     }
@@ -82,6 +87,17 @@ final class RecoveryRun {
                   + " replicas; upgrade those nodes first. Nothing was changed")
               .formatted(String.join(", ", survey.findOutdatedAddresses())));
     }
+    if (survey.getGroupIds(Action.REBUILD).length > 0
+        && !absences.areLeasesExpired(survey.getAbsentNodes())) {
+      if (++leaseWaitCount > MAX_LEASE_WAIT_COUNT) {
+        throw RecoveryCaller.createFailure(
+            "nodes keep starting and stopping; keep each one running or stopped. Nothing was"
+                + " changed");
+      }
+      LOGGER.info("Recovery: waiting for the membership leases of the absent nodes to expire");
+      return absences.waitForLeases(survey.getAbsentNodes()).thenCompose(_ -> planAndExecute());
+    }
+    state = RecoveryReport.State.RUNNING;
     return releaseGroups(survey, waitingIds)
         .thenCompose(
             _ ->
@@ -110,6 +126,7 @@ final class RecoveryRun {
   }
 
   private void endRun(@Nullable Throwable failure) {
+    absences.close();
     if (failure == null) {
       state = RecoveryReport.State.SUCCEEDED;
       return;

@@ -57,6 +57,7 @@ final class Survey {
   }
 
   private final RecoveryCaller caller;
+  private final AbsenceMonitor absences;
   private final ClusterMap map;
   private final Set<String> askedAddresses = new HashSet<>();
   private final Map<Long, NodeRecord> presentNodesById = new TreeMap<>();
@@ -71,18 +72,20 @@ final class Survey {
   private boolean mayShardsDiffer;
   private boolean mayBothKindsLackWrites;
 
-  private Survey(RecoveryCaller caller) {
+  private Survey(RecoveryCaller caller, AbsenceMonitor absences) {
+    this.absences = absences;
     this.caller = caller;
     map = caller.context.map();
   }
 
-  static CompletableFuture<Survey> takeSurvey(RecoveryCaller caller) {
-    return takeSurvey(caller, MAX_ATTEMPT_COUNT);
+  static CompletableFuture<Survey> takeSurvey(RecoveryCaller caller, AbsenceMonitor absences) {
+    return takeSurvey(caller, absences, MAX_ATTEMPT_COUNT);
   }
 
   /** Starts again if a node that the plan would evict turns out to be running. */
-  private static CompletableFuture<Survey> takeSurvey(RecoveryCaller caller, int attemptCount) {
-    var survey = new Survey(caller);
+  private static CompletableFuture<Survey> takeSurvey(
+      RecoveryCaller caller, AbsenceMonitor absences, int attemptCount) {
+    var survey = new Survey(caller, absences);
     return Futures.repeat(caller.scheduler, survey::findNodes)
         .thenCompose(_ -> caller.forEach(survey.map.getActivePlacements(), survey::probeGroup))
         .thenCompose(_ -> survey.findReplicas())
@@ -100,7 +103,7 @@ final class Survey {
                             + " reliably; stop them, or repair their links. Nothing was changed")
                         .formatted(String.join(", ", addresses)));
               }
-              return takeSurvey(caller, attemptCount - 1);
+              return takeSurvey(caller, absences, attemptCount - 1);
             });
   }
 
@@ -230,6 +233,7 @@ final class Survey {
           map.getNodes().stream()
               .filter(node -> !node.isEvicted() && !presentNodesById.containsKey(node.nodeId()))
               .toList();
+      absences.addNodes(absentNodes, getPresentNodes());
       return completedFuture(false);
     }
     askedAddresses.addAll(addresses);
@@ -237,7 +241,8 @@ final class Survey {
   }
 
   private CompletableFuture<?> findNode(String address) {
-    return NodeFinder.findNode(caller, address, caller.context.nanoTime() + ABSENCE_NANOS)
+    long timeoutNanos = absences.isSilent(address) ? 0 : ABSENCE_NANOS;
+    return NodeFinder.findNode(caller, address, caller.context.nanoTime() + timeoutNanos)
         .thenAccept(found -> found.ifPresent(node -> presentNodesById.put(node.nodeId(), node)));
   }
 

@@ -58,6 +58,9 @@ public final class Replica {
   private boolean isHaltReported;
   private boolean awaitsDemotedVoters;
 
+  /** The voters that the last quorum of an election has lacked. */
+  private long[] absentVoters = {};
+
   Replica(
       ReplicaSet owner, long groupId, long memberId, PersistentState state, StateMachine machine) {
     this.owner = owner;
@@ -144,10 +147,10 @@ public final class Replica {
     return raft.getRecoveryState() == RecoveryState.EMPTY;
   }
 
-  /** Returns the nodes of {@link RaftNode#getAwaitedVoters}, or the awaited demoted voters. */
+  /** Returns the nodes of {@link RaftNode#getAwaitedVoters}, or of a {@link DemotedVoterCheck}. */
   public long[] getAwaitedNodeIds() {
     return awaitsDemotedVoters()
-        ? owner.demotedVoterCheck.getAwaitedNodeIds(this)
+        ? owner.demotedVoterCheck.getAwaitedNodeIds(this, absentVoters)
         : Ids.getNodeIds(raft.getAwaitedVoters());
   }
 
@@ -455,8 +458,10 @@ public final class Replica {
     }
 
     @Override
-    public boolean mayLead(boolean areAllRecovering) {
-      awaitsDemotedVoters = areAllRecovering && !owner.demotedVoterCheck.checkVoters(Replica.this);
+    public boolean mayLead(boolean areAllRecovering, long[] newAbsentVoters) {
+      absentVoters = newAbsentVoters;
+      awaitsDemotedVoters =
+          areAllRecovering && !owner.demotedVoterCheck.checkVoters(Replica.this, absentVoters);
       return !awaitsDemotedVoters && owner.getSoleVoterCheck().mayLead(Replica.this);
     }
 

@@ -72,6 +72,7 @@ public final class ReplicaSet {
   private final RetainedReplicas retained = new RetainedReplicas(this);
   private final SoleVoterCheck soleVoterCheck;
   private final ErasureRule erasureRule;
+  private final MembershipLease membershipLease;
   private final Long2ObjectMap<Replica> replicas = new Long2ObjectLinkedOpenHashMap<>();
 
   /** New groups of this node. The donor's leader may crash before it sends CreateGroup. */
@@ -109,7 +110,8 @@ public final class ReplicaSet {
     stalledNodes = new StalledNodes(context.scheduler());
     founder = new GroupFounder(this);
     soleVoterCheck = new SoleVoterCheck(this);
-    demotedVoterCheck = new DemotedVoterCheck(context);
+    membershipLease = new MembershipLease(context.scheduler(), store);
+    demotedVoterCheck = new DemotedVoterCheck(context, membershipLease);
     erasureRule = new ErasureRule(this);
     leaderMonitor = new LeaderMonitor(this);
     scrubber = new Scrubber(this);
@@ -231,6 +233,10 @@ public final class ReplicaSet {
 
   public GroupFounder getFounder() {
     return founder;
+  }
+
+  public MembershipLease getMembershipLease() {
+    return membershipLease;
   }
 
   public ErasureRule getErasureRule() {

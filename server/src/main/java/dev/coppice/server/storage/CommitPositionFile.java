@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Backs {@link CommitPositions} with a file in tmpfs. It consists of blocks of eight i64, which lie
  * within one page, so that a killed process writes all of a block or none. The first has the
- * machine's boot, the epoch, the salt, the sequence and the boot time. Each other one has a group
- * id, member id, term, index, intact index and epoch. The node runs without the file if that is
- * unusable.
+ * machine's boot, the epoch, the salt, the sequence, the boot time and the lease expiry. Each other
+ * one has a group id, member id, term, index, intact index and epoch. The node runs without the
+ * file if that is unusable.
  */
 final class CommitPositionFile implements AutoCloseable {
   static final Path DEFAULT_DIRECTORY = Path.of("/dev/shm");
@@ -170,9 +170,10 @@ final class CommitPositionFile implements AutoCloseable {
     if (bytes.limit() < BLOCK_BYTES || bytes.position(0).getLong() != bootHash) {
       return null;
     }
-    var header = new Header(bytes.getLong(), new SyncPosition(bytes.getLong(), bytes.getLong()));
+    long epoch = bytes.getLong();
+    var position = new SyncPosition(bytes.getLong(), bytes.getLong());
     return Math.abs(bootTimeMillis - bytes.getLong()) <= MAX_BOOT_TIME_CHANGE_MILLIS
-        ? header
+        ? new Header(epoch, position, bytes.getLong())
         : null;
   }
 
@@ -199,7 +200,8 @@ final class CommitPositionFile implements AutoCloseable {
         header.epoch(),
         header.position().salt(),
         header.position().sequence(),
-        bootTimeMillis);
+        bootTimeMillis,
+        header.leaseExpiryNanos());
   }
 
   private void writeSlot(Slot slot) {

@@ -28,8 +28,9 @@ public final class CommitPositions {
    * The last sync of the log.
    *
    * @param epoch identifies a series of runs of which each found all that the previous one synced
+   * @param leaseExpiryNanos see {@link #getLeaseExpiryNanos}
    */
-  record Header(long epoch, SyncPosition position) {}
+  record Header(long epoch, SyncPosition position, long leaseExpiryNanos) {}
 
   /** A restored disk can bring back any former member of a group. */
   private record SlotKey(long groupId, long memberId) {}
@@ -127,8 +128,23 @@ public final class CommitPositions {
 
   /** Stores {@code position} before it returns, and so before anything relies on the sync. */
   void storeSyncPosition(SyncPosition position) {
-    header = new Header(header == null ? position.salt() : header.epoch(), position);
+    header =
+        new Header(
+            header == null ? position.salt() : header.epoch(), position, getLeaseExpiryNanos());
     writeHeader.accept(header);
+  }
+
+  /** Returns the last argument of {@link #storeLeaseExpiry} if the log has lost nothing, or 0. */
+  public long getLeaseExpiryNanos() {
+    return header == null ? 0 : header.leaseExpiryNanos();
+  }
+
+  /** Stores the end of the node's membership lease, on the machine's monotonic clock. */
+  public void storeLeaseExpiry(long expiryNanos) {
+    if (header != null) {
+      header = new Header(header.epoch(), header.position(), expiryNanos);
+      writeHeader.accept(header);
+    }
   }
 
   /**
