@@ -42,7 +42,7 @@ def send_request(url: str, method: str, path: str, request: Message) -> tuple[in
 
 
 class HoldingProxy(ThreadingHTTPServer):
-    """Forwards each GET to `target_url`, and keeps each PUT without an answer."""
+    """Forwards each GET to `target_url`, and keeps each POST without an answer."""
 
     def __init__(self, target_url: str) -> None:
         super().__init__(("127.0.0.1", 0), HoldingHandler)
@@ -62,7 +62,7 @@ class HoldingHandler(BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(response.body)
 
-    def do_PUT(self) -> None:
+    def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["Content-Length"]))
         self.server.held_requests.append(Message(dict(self.headers), body))
 
@@ -97,7 +97,7 @@ def test_delayed_upsert_of_the_client_does_not_undo_a_delete(
         delayed_client.upsert([POINT_ID], np.ones((1, DIMENSION)))
     client.delete([POINT_ID])
 
-    status, _ = send_request(cluster.get_url(node_index), "PUT", "/v1/points", proxy.held_requests[-1])
+    status, _ = send_request(cluster.get_url(node_index), "POST", "/v1/points/upsert", proxy.held_requests[-1])
 
     assert status == 409
     assert not is_stored(cluster)
@@ -127,3 +127,16 @@ def test_clients_overwrite_each_others_point_although_their_tokens_are_stale(
             assert is_stored(cluster)
             other_client.delete([POINT_ID])
             assert not is_stored(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/proxy-retry-reports-stored-id-as-refused.md")
+def test_repeated_put_does_not_list_a_stored_id_as_refused(cluster: LocalCluster, client: coppice.Client) -> None:
+    """The caller sees only the second response, as behind a proxy that has lost the first."""
+    token = send_request(cluster.get_url(), "GET", "/healthz", Message({}, b""))[1].headers[TOKEN_HEADER]
+    body = json.dumps({"points": [{"id": POINT_ID, "vector": [1] * DIMENSION}]}).encode()
+    for node_index in range(2):
+        _, response = send_request(
+            cluster.get_url(node_index), "PUT", "/v1/points", Message({TOKEN_HEADER: token}, body)
+        )
+
+    assert client.get(POINT_ID) is None or not json.loads(response.body).get("error", {}).get("refused_ids")

@@ -381,3 +381,27 @@ def test_worker_sends_nothing_after_an_interrupt_has_ended_the_call(
     join_thread(workers[0])
 
     assert len(server.bodies) == request_count
+
+
+def test_upsert_uses_a_method_that_proxies_do_not_repeat(server: ScriptedServer) -> None:
+    """The server takes no PUT."""
+    client = server.connect_client()
+    child = multiprocessing.get_context("fork").Process(target=client.upsert, args=(1, [0.0]))
+    child.start()
+    child.join()
+    client.upsert(1, [0.0])
+    assert len(server.bodies) == 2
+
+
+def test_calls_import_no_module(server: ScriptedServer) -> None:
+    """A process that is forked during an import inherits the module's lock as held."""
+    server.replies = [create_results([[1]], []), NO_ANSWER, create_write_error([1], [2]), OK]
+    source = """
+import sys
+modules = set(sys.modules)
+client.search([0.0], k=1)
+client.upsert([1, 2], [[0.0], [1.0]])
+client.delete([1])
+assert set(sys.modules) == modules, set(sys.modules) - modules
+"""
+    run_program(server, source)

@@ -3,6 +3,9 @@
 from typing import Any
 
 import numpy as np
+
+# NumPy would import this at its first use, and a fork during that import would deadlock the child.
+from numpy.ma import is_masked
 from numpy.typing import ArrayLike, NDArray
 
 from coppice._errors import InvalidArgumentError
@@ -60,5 +63,5 @@ def convert_vectors(name: str, vectors: ArrayLike, dimension: int) -> NDArray[An
 
 def _check_unmasked(name: str, values: ArrayLike) -> None:
     """A conversion drops the mask, and would expose whatever the masked elements hold."""
-    if np.ma.is_masked(values):
+    if is_masked(values):
         raise InvalidArgumentError(f"{name} has masked elements")

@@ -87,6 +87,8 @@ class Client:
             self._transport.cluster_id = find_cluster_id(self._transport, self._seed_urls)
         self._dimension: int = self.get_cluster()["settings"]["dimension"]
         self._cluster_id = self._transport.cluster_id
+        # A forked process starts without a token.
+        self._is_cluster_upgraded = self._transport.has_write_token()
 
     def __enter__(self) -> "Client":
         return self
@@ -130,7 +132,10 @@ class Client:
 
         batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // self._dimension)
         self._prepare_transport()
-        self._writer.write(Write("PUT", "/v1/points", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch))
+        # A proxy may repeat a PUT unseen, which turns a stored id into a refused one. Nodes of 0.5.0 take only PUT.
+        self._is_cluster_upgraded |= self._transport.has_write_token()
+        method, path = ("POST", "/v1/points/upsert") if self._is_cluster_upgraded else ("PUT", "/v1/points")
+        self._writer.write(Write(method, path, _binary.MEDIA_TYPE, id_array, batch_size, encode_batch))
 
     def delete(self, ids: ArrayLike | Set[int]) -> None:
         """Deletes one id, or a sequence or set of ids. Deleting an absent id succeeds.

@@ -75,7 +75,7 @@ final class Endpoints {
               request,
               decodeBody(
                   request, JsonRequests::decodeSearchBatch, BinaryFormat::decodeSearchBatch));
-      case UPSERT ->
+      case UPSERT, UPSERT_BY_POST ->
           write(
               request,
               decodeBody(request, JsonRequests::decodeUpsert, BinaryFormat::decodeUpsert),
