@@ -26,7 +26,9 @@ if it has, the group halts.
 
 **Cost.** A single node serves 2.5 to 3 s later after a restart. A ping reply has 12 more bytes.
 
-**No fix exists** for a copy that reaches no member and that none reaches: it sees exactly what a single node sees after a restart, and
+Without a reboot, the [commit positions](two-old-disks-lose-writes.md) stop the copy (`KnownIssuesTest.isolatedOldSoleVoterAnswersNothingWithoutAReboot`).
+
+**No fix exists** after a reboot for a copy that reaches no member and that none reaches: it sees exactly what a single node sees after a restart, and
 that must serve unattended.
 
 Checked by a model that did not write it: the argument holds after a reboot, also for a copy that knows former peers, because those of a real sole survivor are silent too.

@@ -19,7 +19,8 @@ The machine also records a used marker beside its [commit positions](two-old-dis
 
 **Cost.** A new cluster starts up to 2.5 s later. To found one on the seeds of another, stop the other's nodes first.
 
-**Limit.** If no member runs and the machine has rebooted, the copy looks like a first start. The new cluster has another id, so the two never mix, and neither
-loses data.
+**After a reboot** that record is gone, so a marker also names its boot, and founds nothing in another
+(`KnownIssuesTest.restoredInitMarkerFoundsNoClusterWhileTheMembersAreDown`). A reboot between `init` and the first start needs a second `init`.
 
-Checked by a model that did not write it: the limit holds after a reboot, because the disk, the seeds and their silence equal those of a first start.
+**Limit.** If no member runs, a copy in a new container of the same boot looks like a first start, as does a marker of 0.5.0. The new cluster has another id, so the two never
+mix, and neither loses data. Binding the marker to the container would break an `init` that runs in its own.

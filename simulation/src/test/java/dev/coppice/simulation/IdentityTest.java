@@ -118,7 +118,7 @@ final class IdentityTest {
     cluster.runSeconds(30);
     assertThat(restored.node.isReady()).isFalse();
 
-    image.create(ClusterJoiner.createFoundingMarkerName(new SplittableRandom(2))).close();
+    image.create(ClusterJoiner.createFoundingMarkerName(new SplittableRandom(2), "")).close();
     cluster.waitUntil(restored.node::isReady);
     assertThat(restored.node.getClusterId() >>> Integer.SIZE)
         .isNotEqualTo(founder.node.getClusterId() >>> Integer.SIZE);
@@ -331,7 +331,7 @@ final class IdentityTest {
 
   private InMemoryDisk createInitializedDisk() {
     var disk = new InMemoryDisk();
-    disk.create(ClusterJoiner.createFoundingMarkerName(cluster.events.getRandom())).close();
+    disk.create(ClusterJoiner.createFoundingMarkerName(cluster.events.getRandom(), "")).close();
     return disk;
   }
 

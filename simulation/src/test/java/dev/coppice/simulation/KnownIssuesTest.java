@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.MeteredCluster.Second;
@@ -16,7 +17,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues. Each test ends with the right behavior, which is expected to fail. */
+/**
+ * The README's known issues, whose right behavior is expected to fail, and their fixed variants.
+ */
 final class KnownIssuesTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
   private static final List<String> FIRST_SEED = ADDRESSES.subList(0, 1);
@@ -25,6 +28,17 @@ final class KnownIssuesTest {
 
   @Test
   void isolatedOldSoleVoterAnswersNothing() {
+    boolean isReportedAbsent = readFromOldSoleVoter(/* isReboot= */ true);
+    expectFailure(() -> assertThat(isReportedAbsent).isFalse());
+  }
+
+  @Test
+  void isolatedOldSoleVoterAnswersNothingWithoutAReboot() {
+    assertThat(readFromOldSoleVoter(/* isReboot= */ false)).isFalse();
+  }
+
+  /** Returns whether the node reports an acknowledged point as absent. */
+  private boolean readFromOldSoleVoter(boolean isReboot) {
     Server first = cluster.foundCluster(FIRST_SEED, 1).getFirst();
     InMemoryDisk copy = first.disk.copy();
     ADDRESSES.stream()
@@ -44,23 +58,38 @@ final class KnownIssuesTest {
                 ? Rule.DROP
                 : 0,
         SECONDS.toNanos(60));
+    if (!isReboot) {
+      copy.adoptCommitPositions(first.disk);
+    }
     cluster.start(first.address, FIRST_SEED, copy);
     ClientCore reader = cluster.connect(FIRST_SEED);
-
-    boolean isReportedAbsent =
-        cluster.await(() -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false));
-
-    expectFailure(() -> assertThat(isReportedAbsent).isFalse());
+    return cluster.await(
+        () -> reader.get(1).thenApply(Optional::isEmpty).exceptionally(_ -> false));
   }
 
   @Test
   void restoredInitMarkerFoundsNoClusterWhileTheMembersAreDown() {
-    cluster.foundCluster(ADDRESSES, 1).forEach(Server::kill);
-    Server restored =
-        cluster.start(FIRST_SEED.getFirst(), FIRST_SEED, ManualCluster.createFoundingDisk());
-    cluster.runSeconds(30);
+    assertThat(startRestoredMarker("second-boot").node.isReady()).isFalse();
+  }
 
+  @Test
+  void restoredInitMarkerFoundsNoClusterInANewContainer() {
+    Server restored = startRestoredMarker("first-boot");
     expectFailure(() -> assertThat(restored.node.isReady()).isFalse());
+  }
+
+  /** The copy has no commit positions, and its cluster is down. */
+  private Server startRestoredMarker(String machineId) {
+    var disk = new InMemoryDisk();
+    disk.create(ClusterJoiner.createFoundingMarkerName(cluster.events.getRandom(), "first-boot"))
+        .close();
+    InMemoryDisk copy = disk.copy();
+    Server founder = cluster.start(FIRST_SEED.getFirst(), FIRST_SEED, disk, "first-boot");
+    cluster.waitUntilRecovered(List.of(founder));
+    founder.kill();
+    Server restored = cluster.start(founder.address, FIRST_SEED, copy, machineId);
+    cluster.runSeconds(30);
+    return restored;
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.coppice.protocol.rpc.SeedVote;
 import dev.coppice.server.message.NodeMessage.Announcement;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
+import dev.coppice.server.runtime.MachineId;
 import dev.coppice.server.storage.Disk;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +40,8 @@ import org.slf4j.LoggerFactory;
  * <p>Only the first seed founds one, and only with {@link #FOUNDING_MARKER}, because an empty disk
  * may be a replaced one. The marker may be from a restored disk, so every seed must have answered
  * that it has no cluster, and no member with the same seeds, or of the marker's own cluster, may
- * have announced itself. Until a reboot, the machine also remembers which markers were used.
+ * have announced itself. The machine remembers the used markers until a reboot, which voids all
+ * markers.
  */
 public final class ClusterJoiner {
   /** Starts the name of the file by which an operator asks for a new cluster. */
@@ -104,10 +106,21 @@ public final class ClusterJoiner {
    * Returns a name for the founding marker that also fixes the upper half of the cluster id. A
    * restored marker then recognizes the cluster that it has founded. The lower half is drawn at the
    * founding, so that two clusters from one image differ.
+   *
+   * @param machineId identifies the only boot during which the marker founds a cluster
    */
-  public static String createFoundingMarkerName(RandomGenerator random) {
-    return FOUNDING_MARKER_PREFIX
+  public static String createFoundingMarkerName(RandomGenerator random, String machineId) {
+    return getFoundingMarkerPrefix(machineId)
         + HexFormat.of().toHexDigits(random.nextInt(1, Integer.MAX_VALUE));
+  }
+
+  /** Returns the name of a marker for the current boot. */
+  public static String createFoundingMarkerName(RandomGenerator random) {
+    return createFoundingMarkerName(random, MachineId.read());
+  }
+
+  private static String getFoundingMarkerPrefix(String machineId) {
+    return FOUNDING_MARKER_PREFIX + HexFormat.of().toHexDigits(machineId.hashCode());
   }
 
   /**
@@ -153,7 +166,7 @@ public final class ClusterJoiner {
           clusterId -> {
             foreignSeedLists.add(announcement.seeds());
             return findMarkerIds(FOUNDING_MARKER_PREFIX)
-                .anyMatch(upperHalf -> upperHalf == clusterId >>> Integer.SIZE);
+                .anyMatch(markerId -> (int) markerId == clusterId >>> Integer.SIZE);
           });
     }
   }
@@ -221,8 +234,9 @@ public final class ClusterJoiner {
         && findUnusedMarkerIds().findAny().isEmpty()) {
       logWaiting(
           "a member",
-          "this data directory is a copy from before its node had a cluster. Start a member of that"
-              + " cluster, or run `coppice init --data-dir DIR` again for a new one.");
+          "this data directory may be a copy from before its node had a cluster, because its `init`"
+              + " marker was used or is from another boot. Start a member of that cluster, or run"
+              + " `coppice init --data-dir DIR` again for a new one.");
     } else if (!isAskingMember
         && rpc.getScheduler().nanoTime() - startNanos >= NodeAnnouncer.LISTEN_NANOS) {
       foundCluster(
@@ -260,14 +274,14 @@ public final class ClusterJoiner {
     long randomId = rpc.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE);
     long clusterId =
         findUnusedMarkerIds()
-            .map(upperHalf -> upperHalf << Integer.SIZE | Integer.toUnsignedLong((int) randomId))
+            .map(markerId -> markerId << Integer.SIZE | Integer.toUnsignedLong((int) randomId))
             .findFirst()
             .orElse(randomId);
     finishJoin(Genesis.createMap(clusterId, foundingSettings, nodes));
   }
 
   private LongStream findUnusedMarkerIds() {
-    return findMarkerIds(FOUNDING_MARKER_PREFIX)
+    return findMarkerIds(getFoundingMarkerPrefix(self.machineId()))
         .filter(markerId -> !disk.getCommitPositions().isMarkerUsed((int) markerId));
   }
 
