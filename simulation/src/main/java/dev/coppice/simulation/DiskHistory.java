@@ -19,7 +19,9 @@ final class DiskHistory {
   /** The first element is the recent snapshot. */
   private final List<InMemoryDisk> snapshots = new ArrayList<>();
 
-  private final long earlyOperationCount;
+  /** The operations until the early snapshot. A disk without a log file has no node id yet. */
+  private long earlyOperationCount;
+
   private InMemoryDisk earlySnapshot = new InMemoryDisk();
   private long operationCount;
 
@@ -30,7 +32,9 @@ final class DiskHistory {
 
   void recordOperation(InMemoryDisk disk) {
     long index = random.nextLong(++operationCount);
-    if (operationCount == earlyOperationCount) {
+    if (earlyOperationCount > 0
+        && disk.list().stream().anyMatch(name -> name.endsWith(".log"))
+        && --earlyOperationCount == 0) {
       earlySnapshot = disk.copy();
     }
     if (snapshots.size() <= SAMPLE_SIZE) {
