@@ -75,6 +75,7 @@ public final class Node {
   private volatile @Nullable NodeServices services;
   private @Nullable ClusterJoiner joiner;
   private @Nullable NodeAnnouncer announcer;
+  private @Nullable UnfencedWriteFilter unfencedWriteFilter;
   private volatile @Nullable WriteTokenClock writeTokenClock;
   private volatile long clusterId;
   private boolean isIdentityDurable;
@@ -254,6 +255,7 @@ public final class Node {
 
     context = newContext;
     writeTokenClock = new WriteTokenClock(newContext);
+    unfencedWriteFilter = new UnfencedWriteFilter(newContext);
 
     var newServices =
         new NodeServices(newContext, store, self, config, disk, processHealth, onEvicted);
@@ -304,6 +306,11 @@ public final class Node {
       // acknowledged already.
       case WriteRequest _, RelayedWrite _ when getPauseDetector().mayHaveDelayedInput() ->
           request.reply(new RedirectReply(0, null));
+      case WriteRequest write
+          when unfencedWriteFilter != null && !unfencedWriteFilter.checkWrite(write) ->
+          request.replyError(
+              ErrorCode.UNAVAILABLE,
+              "the write has no fence, and may be from a removed node of 0.5.0 that still runs");
 
       case ClockRequest _ ->
           request.reply(requireNonNullElseGet(readClock(), this::createNotReadyError));

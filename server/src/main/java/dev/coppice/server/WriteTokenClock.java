@@ -8,7 +8,7 @@ import dev.coppice.server.runtime.NodeContext;
 /** The clock whose readings are the write tokens of the HTTP API. Its methods are thread-safe. */
 final class WriteTokenClock {
   /** An ID shard's leader below this level ignores a write's fence. */
-  private static final int FENCE_LEVEL = 3;
+  static final int FENCE_LEVEL = 3;
 
   private static final long LEVEL_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 

@@ -11,8 +11,10 @@ import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -172,13 +174,31 @@ final class LateWriteTest {
   /** A gateway of 0.5.0 sends no fence, also in the second before it learns of its removal. */
   @Test
   void lateWriteThroughAnOldGatewayDoesNotUndoALaterDelete() {
-    var late = new WriteRequest(0, "old", 1, 1, IDS, new float[] {1}, 1000, null);
+    addRemovedOldNode();
+    var oldNode = new OldNodeStub(cluster);
     cluster.await(() -> second.delete(IDS, null));
 
-    cluster.await(() -> cluster.call(ReplicaFinder.findLeader(servers, SHARD_ID).address, late));
+    sendUnfencedUpsert(oldNode.rpc, /* attemptCount= */ 3);
 
-    Optional<float[]> point = getPoint();
-    KnownIssue.expectFailure(() -> assertThat(point).isEmpty());
+    assertThat(getPoint()).isEmpty();
+  }
+
+  @Test
+  void lastWriteOfAnOldGatewayThatHasExitedIsNotApplied() {
+    addRemovedOldNode();
+
+    sendUnfencedUpsert(cluster.createClientRpc(), /* attemptCount= */ 1);
+
+    assertThat(getPoint()).isEmpty();
+  }
+
+  @Test
+  void oldJavaClientWritesWhileTheRemovedNodeIsStopped() {
+    addRemovedOldNode();
+
+    sendUnfencedUpsert(cluster.createClientRpc(), /* attemptCount= */ 2);
+
+    assertThat(getPoint()).isPresent();
   }
 
   @Test
@@ -246,6 +266,22 @@ final class LateWriteTest {
     assertThatThrownBy(() -> cluster.await(() -> second.delete(IDS, identity)))
         .hasMessageContaining("client_id=loader has used sequence=1 for a different write");
     assertThat(getPoint().orElseThrow()).containsExactly(1);
+  }
+
+  private void addRemovedOldNode() {
+    Server server = servers.getFirst();
+    var records = List.of(OldNodeStub.RECORD.withState(NodeState.REPLACED));
+    server.process.execute(() -> server.node.getContext().map().learnFacts(records));
+    cluster.runSeconds(5);
+  }
+
+  private void sendUnfencedUpsert(Rpc sender, int attemptCount) {
+    var write = new WriteRequest(0, "old", 1, 1, IDS, new float[] {1}, 1000, null);
+    for (int attempt = 0; attempt < attemptCount; attempt++) {
+      String address = ReplicaFinder.findLeader(servers, SHARD_ID).address;
+      cluster.await(() -> cluster.call(sender, address, write));
+      cluster.runSeconds(2);
+    }
   }
 
   private void delayFirstClient(long delayNanos, long durationNanos) {
