@@ -50,6 +50,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   /** The sender's wall-clock time, in milliseconds since the epoch. */
   private static final String SEND_TIME_HEADER = "Coppice-Time";
 
+  /** A write waits this long for an end of input that the network has delayed together with it. */
+  private static final long CLOSE_DETECTION_NANOS = Duration.ofMillis(2).toNanos();
+
   private static final Pattern SEND_TIME = Pattern.compile("[0-9]{1,15}");
   private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?#]*)/?(.*)");
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
@@ -79,6 +82,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private final HttpLimits limits;
   private final ArrayDeque<QueuedMessage> queuedMessages = new ArrayDeque<>();
 
+  private final InputStalls stalls = new InputStalls();
   private volatile State state = State.IDLE;
   private volatile long stateStartNanos = System.nanoTime();
   private long deadlineNanos;
@@ -117,6 +121,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
         lastReadNanos = System.nanoTime();
+        stalls.recordRead(lastReadNanos);
         if (state == State.IDLE) {
           setState(State.READING_HEADERS, limits.progressTimeout());
         }
@@ -285,13 +290,30 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
     if (content instanceof LastHttpContent) {
       state = State.PROCESSING;
-      var _ =
-          endpoints
-              .handleRequest(currentRequest, context.executor())
-              .thenAcceptAsync(response -> sendResponse(context, response), context.executor());
+      currentRequest.setStallTimes(stalls.getTimes());
+      if ((route == Route.UPSERT || route == Route.DELETE)
+          && currentRequest.getWriteToken() == null
+          && stalls.getTimes().idleNanos().isPresent()) {
+        var _ =
+            context
+                .executor()
+                .schedule(
+                    () -> processRequest(context, currentRequest),
+                    CLOSE_DETECTION_NANOS,
+                    NANOSECONDS);
+      } else {
+        processRequest(context, currentRequest);
+      }
     } else if (bodyBytes / HttpLimits.PROGRESS_BYTES > previousBytes / HttpLimits.PROGRESS_BYTES) {
       setState(State.READING_BODY, limits.progressTimeout());
     }
+  }
+
+  private void processRequest(ChannelHandlerContext context, Request currentRequest) {
+    var _ =
+        endpoints
+            .handleRequest(currentRequest, context.executor())
+            .thenAcceptAsync(response -> sendResponse(context, response), context.executor());
   }
 
   private void sendResponse(ChannelHandlerContext context, Response response) {
@@ -309,6 +331,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private void finishResponse(ChannelHandlerContext context, boolean isKeepAlive) {
     releaseRequest();
+    stalls.recordResponse();
     head = null;
     route = null;
     if (!isKeepAlive || isShuttingDown) {

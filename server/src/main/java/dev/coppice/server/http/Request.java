@@ -33,6 +33,7 @@ final class Request {
   private volatile boolean isDelayed;
   private volatile boolean isInputClosed;
   private volatile long readNanos;
+  private volatile InputStalls.Times stallTimes = InputStalls.Times.NONE;
 
   Request(
       Route route,
@@ -120,6 +121,14 @@ final class Request {
   /** Returns the {@link System#nanoTime} at which the end of the request left the socket. */
   long getReadNanos() {
     return readNanos;
+  }
+
+  InputStalls.Times getStallTimes() {
+    return stallTimes;
+  }
+
+  void setStallTimes(InputStalls.Times stallTimes) {
+    this.stallTimes = stallTimes;
   }
 
   void setReadNanos(long readNanos) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the gateway tells the routing client about the caller of a write. */
@@ -27,6 +28,7 @@ final class HttpWriteOrderTest {
   private static final String DELETE = "POST /v1/points/delete";
   private static final String IDS = "{\"ids\":[1]}";
   private static final long TOKEN_AGE_NANOS = HOURS.toNanos(1);
+  private static final long STALL_MILLIS = 3000;
 
   private final FakeCluster cluster = new FakeCluster();
   private final HttpServer server =
@@ -68,6 +70,50 @@ final class HttpWriteOrderTest {
       Thread.sleep(10);
     }
     writeCompletion.complete(null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 10", "false, 10"})
+  void callerCountsAsWaitingUntilItsRequestStalled(boolean isFirstRequest, int prefixLength)
+      throws Exception {
+    if (!isFirstRequest) {
+      connection.call(DELETE, IDS);
+    }
+    CompletableFuture<Long> lateNanos = captureLateNanos();
+    String request = formatRequest(DELETE, IDS);
+
+    connection.send(request.substring(0, prefixLength));
+    Thread.sleep(STALL_MILLIS);
+    connection.send(request.substring(prefixLength));
+
+    assertThat(lateNanos.join()).isGreaterThan(MILLISECONDS.toNanos(STALL_MILLIS / 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleTimeCountsAsAStallOnlyIfTheCallerHasClosed(boolean isClosed) throws Exception {
+    connection.call(DELETE, IDS);
+    var writeStart = new CompletableFuture<Void>();
+    var writeCompletion = new CompletableFuture<Void>();
+    cluster.writeHandler =
+        _ -> {
+          writeStart.complete(null);
+          return writeCompletion;
+        };
+    Thread.sleep(STALL_MILLIS);
+
+    connection.send(formatRequest(DELETE, IDS));
+    if (isClosed) {
+      connection.close();
+    }
+    writeStart.join();
+    while (isClosed && !((HttpWriteCaller) cluster.lastCaller).request().isInputClosed()) {
+      Thread.sleep(1);
+    }
+    long lateNanos = cluster.lastCaller.getNanosSinceWaiting();
+    writeCompletion.complete(null);
+
+    assertThat(lateNanos > MILLISECONDS.toNanos(STALL_MILLIS / 2)).isEqualTo(isClosed);
   }
 
   @Test
@@ -172,6 +218,16 @@ final class HttpWriteOrderTest {
     assertThat(binary.getErrorMessage()).contains("client_id is not valid UTF-8");
     assertThat(json.getErrorMessage()).contains("client_id has an unpaired surrogate");
     assertThat(cluster.lastWrite).isNull();
+  }
+
+  private CompletableFuture<Long> captureLateNanos() {
+    var lateNanos = new CompletableFuture<Long>();
+    cluster.writeHandler =
+        _ -> {
+          lateNanos.complete(cluster.lastCaller.getNanosSinceWaiting());
+          return CompletableFuture.completedFuture(null);
+        };
+    return lateNanos;
   }
 
   private Reply deleteWithToken(String token) throws IOException {
