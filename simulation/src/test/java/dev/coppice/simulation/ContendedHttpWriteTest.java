@@ -9,7 +9,8 @@ import dev.coppice.client.WriteCaller;
 import dev.coppice.client.WriteIdentity;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** HTTP callers with client ids write one id through a gateway. */
 final class ContendedHttpWriteTest {
@@ -23,8 +24,10 @@ final class ContendedHttpWriteTest {
     gateway = cluster.connect(ADDRESSES);
   }
 
-  @Test
-  void callersWithTokensDoNotStarveOneWithout() {
+  /** The Python client of 0.5.0 backs off for up to 1 s. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1000, 5000})
+  void callersWithTokensDoNotStarveOneWithout(long extraBackoffMillis) {
     cluster.await(
         () -> {
           for (int index = 0; index < 8; index++) {
@@ -39,7 +42,7 @@ final class ContendedHttpWriteTest {
       long backoffMillis = 20;
       while (!cluster.await(() -> tryUpsert(identity, /* hasToken= */ false))) {
         assertThat(backoffMillis).isLessThan(300);
-        cluster.events.runFor(MILLISECONDS.toNanos(backoffMillis));
+        cluster.events.runFor(MILLISECONDS.toNanos(backoffMillis + extraBackoffMillis));
         backoffMillis *= 2;
       }
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.coppice.protocol.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdReservations {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
+  private static final int MAX_RETAINED_REQUEST_COUNT = 256;
+
+  private record RequestKey(String clientId, long sequence) {
+    RequestKey(PendingWrite write) {
+      this(write.message.clientId(), write.message.sequence());
+    }
+  }
 
   private record Key(long id, String clientId, long sequence) {
     Key(long id, PendingWrite write) {
@@ -50,6 +59,11 @@ final class IdReservations {
   private final Map<Key, Reservation> reservationsByKey = new HashMap<>();
   private final Long2ObjectMap<NavigableSet<Reservation>> queuesById =
       new Long2ObjectOpenHashMap<>();
+
+  /** The requests whose callers back off, least recently refused first. */
+  private final Object2LongLinkedOpenHashMap<RequestKey> firstStartNanosByRequest =
+      new Object2LongLinkedOpenHashMap<>();
+
   private boolean isExpiryScheduled;
 
   IdReservations(Scheduler scheduler, Runnable onExpiry) {
@@ -65,13 +79,21 @@ final class IdReservations {
 
   /** Lets a retry of {@code write} precede the writes that started later, but delays none now. */
   void retainPriority(long id, PendingWrite write) {
-    dequeueReservation(renewReservation(id, write));
+    releaseId(id, write);
+    firstStartNanosByRequest.putAndMoveToLast(new RequestKey(write), getFirstStartNanos(write));
+    if (firstStartNanosByRequest.size() > MAX_RETAINED_REQUEST_COUNT) {
+      firstStartNanosByRequest.removeFirstLong();
+    }
+  }
+
+  private long getFirstStartNanos(PendingWrite write) {
+    return firstStartNanosByRequest.getOrDefault(new RequestKey(write), write.startNanos);
   }
 
   private Reservation renewReservation(long id, PendingWrite write) {
     Reservation reservation =
         reservationsByKey.computeIfAbsent(
-            new Key(id, write), key -> new Reservation(key, write.startNanos));
+            new Key(id, write), key -> new Reservation(key, getFirstStartNanos(write)));
     reservation.expiryNanos = scheduler.nanoTime() + TIMEOUT_NANOS;
     reservation.write = null;
     scheduleExpiry();
@@ -85,6 +107,9 @@ final class IdReservations {
       return true;
     }
     Reservation own = reservationsByKey.get(new Key(id, write));
+    if (own == null && getFirstStartNanos(write) < write.startNanos) {
+      own = renewReservation(id, write);
+    }
     if (own != null) {
       own.write = write;
       queue.add(own);
