@@ -282,7 +282,7 @@ public final class NodeProcess implements AutoCloseable {
 
     @Override
     public boolean recordSendTime(Object origin, long sendMillis) {
-      return run.node().getPauseDetector().recordSendTime(origin, sendMillis);
+      return run.node().getPauseDetector().recordSendTime(origin, sendMillis, /* isClient= */ true);
     }
 
     @Override

@@ -71,6 +71,18 @@ final class PauseTest {
     checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
   }
 
+  /** The client lags by as much as the pause or by more, and has only just started to send. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 30})
+  void newSenderThatLagsGetsNoStaleRead(long lagSeconds) {
+    writePoint(1);
+    acquireLease();
+    readerRpc = cluster.createClientRpc();
+    cluster.clientProcess.shiftWallClock(-SECONDS.toNanos(lagSeconds));
+    readFromFollower();
+    checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
+  }
+
   /** The client's clock leads or lags by more than the pause. */
   @ParameterizedTest
   @CsvSource({"-30, 2", "30, 2", "-30, 6", "30, 6"})

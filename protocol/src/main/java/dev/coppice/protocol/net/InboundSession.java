@@ -46,7 +46,7 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
   private final Long2ObjectMap<Charge> charges = new Long2ObjectOpenHashMap<>(2);
 
   private final String peerAddress;
-  private final Object origin;
+  private Object origin;
   private Role role = Role.READ_ONLY;
   private boolean isPaused;
 
@@ -91,6 +91,10 @@ final class InboundSession extends Session implements Connection, InputPacer.Sou
       throw new CoppiceException(
           ErrorCode.OVERLOADED,
           "the node has as many connections as its limit of open files allows");
+    }
+    if (Sockets.isFromThisProcess(getChannel())) {
+      // The node's own gateway has checked its caller's time, unlike a client on this machine.
+      origin = this;
     }
     writeVerdict(new OkReply());
     limitOutput(transport.getBudgets().getOutputBudget(role));

@@ -6,6 +6,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.runtime.Scheduler;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -31,8 +34,10 @@ public final class PauseDetector {
   /** How long an idle sender is remembered. */
   private static final long LEAD_RETENTION_NANOS = MINUTES.toNanos(10);
 
+  private record Sender(SenderClock clock, boolean isOnSameMachine) {}
+
   private final Scheduler scheduler;
-  private final Map<Object, SenderClock> clocksByOrigin = new ConcurrentHashMap<>();
+  private final Map<Object, Sender> clocksByOrigin = new ConcurrentHashMap<>();
 
   /** The wall clock minus the monotonic clock, at the last check. */
   private volatile long clockOffsetMillis;
@@ -41,6 +46,7 @@ public final class PauseDetector {
   private volatile long inputSuspectUntilNanos;
   private volatile long leaseSuspectUntilNanos;
   private volatile boolean areLeasesDisabled;
+  private volatile boolean hasOtherMachines;
 
   public PauseDetector(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -59,16 +65,34 @@ public final class PauseDetector {
    * returns whether that rules out a hidden pause, so that a lease may answer the request.
    *
    * @param sendMillis 0 if the request has no time
+   * @param isClient no other node has checked the request. A client on this machine is paused with
+   *     it, so its time shows nothing.
    */
-  public boolean recordSendTime(Object origin, long sendMillis) {
+  public boolean recordSendTime(Object origin, long sendMillis, boolean isClient) {
     if (sendMillis <= 0) {
       return false;
     }
     long nowNanos = scheduler.nanoTime();
     long leadMillis = sendMillis - NANOSECONDS.toMillis(nowNanos) - clockOffsetMillis;
-    return !clocksByOrigin
-        .computeIfAbsent(origin, _ -> new SenderClock(leadMillis, nowNanos))
-        .recordLead(leadMillis, nowNanos);
+    Sender sender =
+        clocksByOrigin.computeIfAbsent(
+            origin, _ -> new Sender(new SenderClock(leadMillis, nowNanos), isLocalAddress(origin)));
+    return !sender.clock().recordLead(leadMillis, nowNanos)
+        && !(isClient && sender.isOnSameMachine() && hasOtherMachines);
+  }
+
+  /** Sets whether a node runs on another machine, and so could commit while this one is paused. */
+  public void setHasOtherMachines(boolean hasOtherMachines) {
+    this.hasOtherMachines = hasOtherMachines;
+  }
+
+  private static boolean isLocalAddress(Object origin) {
+    try {
+      return origin instanceof InetAddress address
+          && (address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null);
+    } catch (SocketException _) {
+      return true;
+    }
   }
 
   /** Assumes from now on that any pause may be hidden, so that the node uses no lease. */
@@ -105,7 +129,9 @@ public final class PauseDetector {
 
   private void removeIdleSenders() {
     long minStartNanos = scheduler.nanoTime() - LEAD_RETENTION_NANOS;
-    clocksByOrigin.values().removeIf(clock -> clock.getWindowStartNanos() < minStartNanos);
+    clocksByOrigin
+        .values()
+        .removeIf(sender -> sender.clock().getWindowStartNanos() < minStartNanos);
   }
 
   private void checkClocks() {

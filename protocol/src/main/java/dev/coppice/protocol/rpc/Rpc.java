@@ -2,6 +2,7 @@ package dev.coppice.protocol.rpc;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.PingReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
@@ -274,7 +275,11 @@ public final class Rpc implements Transport.Listener {
         clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
     if (!envelope.isReply()) {
       boolean mayUseLease =
-          !isForeign && pauseDetector.recordSendTime(connection.getOrigin(), envelope.sendMillis());
+          !isForeign
+              && pauseDetector.recordSendTime(
+                  connection.getOrigin(),
+                  envelope.sendMillis(),
+                  envelope.message() instanceof ClientMessage);
       var request = new RemoteRequest(connection, envelope, mayUseLease);
       if (isForeign) {
         request.reply(new RedirectReply(0, null));

@@ -16,6 +16,19 @@ final class SenderClock {
   private static final long MAX_STEADY_CHANGE_MILLIS = 5;
   private static final int MIN_STEADY_COUNT = 2;
 
+  /**
+   * With {@code MAX_CLOCK_LEAD_MILLIS}, less than the margin by which a leader outwaits a lease.
+   */
+  private static final long MAX_HARMLESS_LAG_MILLIS = 10;
+
+  /**
+   * A request has shown no lag, or the lag has been steady. Until then it could conceal a pause.
+   */
+  private boolean isLagKnown;
+
+  /** The highest lead while the lag is not known. */
+  private long initialMaxLeadMillis;
+
   /** The lead of a clock that is known to lag, or 0. */
   private long lagLeadMillis;
 
@@ -31,6 +44,10 @@ final class SenderClock {
   SenderClock(long leadMillis, long nowNanos) {
     windowStartNanos = nowNanos;
     windowMaxLeadMillis = leadMillis;
+    initialMaxLeadMillis = leadMillis;
+    if (leadMillis < -MAX_HARMLESS_LAG_MILLIS) {
+      suspectUntilNanos = nowNanos + PauseDetector.RECOVERY_NANOS;
+    }
   }
 
   /** Records a request, and returns whether a hidden pause may have preceded it. */
@@ -41,8 +58,14 @@ final class SenderClock {
       windowMaxLeadMillis = leadMillis;
     }
     windowMaxLeadMillis = Math.max(windowMaxLeadMillis, leadMillis);
-    if (leadMillis - expectedLeadMillis > MAX_CLOCK_LEAD_MILLIS) {
+    long referenceMillis =
+        isLagKnown ? expectedLeadMillis : Math.min(expectedLeadMillis, initialMaxLeadMillis);
+    if (leadMillis - referenceMillis > MAX_CLOCK_LEAD_MILLIS) {
       suspectUntilNanos = nowNanos + PauseDetector.RECOVERY_NANOS;
+    }
+    if (!isLagKnown) {
+      initialMaxLeadMillis = Math.max(initialMaxLeadMillis, leadMillis);
+      isLagKnown = leadMillis >= -MAX_HARMLESS_LAG_MILLIS || steadyCount == MIN_STEADY_COUNT;
     }
     // A clock that was ahead and is set back could conceal a pause.
     boolean mayBeSetBack =
