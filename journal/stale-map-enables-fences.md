@@ -21,8 +21,17 @@ With processes of both releases, the lost writes and the failed downgrade occur 
 
 **Cost.** 8 bytes per map delta. An upgrade takes effect only once the directory is available.
 
-**What remains.** B goes back, and the last node is upgraded before the directory hears from B. The level is then committed, and B runs
-until it next reaches the directory (1.2 s longer in one run); it must be upgraded again. If it leads a group in that time, it can omit a fence.
-Writes are then at risk if another node runs on a copy of its disk and later on the original.
-A fix would wait until every node has stored the level, so that one stopped node would delay it; that was not tried
-(`LateDowngradeTest.levelWaitsForANodeThatIsDown`, expected to fail).
+## A downgrade that the directory has not heard of
+
+**Cause.** B went back, and the last node was upgraded before the directory heard from B. The level was committed and used while B still ran
+0.5.0. As a leader, B could omit a fence.
+
+**Fix.** There are two phases. Each node syncs the *committed* level to its disk, which 0.5.0 then cannot open, and reports that. The directory
+*enables* the level once every node that is not removed has done so, and `getFeatureLevel` returns only that one.
+
+**Tests.** `LateDowngradeTest.levelWaitsForANodeThatIsDown` and `levelIsEnabledOnceEveryRemainingNodeHasStoredIt`.
+
+**Cost.** An upgrade takes effect one round of reports later, and a stopped node delays it until it is started or drained. An added component
+in `MapDelta`, `NodeReport` and `DirectoryUpdate`.
+
+**Limit.** 0.5.0 still opens a copy of a disk from before the upgrade, and runs until it learns the current records.

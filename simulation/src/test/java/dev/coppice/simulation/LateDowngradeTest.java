@@ -1,12 +1,12 @@
 package dev.coppice.simulation;
 
-import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
@@ -59,7 +59,35 @@ final class LateDowngradeTest {
 
     directoryMap.publishFacts(List.of(createNode(2, 2, "b:1", 3)));
 
-    expectFailure(() -> assertThat(directoryMap.getFeatureLevel()).isEqualTo(2));
+    assertThat(directoryMap.getFeatureLevel()).isEqualTo(2);
+  }
+
+  /** The directory has the record of an upgrade, but its node never reports a stored level. */
+  @Test
+  void levelIsEnabledOnceEveryRemainingNodeHasStoredIt() {
+    var cluster = new ManualCluster(1);
+    List<String> addresses = List.of("a0:1", "a1:1", "a2:1");
+    List<Server> servers = new OldNodeStub(cluster).foundCluster(addresses);
+    List<ClusterMap> maps = servers.stream().map(server -> server.node.getContext().map()).toList();
+    NodeRecord upgraded = createNode(OldNodeStub.RECORD.nodeId(), 1L << 40, OldNodeStub.ADDRESS, 3);
+
+    servers.getFirst().process.execute(() -> maps.getFirst().learnFacts(List.of(upgraded)));
+    cluster.runSeconds(30);
+
+    assertThat(maps).extracting(ClusterMap::getCommittedFeatureLevel).containsOnly(3);
+    assertThat(maps).extracting(ClusterMap::getFeatureLevel).containsOnly(2);
+
+    var drain = new DrainRequest(OldNodeStub.ADDRESS, /* isDraining= */ true);
+    cluster.await(() -> cluster.call(addresses.getFirst(), drain));
+    cluster.runSeconds(10);
+
+    assertThat(maps).extracting(ClusterMap::getFeatureLevel).containsOnly(3);
+
+    servers.forEach(Server::kill);
+    Server restarted = cluster.start(addresses.getFirst(), addresses, servers.getFirst().disk);
+    cluster.runSeconds(5);
+
+    assertThat(restarted.node.getContext().map().getFeatureLevel()).isEqualTo(3);
   }
 
   private static NodeRecord createNode(long nodeId, long version, String address, int level) {

@@ -77,6 +77,7 @@ public sealed interface ClientMessage extends Message {
    *
    * @param publishedVersions for each fact, the map version that published it, or 0
    * @param committedFeatureLevel the highest cluster level that the directory has committed, or 0
+   * @param enabledFeatureLevel the highest committed level that every node has stored, or 0
    */
   record MapDelta(
       long clusterId,
@@ -84,7 +85,8 @@ public sealed interface ClientMessage extends Message {
       long version,
       List<Fact> facts,
       long[] publishedVersions,
-      @Added int committedFeatureLevel)
+      @Added int committedFeatureLevel,
+      @Added int enabledFeatureLevel)
       implements ClientMessage {
     /** The version of a delta that omits the routing tree, which its receiver fetches in pages. */
     public static final long SUMMARY_VERSION = -1;
@@ -95,7 +97,7 @@ public sealed interface ClientMessage extends Message {
         long version,
         List<Fact> facts,
         long[] publishedVersions) {
-      this(clusterId, settings, version, facts, publishedVersions, 0);
+      this(clusterId, settings, version, facts, publishedVersions, 0, 0);
     }
   }
 

@@ -82,6 +82,7 @@ public final class ClusterMap {
   private long treeChangeCount;
   private long mergeCount;
   private int committedFeatureLevel;
+  private int enabledFeatureLevel;
 
   public ClusterMap(long clusterId, ClusterSettings settings) {
     this.clusterId = clusterId;
@@ -222,6 +223,7 @@ public final class ClusterMap {
     }
     version = Math.max(version, delta.version());
     committedFeatureLevel = Math.max(committedFeatureLevel, delta.committedFeatureLevel());
+    enableFeatureLevel(delta.enabledFeatureLevel());
     mergeFacts(delta.facts(), index -> delta.publishedVersions()[index]);
   }
 
@@ -250,14 +252,24 @@ public final class ClusterMap {
     return committedFeatureLevel;
   }
 
+  /** Records that every node has stored {@code level}, so that none can run an earlier release. */
+  public void enableFeatureLevel(int level) {
+    enabledFeatureLevel = Math.max(enabledFeatureLevel, level);
+  }
+
+  /** Returns the highest level that every node is known to have stored, or 0. */
+  public int getEnabledFeatureLevel() {
+    return enabledFeatureLevel;
+  }
+
   /**
    * Returns the level whose behaviors may be used. The records alone do not decide it, because they
    * may be of different times, and so show a level that the nodes never had together. No record
-   * lowers a committed level, on which other nodes and callers already rely.
+   * lowers an enabled level, on which other nodes and callers already rely.
    */
   public int getFeatureLevel() {
-    return committedFeatureLevel > 0
-        ? committedFeatureLevel
+    return enabledFeatureLevel > 0
+        ? enabledFeatureLevel
         : Math.min(FeatureLevel.getClusterLevel(nodes.values()), FeatureLevel.MAX_UNCOMMITTED);
   }
 
@@ -313,7 +325,14 @@ public final class ClusterMap {
         versions,
         index ->
             Math.max(UNPUBLISHED, requireNonNull(publishedVersions.get(getKey(facts.get(index))))));
-    return new MapDelta(clusterId, settings, deltaVersion, facts, versions, committedFeatureLevel);
+    return new MapDelta(
+        clusterId,
+        settings,
+        deltaVersion,
+        facts,
+        versions,
+        committedFeatureLevel,
+        enabledFeatureLevel);
   }
 
   /** The same for facts that this map once held. An outdated one counts as unpublished. */
@@ -326,7 +345,14 @@ public final class ClusterMap {
         versions[index] = Math.max(UNPUBLISHED, publishedVersions.getOrDefault(key, UNPUBLISHED));
       }
     }
-    return new MapDelta(clusterId, settings, deltaVersion, facts, versions, committedFeatureLevel);
+    return new MapDelta(
+        clusterId,
+        settings,
+        deltaVersion,
+        facts,
+        versions,
+        committedFeatureLevel,
+        enabledFeatureLevel);
   }
 
   private Fact uniteWithCurrent(Fact fact) {

@@ -31,6 +31,7 @@ final class CommittedFeatureLevelTest {
   @Test
   void committedLevelReachesOtherMapsWithoutTheDirectory() {
     directoryMap.publishFacts(List.of(createNode(1, 1, 3), createNode(2, 1, 3)));
+    directoryMap.enableFeatureLevel(3);
     ClusterMap map = ClusterMap.create(directoryMap.createDelta(0));
     map.learnFacts(List.of(createNode(2, 2, 3)));
 
@@ -42,6 +43,7 @@ final class CommittedFeatureLevelTest {
   void recordOfAnEarlierReleaseDoesNotLowerTheCommittedLevel() {
     directoryMap.publishFacts(
         List.of(createNode(1, 1, 3), createNode(2, 1, 2).withState(NodeState.REPLACED)));
+    directoryMap.enableFeatureLevel(3);
     ClusterMap map = ClusterMap.create(directoryMap.createDelta(0));
 
     map.learnFacts(List.of(createNode(2, 1L << 40, 2)));

@@ -62,7 +62,7 @@ public final class Directory implements StateMachine {
             .mapToLong(fact -> ((NodeRecord) fact).nodeId())
             .toArray();
     return DirectoryUpdate.CODEC.encode(
-        new DirectoryUpdate(facts, List.of(), labelLimit, drainingNodeIds, minMapVersion));
+        new DirectoryUpdate(facts, List.of(), labelLimit, drainingNodeIds, minMapVersion, 0));
   }
 
   @Override
@@ -95,6 +95,7 @@ public final class Directory implements StateMachine {
       }
       map.publishFacts(facts);
     }
+    map.enableFeatureLevel(update.enabledFeatureLevel());
     labelLimit = Math.max(labelLimit, update.labelLimit());
     drainingNodeIds = Objects.requireNonNullElse(update.drainingNodeIds(), drainingNodeIds);
     while (events.size() > MAX_EVENT_COUNT) {

@@ -30,6 +30,8 @@ import dev.coppice.server.message.NodeMessage.ReportReply;
 import dev.coppice.server.replica.LeaderRole;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -64,6 +66,7 @@ public final class DirectoryLeader implements LeaderRole {
   private final FailureDetector failureDetector;
   private final DirectoryStatus status;
   private final Set<Long> completelyReportedNodeIds = new HashSet<>();
+  private final Long2IntMap durableLevelsByNodeId = new Long2IntOpenHashMap();
 
   /** The newest fact per key, since many nodes report the same ones until they are published. */
   private final Map<ClusterMap.Key, Fact> pendingFacts = new LinkedHashMap<>();
@@ -123,6 +126,7 @@ public final class DirectoryLeader implements LeaderRole {
       }
     }
     registerNode(report.node());
+    durableLevelsByNodeId.put(nodeId, report.durableFeatureLevel());
     failureDetector.recordReport(nodeId);
     status.recordReport(nodeId, report.load(), report.health());
     long nowNanos = context.nanoTime();
@@ -156,6 +160,15 @@ public final class DirectoryLeader implements LeaderRole {
     return reported.featureLevel() < minLevel && !reported.isEvicted()
         ? known.withVersion(reported.version() + 1, known.state())
         : reported;
+  }
+
+  /** A node's record does not show that it still runs that release, but a stored level does. */
+  private boolean canEnableFeatureLevel() {
+    int level = directory.map.getCommittedFeatureLevel();
+    return level > context.map().getEnabledFeatureLevel()
+        && nodes.values().stream()
+            .filter(node -> node.state() != NodeState.REPLACED)
+            .allMatch(node -> durableLevelsByNodeId.get(node.nodeId()) >= level);
   }
 
   private int getAdmissionLevel() {
@@ -323,9 +336,15 @@ public final class DirectoryLeader implements LeaderRole {
   private void proposePending() {
     long nextLabel = plannerRunner.getNextLabel();
     boolean needsLabels = directory.labelLimit - nextLabel < LABEL_BLOCK_SIZE / 2;
+    // A new or rebuilt directory takes over the level that this node knows to be enabled.
+    int enabledLevel =
+        canEnableFeatureLevel()
+            ? directory.map.getCommittedFeatureLevel()
+            : context.map().getEnabledFeatureLevel();
+    boolean enablesLevel = enabledLevel > directory.map.getEnabledFeatureLevel();
     if (isClosed
         || isProposing
-        || (pendingFacts.isEmpty() && pendingEvents.isEmpty() && !needsLabels)) {
+        || (pendingFacts.isEmpty() && pendingEvents.isEmpty() && !needsLabels && !enablesLevel)) {
       return;
     }
     byte[] command =
@@ -334,7 +353,9 @@ public final class DirectoryLeader implements LeaderRole {
                 pendingFacts.values().stream().filter(directory.map::isNewer).toList(),
                 pendingEvents,
                 nextLabel + LABEL_BLOCK_SIZE,
-                null));
+                null,
+                0,
+                enabledLevel));
     pendingFacts.clear();
     pendingEvents.clear();
     isProposing = true;

@@ -1,6 +1,7 @@
 package dev.coppice.server.directory;
 
 import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.codec.RecordCodec;
 import dev.coppice.protocol.status.ClusterStatus;
 import java.util.List;
@@ -12,19 +13,21 @@ import org.jspecify.annotations.Nullable;
  * @param labelLimit labels below this value are reserved by the proposing leader or an earlier one
  * @param drainingNodeIds replaces the set of nodes that are being drained, unless null
  * @param minMapVersion in the first entry of a rebuilt directory, above every cached map version
+ * @param enabledFeatureLevel a committed level that every node has stored, or 0
  */
 record DirectoryUpdate(
     List<Fact> facts,
     List<ClusterStatus.Event> events,
     long labelLimit,
     long @Nullable [] drainingNodeIds,
-    long minMapVersion) {
+    long minMapVersion,
+    @Added int enabledFeatureLevel) {
   DirectoryUpdate(
       List<Fact> facts,
       List<ClusterStatus.Event> events,
       long labelLimit,
       long @Nullable [] drainingNodeIds) {
-    this(facts, events, labelLimit, drainingNodeIds, 0);
+    this(facts, events, labelLimit, drainingNodeIds, 0, 0);
   }
 
   static final RecordCodec<DirectoryUpdate> CODEC = RecordCodec.of(DirectoryUpdate.class);

@@ -34,6 +34,8 @@ final class Genesis {
     var map = new ClusterMap(clusterId, settings);
     map.learnFacts(facts);
     map.commitFeatureLevel();
+    // Every node stores the level with its first map.
+    map.enableFeatureLevel(map.getCommittedFeatureLevel());
     return map;
   }
 

@@ -38,6 +38,7 @@ public final class LoadReporter {
   private static final long LARGE_REPORT_TIMEOUT_NANOS = SECONDS.toNanos(4);
 
   private final NodeContext context;
+  private final NodeStore store;
   private final NodeRecord self;
   private final LoadSampler sampler;
   private final ReportFilter filter;
@@ -62,6 +63,7 @@ public final class LoadReporter {
       double cpuCapacity) {
     this.health = health;
     this.context = context;
+    this.store = store;
     this.self = self;
     sampler = new LoadSampler(context, store, replicas, coordinator, cpuCapacity);
     filter = new ReportFilter(context.getSettings().maxCellSize());
@@ -141,7 +143,8 @@ public final class LoadReporter {
             selection.isComplete(),
             map.getVersion(),
             isLarge && !isMapCurrent ? List.of() : facts,
-            map.getRecovery().version());
+            map.getRecovery().version(),
+            store.getDurableFeatureLevel());
     isInFlight = true;
     sampler.onReportSent();
     context

@@ -312,6 +312,7 @@ public sealed interface NodeMessage extends Message {
    * @param isComplete whether {@code replicas} lists every replica, or only those that changed
    * @param facts what the node knows and the directory has not published
    * @param recoveryVersion that of the node's map
+   * @param durableFeatureLevel the committed level that the node has synced to its disk, or 0
    */
   record NodeReport(
       NodeRecord node,
@@ -321,7 +322,8 @@ public sealed interface NodeMessage extends Message {
       boolean isComplete,
       long mapVersion,
       List<Fact> facts,
-      @Added long recoveryVersion)
+      @Added long recoveryVersion,
+      @Added int durableFeatureLevel)
       implements LeaderRequest {
     @Override
     public long groupId() {

@@ -58,6 +58,9 @@ public final class NodeStore {
   private List<ReplicaCheckpoint> recoveredReplicas;
   private @Nullable Iterator<MapDelta> unwrittenPages;
   private int savedFeatureLevel;
+  private int savedEnabledFeatureLevel;
+  private int syncingFeatureLevel;
+  private int durableFeatureLevel;
 
   /**
    * Replays the WAL. An empty disk gets a new node id.
@@ -145,16 +148,37 @@ public final class NodeStore {
     wal.appendLazily(CODEC.encode(new MapChange(facts)));
   }
 
-  /** Stores the map's committed feature level if that has risen, which changes no fact. */
+  /**
+   * Stores the map's committed and enabled feature levels if one has risen, which changes no fact.
+   */
   public void saveFeatureLevel() {
     ClusterMap map = state.map;
-    if (map != null && map.getCommittedFeatureLevel() > savedFeatureLevel) {
+    if (map != null
+        && (map.getCommittedFeatureLevel() > savedFeatureLevel
+            || map.getEnabledFeatureLevel() > savedEnabledFeatureLevel)) {
       savedFeatureLevel = map.getCommittedFeatureLevel();
+      savedEnabledFeatureLevel = map.getEnabledFeatureLevel();
       var delta =
           new MapDelta(
-              map.getClusterId(), map.getSettings(), 0, List.of(), new long[0], savedFeatureLevel);
+              map.getClusterId(),
+              map.getSettings(),
+              0,
+              List.of(),
+              new long[0],
+              savedFeatureLevel,
+              savedEnabledFeatureLevel);
       wal.append(CODEC.encode(new MapPart(delta)));
     }
+    if (savedFeatureLevel > syncingFeatureLevel) {
+      int level = savedFeatureLevel;
+      syncingFeatureLevel = level;
+      whenAllDurable(() -> durableFeatureLevel = level);
+    }
+  }
+
+  /** Returns the committed level on the disk, which a release below that level cannot open. */
+  public int getDurableFeatureLevel() {
+    return durableFeatureLevel;
   }
 
   public void whenAllDurable(Runnable task) {
@@ -313,6 +337,7 @@ public final class NodeStore {
   private void checkpointNode() {
     ClusterMap map = state.map;
     savedFeatureLevel = map == null ? 0 : map.getCommittedFeatureLevel();
+    savedEnabledFeatureLevel = map == null ? 0 : map.getEnabledFeatureLevel();
     List<ReplicaRemoval> removals =
         state.removedMemberIds.long2LongEntrySet().stream()
             .map(entry -> new ReplicaRemoval(entry.getLongKey(), entry.getLongValue()))
