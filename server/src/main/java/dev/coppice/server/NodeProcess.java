@@ -282,7 +282,9 @@ public final class NodeProcess implements AutoCloseable {
 
     @Override
     public boolean recordSendTime(Object origin, long sendMillis) {
-      return run.node().getPauseDetector().recordSendTime(origin, sendMillis, /* isClient= */ true);
+      return run.node()
+          .getPauseDetector()
+          .recordSendTime(origin, sendMillis, /* isClient= */ true, /* queueNanos= */ 0);
     }
 
     @Override

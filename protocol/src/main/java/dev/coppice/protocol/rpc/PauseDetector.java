@@ -67,8 +67,9 @@ public final class PauseDetector {
    * @param sendMillis 0 if the request has no time
    * @param isClient no other node has checked the request. A client on this machine is paused with
    *     it, so its time shows nothing.
+   * @param queueNanos how long the request may have waited because this node is busy
    */
-  public boolean recordSendTime(Object origin, long sendMillis, boolean isClient) {
+  public boolean recordSendTime(Object origin, long sendMillis, boolean isClient, long queueNanos) {
     if (sendMillis <= 0) {
       return false;
     }
@@ -76,7 +77,11 @@ public final class PauseDetector {
     long leadMillis = sendMillis - NANOSECONDS.toMillis(nowNanos) - clockOffsetMillis;
     Sender sender =
         clocksByOrigin.computeIfAbsent(
-            origin, _ -> new Sender(new SenderClock(leadMillis, nowNanos), isLocalAddress(origin)));
+            origin,
+            _ ->
+                new Sender(
+                    new SenderClock(leadMillis, nowNanos, NANOSECONDS.toMillis(queueNanos)),
+                    isLocalAddress(origin)));
     return !sender.clock().recordLead(leadMillis, nowNanos)
         && !(isClient && sender.isOnSameMachine() && hasOtherMachines);
   }

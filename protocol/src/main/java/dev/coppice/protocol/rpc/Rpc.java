@@ -39,6 +39,9 @@ public final class Rpc implements Transport.Listener {
   /** The request id of pings, whose replies only refresh the peer's state. */
   private static final long PING_REQUEST_ID = -1;
 
+  /** Allows for the error of the estimates of how long input has waited. */
+  private static final int QUEUE_DELAY_FACTOR = 4;
+
   record Call(
       long startNanos,
       long deadlineNanos,
@@ -279,7 +282,8 @@ public final class Rpc implements Transport.Listener {
               && pauseDetector.recordSendTime(
                   connection.getOrigin(),
                   envelope.sendMillis(),
-                  envelope.message() instanceof ClientMessage);
+                  envelope.message() instanceof ClientMessage,
+                  QUEUE_DELAY_FACTOR * (getInputDelayNanos() + getLastTurnNanos()));
       var request = new RemoteRequest(connection, envelope, mayUseLease);
       if (isForeign) {
         request.reply(new RedirectReply(0, null));

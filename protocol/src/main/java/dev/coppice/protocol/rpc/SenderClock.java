@@ -42,10 +42,16 @@ final class SenderClock {
   private long suspectUntilNanos = Long.MIN_VALUE;
 
   SenderClock(long leadMillis, long nowNanos) {
+    this(leadMillis, nowNanos, /* queueMillis= */ 0);
+  }
+
+  /** The first request may have waited for {@code queueMillis} on the receiver, which is no lag. */
+  SenderClock(long leadMillis, long nowNanos, long queueMillis) {
     windowStartNanos = nowNanos;
     windowMaxLeadMillis = leadMillis;
     initialMaxLeadMillis = leadMillis;
-    if (leadMillis < -MAX_HARMLESS_LAG_MILLIS) {
+    isLagKnown = leadMillis + queueMillis >= -MAX_HARMLESS_LAG_MILLIS;
+    if (!isLagKnown) {
       suspectUntilNanos = nowNanos + PauseDetector.RECOVERY_NANOS;
     }
   }
