@@ -144,7 +144,7 @@ final class Follower {
   }
 
   /** Sends at most one response for everything since the previous flush, and compacts the log. */
-  void poll() {
+  void poll(long nowNanos) {
     long matchIndex = Math.min(receivedIndex, replica.durability.getDurableIndex());
     boolean isLearner = replica.isLearner();
     boolean hasNewMatch = matchIndex > reportedMatchIndex;
@@ -159,7 +159,8 @@ final class Follower {
               receivedIndex,
               matchIndex,
               replica.appliedIndex,
-              replica.getStatus()),
+              replica.getStatus(),
+              nowNanos),
           !isResponseUrgent && !replica.isRecovering() && (isLearner || !hasNewMatch));
       reportedMatchIndex = matchIndex;
     }

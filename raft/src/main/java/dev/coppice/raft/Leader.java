@@ -141,6 +141,7 @@ final class Leader {
     if (progress != null) {
       progress.onResponse(response, nowNanos);
       leases.onApplied(memberId, response.appliedIndex());
+      leases.recordClock(memberId, response, nowNanos);
     }
   }
 
@@ -200,6 +201,9 @@ final class Leader {
     }
     if (replica.appliedIndex >= termStartIndex && !dependsOnErasedVoter()) {
       leases.poll(nowNanos);
+      if (leases.pollClockRequest(nowNanos)) {
+        replication.startConfirmation(false);
+      }
     }
     replication.compactLog(nowNanos);
     replication.sendAppends(nowNanos, leases);

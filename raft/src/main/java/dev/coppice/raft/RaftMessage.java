@@ -51,6 +51,7 @@ public sealed interface RaftMessage {
    * @param sequence the highest sequence accepted in this term
    * @param receivedIndex the log equals the leader's up to this index
    * @param matchIndex the durable prefix of {@code receivedIndex}
+   * @param sentNanos the sender's monotonic time, or 0 from 0.5.0
    */
   record AppendResponse(
       long term,
@@ -58,8 +59,19 @@ public sealed interface RaftMessage {
       long receivedIndex,
       long matchIndex,
       long appliedIndex,
-      MemberStatus status)
-      implements RaftMessage {}
+      MemberStatus status,
+      @Added long sentNanos)
+      implements RaftMessage {
+    public AppendResponse(
+        long term,
+        long sequence,
+        long receivedIndex,
+        long matchIndex,
+        long appliedIndex,
+        MemberStatus status) {
+      this(term, sequence, receivedIndex, matchIndex, appliedIndex, status, 0);
+    }
+  }
 
   /** Rejects the append with {@code sequence}; the logs do not match after {@code hintIndex}. */
   record AppendRejection(

@@ -538,7 +538,7 @@ public final class RaftNode {
       return;
     }
     if (!isLeader()) {
-      roles.follower.poll();
+      roles.follower.poll(host.nanoTime());
     }
     notifyProgress();
   }

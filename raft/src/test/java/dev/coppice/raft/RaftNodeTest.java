@@ -76,7 +76,8 @@ final class RaftNodeTest {
         .noneMatch(
             message -> message instanceof AppendResponse response && response.matchIndex() == 2);
     completeWrites();
-    assertThat(host.messages).contains(new AppendResponse(3, 1, 2, 2, 1, getOwnStatus()));
+    assertThat(host.messages)
+        .contains(new AppendResponse(3, 1, 2, 2, 1, getOwnStatus(), host.nanoTime()));
   }
 
   @Test
@@ -91,7 +92,8 @@ final class RaftNodeTest {
     node.flush();
     assertThat(host.messages).isEmpty();
     completeWrites();
-    assertThat(host.messages).containsExactly(new AppendResponse(2, 1, 3, 3, 2, getOwnStatus()));
+    assertThat(host.messages)
+        .containsExactly(new AppendResponse(2, 1, 3, 3, 2, getOwnStatus(), host.nanoTime()));
   }
 
   @Test

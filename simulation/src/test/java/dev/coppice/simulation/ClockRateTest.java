@@ -1,6 +1,5 @@
 package dev.coppice.simulation;
 
-import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,7 +15,7 @@ import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A known issue: monotonic clocks whose rates differ by more than the 5% that leases allow. */
+/** Monotonic clocks whose rates differ by more than the 5% that leases allow. */
 final class ClockRateTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
   private static final long SHARD_GROUP_ID = Ids.getShardGroupId(0);
@@ -51,7 +50,7 @@ final class ClockRateTest {
     Message reply = searchNode(reader, follower);
 
     boolean isStale = reply instanceof SearchReply result && result.squaredDistances()[0] == 1;
-    expectFailure(() -> assertThat(isStale).isFalse());
+    assertThat(isStale).isFalse();
   }
 
   private void tripleClockRate(Server server) {
