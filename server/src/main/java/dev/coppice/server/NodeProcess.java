@@ -284,7 +284,7 @@ public final class NodeProcess implements AutoCloseable {
     public boolean recordSendTime(Object origin, long sendMillis) {
       return run.node()
           .getPauseDetector()
-          .recordSendTime(origin, sendMillis, /* isClient= */ true, /* queueNanos= */ 0);
+          .recordSendTime(origin, sendMillis, /* isClient= */ true, /* mayBeQueued= */ false);
     }
 
     @Override

@@ -67,9 +67,10 @@ public final class PauseDetector {
    * @param sendMillis 0 if the request has no time
    * @param isClient no other node has checked the request. A client on this machine is paused with
    *     it, so its time shows nothing.
-   * @param queueNanos how long the request may have waited because this node is busy
+   * @param mayBeQueued the request may have waited because this node is busy
    */
-  public boolean recordSendTime(Object origin, long sendMillis, boolean isClient, long queueNanos) {
+  public boolean recordSendTime(
+      Object origin, long sendMillis, boolean isClient, boolean mayBeQueued) {
     if (sendMillis <= 0) {
       return false;
     }
@@ -80,8 +81,7 @@ public final class PauseDetector {
             origin,
             _ ->
                 new Sender(
-                    new SenderClock(leadMillis, nowNanos, NANOSECONDS.toMillis(queueNanos)),
-                    isLocalAddress(origin)));
+                    new SenderClock(leadMillis, nowNanos, mayBeQueued), isLocalAddress(origin)));
     return !sender.clock().recordLead(leadMillis, nowNanos)
         && !(isClient && sender.isOnSameMachine() && hasOtherMachines);
   }

@@ -39,8 +39,8 @@ public final class Rpc implements Transport.Listener {
   /** The request id of pings, whose replies only refresh the peer's state. */
   private static final long PING_REQUEST_ID = -1;
 
-  /** Allows for the error of the estimates of how long input has waited. */
-  private static final int QUEUE_DELAY_FACTOR = 4;
+  /** After a longer turn, a late request is more likely to be queued than to show a lag. */
+  private static final long MAX_IDLE_TURN_NANOS = 5_000_000;
 
   record Call(
       long startNanos,
@@ -283,7 +283,7 @@ public final class Rpc implements Transport.Listener {
                   connection.getOrigin(),
                   envelope.sendMillis(),
                   envelope.message() instanceof ClientMessage,
-                  QUEUE_DELAY_FACTOR * (getInputDelayNanos() + getLastTurnNanos()));
+                  getInputDelayNanos() > 0 || getLastTurnNanos() > MAX_IDLE_TURN_NANOS);
       var request = new RemoteRequest(connection, envelope, mayUseLease);
       if (isForeign) {
         request.reply(new RedirectReply(0, null));

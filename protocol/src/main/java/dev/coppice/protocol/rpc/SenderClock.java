@@ -42,15 +42,15 @@ final class SenderClock {
   private long suspectUntilNanos = Long.MIN_VALUE;
 
   SenderClock(long leadMillis, long nowNanos) {
-    this(leadMillis, nowNanos, /* queueMillis= */ 0);
+    this(leadMillis, nowNanos, /* mayBeQueued= */ false);
   }
 
-  /** The first request may have waited for {@code queueMillis} on the receiver, which is no lag. */
-  SenderClock(long leadMillis, long nowNanos, long queueMillis) {
+  /** If the first request {@code mayBeQueued} on a busy receiver, its delay is taken for no lag. */
+  SenderClock(long leadMillis, long nowNanos, boolean mayBeQueued) {
     windowStartNanos = nowNanos;
     windowMaxLeadMillis = leadMillis;
     initialMaxLeadMillis = leadMillis;
-    isLagKnown = leadMillis + queueMillis >= -MAX_HARMLESS_LAG_MILLIS;
+    isLagKnown = mayBeQueued || leadMillis >= -MAX_HARMLESS_LAG_MILLIS;
     if (!isLagKnown) {
       suspectUntilNanos = nowNanos + PauseDetector.RECOVERY_NANOS;
     }

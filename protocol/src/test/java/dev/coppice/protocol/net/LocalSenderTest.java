@@ -1,0 +1,95 @@
+package dev.coppice.protocol.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.codec.MessageCodec;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.PingRequest;
+import dev.coppice.protocol.rpc.PauseDetector;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Transport;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A client on a node's machine misses the same pauses as the node. */
+@Timeout(60)
+final class LocalSenderTest {
+  private static final long NOW_MILLIS = 1000;
+
+  private final PauseDetector detector = new PauseDetector(createStoppedScheduler());
+
+  LocalSenderTest() {
+    detector.start();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "127.0.0.1, true, true, false",
+    "127.0.0.1, true, false, true",
+    "127.0.0.1, false, true, true",
+    "203.0.113.77, true, true, true"
+  })
+  void localClientUsesNoLeaseIfAnotherMachineCanCommit(
+      String address, boolean isClient, boolean hasOtherMachines, boolean expectsLease) {
+    detector.setHasOtherMachines(hasOtherMachines);
+
+    assertThat(
+            detector.recordSendTime(
+                InetAddress.ofLiteral(address), NOW_MILLIS, isClient, /* mayBeQueued= */ false))
+        .isEqualTo(expectsLease);
+  }
+
+  @Test
+  void gatewayOfTheSameProcessUsesLeases() throws Exception {
+    detector.setHasOtherMachines(true);
+    var origin = new CompletableFuture<Object>();
+    try (var loop = new EventLoop("test", origin::completeExceptionally)) {
+      var transport =
+          new NettyTransport(
+              loop,
+              MessageCodec.of(List.of(ClientMessage.class)),
+              TransportSecurity.createPlaintext());
+      transport.setListener(
+          new Transport.Listener() {
+            @Override
+            public void onEnvelope(Connection connection, Envelope envelope) {
+              origin.complete(connection.getOrigin());
+            }
+
+            @Override
+            public void onDisconnect(Connection connection, ErrorReply rejection) {}
+          });
+      String address = transport.listen("127.0.0.1:0");
+      var ping = new Envelope(1, false, 0, 0, new PingRequest());
+      loop.execute(() -> transport.getConnection(address).send(ping));
+
+      assertThat(
+              detector.recordSendTime(
+                  origin.get(), NOW_MILLIS, /* isClient= */ true, /* mayBeQueued= */ false))
+          .isTrue();
+    }
+  }
+
+  /** Returns a scheduler whose clocks are constant and whose tasks never run. */
+  private static Scheduler createStoppedScheduler() {
+    return (Scheduler)
+        Proxy.newProxyInstance(
+            Scheduler.class.getClassLoader(),
+            new Class<?>[] {Scheduler.class},
+            (_, method, _) ->
+                switch (method.getName()) {
+                  case "nanoTime" -> 0L;
+                  case "currentTimeMillis" -> NOW_MILLIS;
+                  default -> null;
+                });
+  }
+}
