@@ -27,4 +27,14 @@ they are expected failures.
 
 **Cost.** One message to the issuer if another node gets the write. A refusal and a retry if the issuer has restarted or is silent for 1 s.
 
-Checked by a model that did not write it: the argument holds for a request that arrives on a new, open connection. A delay after the connection was accepted could still become an error.
+Checked by a model that did not write it: the argument holds for a request that arrives on a new, open connection.
+
+## A delay that the connection shows
+
+Without a token, a caller counts as waiting only until the first gap of 100 ms in its request (`InputStalls`). For a connection's first
+request that includes the time since the accept. The idle time before a later request counts only if the caller has closed the connection, for
+which the write waits 2 ms. Otherwise two keep-alive clients that take turns on one id would be refused every time.
+
+**Tests.** `HttpWriteOrderTest.callerCountsAsWaitingUntilItsRequestStalled` and `idleTimeCountsAsAStallOnlyIfTheCallerHasClosed`.
+
+**Cost.** A write that stalls, or is the first on a connection that was opened in advance, gets 503 for the ids that were written meanwhile.

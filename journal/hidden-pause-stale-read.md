@@ -16,7 +16,7 @@ has gained 50 ms. `ReplyClock` uses both ends of the round trip, so a slow reply
 **What remains.** If the sender's clock loses the same time as the node's, as when both are paused together, the node has the same
 state and input as in a run without the pause. No rule that uses a lease there can be safe; `--no-leases` and `Query.withoutLeases`
 use none. The same holds for a coordinator that is paused together with the nodes that it asks. A lease holder whose clock is too
-slow looks paused to its senders, and stops using leases at about 50 ms per second. A leader's clock that is over 5% fast is not detected.
+slow looks paused to its senders, and stops using leases at about 50 ms per second. A leader's fast clock is [checked by its voters](fast-leader-clock.md).
 
 **Tests.** `HttpApiTest.flagsPartialResultAndForwardsOptions`, `PauseTest.searchWithoutLeasesIsConfirmedByTheLeader`,
 `QueryExecutionTest.restartsAfterAHiddenPauseBetweenItsScans`.
@@ -25,4 +25,10 @@ slow looks paused to its senders, and stops using leases at about 50 ms per seco
 election. Concurrent searches share the round. Throughput was not measured. The Java and Python clients send the time. 0.5.0 nodes
 ignore the flag.
 
-Checked by a model that did not write it: the argument holds for a sender that is paused with the node. One on the same machine always is, and could be denied leases.
+Checked by a model that did not write it: the argument holds for a sender that is paused with the node.
+
+## A client on the node's machine
+
+It is always paused with the node. A request from one of the machine's own addresses therefore uses no lease, unless all nodes share that
+machine, so that none can commit during the pause. Other nodes and the node's own gateway have checked their callers, and are exempt. A client
+in another container is not recognized. The test is `LocalSenderTest`. Such a client, or a local proxy, pays a round trip to each cell's leader.

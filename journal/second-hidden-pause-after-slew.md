@@ -14,8 +14,12 @@ sender leases for at least 1.1 s. A negative lead counts once it has been steady
 | Keep suspending all of the node's leases, with a short memory | One delayed message of any rarely heard peer would suspend them |
 | No lease for a late request of an unknown sender, and any negative lead as the reference | Tried. Queues look the same, and the ReadIndex rounds kept `HotspotScaleOutTest` overloaded: 7,181 failed queries in its last second instead of 0. |
 
-**What remains.** Until its lag is known, a sender that lags by more than the pause less 50 ms looks like a queue, and can get a stale
-read. No script shows that. Synchronized clocks or `--no-leases` prevent it.
+**A new sender that lags** looked like a queue, and got stale reads (`PauseTest.newSenderThatLagsGetsNoStaleRead`). Now a first request
+that is over 10 ms late denies its sender leases for 1.1 s, and until the lag is steady, so does each rise of 50 ms above its highest lead.
+
+**What remains.** A node with a backlog of input, or whose last turn took over 5 ms, still takes a late first request for a queued one. Without
+that exception, `HotspotScaleOutTest` had 3,027 failed queries in its last three seconds, and 11 when four times the estimated delay was allowed.
+A sender whose first request follows the pause, and that lags by just as much, [looks exact](hidden-pause-stale-read.md).
 
 **Tests.** `ClockLeadTest`, `PauseTest.leadThatHasEndedHidesNoPause` and `senderWithAWrongClockRevealsAHiddenPause`.
 

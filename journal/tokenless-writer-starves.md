@@ -9,4 +9,5 @@ caller without one lost its turn at each refusal, and started again at the end o
 **Fix.** Its retry keeps the start of its first attempt for the order of the queue. While it backs off, it delays nobody. The two clients
 then completed 369 writes, and none failed.
 
-**Test.** `ContendedHttpWriteTest`. **Cost.** An entry for 300 ms per refused row.
+**Test.** `ContendedHttpWriteTest`. **Cost.** A shard's leader keeps the start of its last 256 such requests. At first it kept
+each for 300 ms, and a caller with a longer backoff still starved.

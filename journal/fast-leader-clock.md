@@ -1,0 +1,15 @@
+# A leader's fast clock ended a lease early
+
+**Found by** a model that tested the limits of 0.5.0. With a leader's clock at three times the rate, a follower that was cut off gave a stale result.
+
+**Cause.** The leader measured the lease on its own clock alone.
+
+**Fix.** Each `AppendResponse` has its sender's monotonic time. At a grant the leader converts the expiry to each voter's clock, and it
+acknowledges a write without the holder only once one of them has passed that too (`LeaseTable`).
+
+**Rejected.** Measuring rates before a grant misses a clock that speeds up afterwards, as in the test.
+
+**Test.** `ClockRateTest`. **Cost.** 8 bytes per response, and a round trip when a write has to outwait a lease.
+
+**Limit.** The guarantees still assume 5%. The check does not cover two fast voters, a sole voter, a voter of 0.5.0, or a lease that outlasts
+its leader's term or its holder's membership.
