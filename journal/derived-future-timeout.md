@@ -14,4 +14,12 @@ overrides for an operand that is already complete.
 
 **What remains.** The JDK creates the futures of `allOf` and `anyOf`, and another future those of its `thenCompose`. They tell their sources
 nothing, so the client sees the same calls whether or not the caller still waits (`timedOutGetOfAllOfEndsTheWait`, expected to fail).
-Treating every asynchronous write as abandoned from its start would be safe, but would refuse concurrent writes of one id; that was not tried.
+
+| Attempt | Result |
+|---|---|
+| Treat every asynchronous write as abandoned from its start | Safe, but it breaks correct programs. Of 200 concurrent upserts of 100 ids on a healthy simulated cluster, 100 were refused instead of 0. |
+| Acknowledge an overtaken write as replaced at once | Not built. It needs proof that the other write was not visible before this one started. For one that was admitted before this one arrived, only clocks can tell, and an error loses a write. |
+| Detect a wrapper by `getNumberOfDependents`, and count its caller as waiting for 1 s | Kept (`waitBehindAWrappingFutureIsLimited`). A wrapped write that takes longer is refused for the ids that may have been written since. |
+
+So a wrapped write can still replace one that starts in its first second. There is no limit for a divided write, or for an `anyOf` that has
+completed between two attempts, which leaves no dependent.

@@ -34,6 +34,12 @@ of the simulator hid bugs. "Only speed" means that the old bound is an expected 
 
 [known-bugs-of-0.5.0.md](known-bugs-of-0.5.0.md) has the other items.
 
+## Four tests that changed from bca1739f to 758aeb60
+
+A model that made none of these changes read them. `PauseTest` has further cases. `RebuiltShardClientTest` and `test_retries.py` have further
+tests, and the same assertions in the old ones. `PointWriterTest` still requires an exact mode of the lock file, which is now
+[0666 instead of 0660](export-lock-blocks-owner.md) in a shared directory.
+
 ## Tests that changed from 6fc9491 to bca1739f
 
 A model that made none of these changes read each one, and removed a fix where that left a doubt. Three tests had lost strictness.

@@ -1,15 +1,18 @@
 package dev.coppice.client;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class WriteFutureTest {
-  private final WriteFuture write = new WriteFuture();
+  private final WriteFuture write = new WriteFuture(/* isDivided= */ false);
   private final CompletableFuture<Integer> derived = write.thenRun(() -> {}).thenApply(_ -> 1);
 
   @Test
@@ -59,6 +62,27 @@ class WriteFutureTest {
     var stage = write.minimalCompletionStage().toCompletableFuture();
     assertThatThrownBy(() -> stage.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
     assertThat(hasWaitEnded()).isTrue();
+  }
+
+  @Test
+  void waitBehindAWrappingFutureIsLimited() throws InterruptedException {
+    var _ = CompletableFuture.allOf(derived);
+
+    Thread.sleep(Duration.ofNanos(CallerWait.WRAPPED_WAIT_NANOS));
+
+    assertThat(hasWaitEnded()).isTrue();
+  }
+
+  @Test
+  void waitOfBlockedThreadsIsNotLimited() throws InterruptedException {
+    var _ = derived.orTimeout(1, HOURS);
+    Thread.startVirtualThread(write::join);
+    Thread.startVirtualThread(new FutureTask<>(derived::get));
+
+    Thread.sleep(Duration.ofNanos(CallerWait.WRAPPED_WAIT_NANOS));
+
+    assertThat(hasWaitEnded()).isFalse();
+    write.complete(null);
   }
 
   /** Expected to fail; see journal/derived-future-timeout.md. */
