@@ -14,12 +14,13 @@ sender leases for at least 1.1 s. A negative lead counts once it has been steady
 | Keep suspending all of the node's leases, with a short memory | One delayed message of any rarely heard peer would suspend them |
 | No lease for a late request of an unknown sender, and any negative lead as the reference | Tried. Queues look the same, and the ReadIndex rounds kept `HotspotScaleOutTest` overloaded: 7,181 failed queries in its last second instead of 0. |
 
-**A new sender that lags** looked like a queue, and got stale reads (`PauseTest.newSenderThatLagsGetsNoStaleRead`). Now a first request
-that is over 10 ms late denies its sender leases for 1.1 s, and until the lag is steady, so does each rise of 50 ms above its highest lead.
+**A new sender that lags** looked like a queue, and got stale reads (`PauseTest.newSenderThatLagsGetsNoStaleRead`). Only the sender can tell
+the two apart: a reply with a later time than its own clock proves a lag. Its requests then say so (`SenderLag`). The first one denies it leases
+for 1.1 s, and until the lag is steady, so does each rise of 50 ms above its highest lead. An HTTP caller says nothing, and is treated alike if
+its first request is over 10 ms late. Six variants of that rule for all senders failed `HotspotScaleOutTest`, whose queues reach 3 s.
 
-**What remains.** A node with a backlog of input, or whose last turn took over 5 ms, still takes a late first request for a queued one. Without
-that exception, `HotspotScaleOutTest` had 3,027 failed queries in its last three seconds, and 11 when four times the estimated delay was allowed.
-A sender whose first request follows the pause, and that lags by just as much, [looks exact](hidden-pause-stale-read.md).
+**What remains.** An HTTP caller whose first request follows the pause, and that lags by just as much, [looks exact](hidden-pause-stale-read.md).
+A clock that is set back can still look like a queue for 3 s.
 
 **Tests.** `ClockLeadTest`, `PauseTest.leadThatHasEndedHidesNoPause` and `senderWithAWrongClockRevealsAHiddenPause`.
 

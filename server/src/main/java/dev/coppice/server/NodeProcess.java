@@ -14,6 +14,7 @@ import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.net.TransportSecurity;
+import dev.coppice.protocol.rpc.SenderLag;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
@@ -284,7 +285,7 @@ public final class NodeProcess implements AutoCloseable {
     public boolean recordSendTime(Object origin, long sendMillis) {
       return run.node()
           .getPauseDetector()
-          .recordSendTime(origin, sendMillis, /* isClient= */ true, /* mayBeQueued= */ false);
+          .recordSendTime(origin, sendMillis, /* isClient= */ true, SenderLag.UNKNOWN);
     }
 
     @Override

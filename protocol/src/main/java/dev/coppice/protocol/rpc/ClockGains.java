@@ -16,6 +16,8 @@ public final class ClockGains {
 
   private volatile long lastGainNanos = Long.MIN_VALUE;
 
+  private boolean hasLagged;
+
   ClockGains(Scheduler scheduler) {
     this.scheduler = scheduler;
     offsetMillis = scheduler.currentTimeMillis() - NANOSECONDS.toMillis(scheduler.nanoTime());
@@ -26,11 +28,17 @@ public final class ClockGains {
     return lastGainNanos;
   }
 
+  /** Returns whether a reply has ever shown the local wall clock to be behind a peer's. */
+  boolean hasLagged() {
+    return hasLagged;
+  }
+
   void recordReply(PeerState peer, long sendMillis, long callStartNanos) {
     long nowMillis = scheduler.currentTimeMillis();
     long nowNanos = scheduler.nanoTime();
     peer.clock.recordReply(
         sendMillis - nowMillis, NANOSECONDS.toMillis(nowNanos - callStartNanos), nowNanos);
+    hasLagged |= sendMillis - nowMillis > SenderClock.MAX_HARMLESS_LAG_MILLIS;
     long newOffsetMillis = nowMillis - NANOSECONDS.toMillis(nowNanos);
     if (peer.hasClockGainedSince(nowNanos)
         || newOffsetMillis - offsetMillis > PauseDetector.MAX_CLOCK_LEAD_MILLIS) {

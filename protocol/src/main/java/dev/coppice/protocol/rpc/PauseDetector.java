@@ -34,7 +34,7 @@ public final class PauseDetector {
   /** How long an idle sender is remembered. */
   private static final long LEAD_RETENTION_NANOS = MINUTES.toNanos(10);
 
-  private record Sender(SenderClock clock, boolean isOnSameMachine) {}
+  private record Sender(SenderClock clock, SenderLag lag, boolean isOnSameMachine) {}
 
   private final Scheduler scheduler;
   private final Map<Object, Sender> clocksByOrigin = new ConcurrentHashMap<>();
@@ -67,21 +67,21 @@ public final class PauseDetector {
    * @param sendMillis 0 if the request has no time
    * @param isClient no other node has checked the request. A client on this machine is paused with
    *     it, so its time shows nothing.
-   * @param mayBeQueued the request may have waited because this node is busy
    */
-  public boolean recordSendTime(
-      Object origin, long sendMillis, boolean isClient, boolean mayBeQueued) {
+  public boolean recordSendTime(Object origin, long sendMillis, boolean isClient, SenderLag lag) {
     if (sendMillis <= 0) {
       return false;
     }
     long nowNanos = scheduler.nanoTime();
     long leadMillis = sendMillis - NANOSECONDS.toMillis(nowNanos) - clockOffsetMillis;
-    Sender sender =
-        clocksByOrigin.computeIfAbsent(
-            origin,
-            _ ->
-                new Sender(
-                    new SenderClock(leadMillis, nowNanos, mayBeQueued), isLocalAddress(origin)));
+    Sender sender = clocksByOrigin.get(origin);
+    if (sender == null || (lag == SenderLag.PRESENT && sender.lag() != lag)) {
+      sender =
+          clocksByOrigin.merge(
+              origin,
+              new Sender(new SenderClock(leadMillis, nowNanos, lag), lag, isLocalAddress(origin)),
+              (known, added) -> lag == SenderLag.PRESENT && known.lag() != lag ? added : known);
+    }
     return !sender.clock().recordLead(leadMillis, nowNanos)
         && !(isClient && sender.isOnSameMachine() && hasOtherMachines);
   }

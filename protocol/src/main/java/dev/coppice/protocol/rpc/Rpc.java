@@ -39,9 +39,6 @@ public final class Rpc implements Transport.Listener {
   /** The request id of pings, whose replies only refresh the peer's state. */
   private static final long PING_REQUEST_ID = -1;
 
-  /** After a longer turn, a late request is more likely to be queued than to show a lag. */
-  private static final long MAX_IDLE_TURN_NANOS = 5_000_000;
-
   record Call(
       long startNanos,
       long deadlineNanos,
@@ -283,7 +280,7 @@ public final class Rpc implements Transport.Listener {
                   connection.getOrigin(),
                   envelope.sendMillis(),
                   envelope.message() instanceof ClientMessage,
-                  getInputDelayNanos() > 0 || getLastTurnNanos() > MAX_IDLE_TURN_NANOS);
+                  envelope.load() == Envelope.LAGGING_CLOCK ? SenderLag.PRESENT : SenderLag.ABSENT);
       var request = new RemoteRequest(connection, envelope, mayUseLease);
       if (isForeign) {
         request.reply(new RedirectReply(0, null));
@@ -414,7 +411,14 @@ public final class Rpc implements Transport.Listener {
     }
     transport
         .getConnection(peer.address)
-        .send(new Envelope(requestId, false, clusterId, 0, scheduler.currentTimeMillis(), message));
+        .send(
+            new Envelope(
+                requestId,
+                false,
+                clusterId,
+                clockGains.hasLagged() ? Envelope.LAGGING_CLOCK : 0,
+                scheduler.currentTimeMillis(),
+                message));
   }
 
   private static void completeCall(PeerState peer, long requestId, Message reply) {

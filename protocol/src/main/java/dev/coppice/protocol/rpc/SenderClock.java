@@ -19,7 +19,7 @@ final class SenderClock {
   /**
    * With {@code MAX_CLOCK_LEAD_MILLIS}, less than the margin by which a leader outwaits a lease.
    */
-  private static final long MAX_HARMLESS_LAG_MILLIS = 10;
+  static final long MAX_HARMLESS_LAG_MILLIS = 10;
 
   /**
    * A request has shown no lag, or the lag has been steady. Until then it could conceal a pause.
@@ -42,15 +42,16 @@ final class SenderClock {
   private long suspectUntilNanos = Long.MIN_VALUE;
 
   SenderClock(long leadMillis, long nowNanos) {
-    this(leadMillis, nowNanos, /* mayBeQueued= */ false);
+    this(leadMillis, nowNanos, SenderLag.ABSENT);
   }
 
-  /** If the first request {@code mayBeQueued} on a busy receiver, its delay is taken for no lag. */
-  SenderClock(long leadMillis, long nowNanos, boolean mayBeQueued) {
+  SenderClock(long leadMillis, long nowNanos, SenderLag lag) {
     windowStartNanos = nowNanos;
     windowMaxLeadMillis = leadMillis;
     initialMaxLeadMillis = leadMillis;
-    isLagKnown = mayBeQueued || leadMillis >= -MAX_HARMLESS_LAG_MILLIS;
+    isLagKnown =
+        lag == SenderLag.ABSENT
+            || (lag == SenderLag.UNKNOWN && leadMillis >= -MAX_HARMLESS_LAG_MILLIS);
     if (!isLagKnown) {
       suspectUntilNanos = nowNanos + PauseDetector.RECOVERY_NANOS;
     }

@@ -7,6 +7,7 @@ import dev.coppice.protocol.message.ClientMessage;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.rpc.PauseDetector;
+import dev.coppice.protocol.rpc.SenderLag;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -44,7 +45,7 @@ final class LocalSenderTest {
 
     assertThat(
             detector.recordSendTime(
-                InetAddress.ofLiteral(address), NOW_MILLIS, isClient, /* mayBeQueued= */ false))
+                InetAddress.ofLiteral(address), NOW_MILLIS, isClient, SenderLag.UNKNOWN))
         .isEqualTo(expectsLease);
   }
 
@@ -74,7 +75,7 @@ final class LocalSenderTest {
 
       assertThat(
               detector.recordSendTime(
-                  origin.get(), NOW_MILLIS, /* isClient= */ true, /* mayBeQueued= */ false))
+                  origin.get(), NOW_MILLIS, /* isClient= */ true, SenderLag.UNKNOWN))
           .isTrue();
     }
   }

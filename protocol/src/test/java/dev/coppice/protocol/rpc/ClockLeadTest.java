@@ -39,6 +39,15 @@ final class ClockLeadTest {
   }
 
   @Test
+  void newHttpSenderThatLagsRevealsAPause() {
+    clock = new SenderClock(-30_000, 0, SenderLag.UNKNOWN);
+
+    assertThat(sendRequests(-30_000, 1000)).isTrue();
+    assertThat(sendRequests(-30_000, 500)).isFalse();
+    assertThat(sendRequests(-29_000, 10)).isTrue();
+  }
+
+  @Test
   void queuedRequestsKeepTheirLeases() {
     sendRequests(0, 3000);
     for (long delayMillis = 100; delayMillis < 900; delayMillis += 20) {

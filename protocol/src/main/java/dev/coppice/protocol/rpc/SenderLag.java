@@ -1,0 +1,11 @@
+package dev.coppice.protocol.rpc;
+
+/** What the sender of a request says about its wall clock. A queue can look like a lag. */
+public enum SenderLag {
+  /** No reply has shown it a lag, so a late request was queued. */
+  ABSENT,
+  /** A reply has had a later time than the sender's clock at its arrival. */
+  PRESENT,
+  /** It does not compare clocks, like an HTTP caller. */
+  UNKNOWN
+}
