@@ -42,7 +42,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | B11 | Clients' CPU time after a hotspot | Not examined |
 | B12 | Many clients in one process exhaust its descriptors | Not examined. Only [nodes](descriptor-limit-halt.md) have a budget. |
 | B13 | An idle client loses all addresses | [Fixed](idle-client-loses-addresses.md): `CoppiceClientTest.idleClientFollowsAChangeOfAllAddresses`. A simultaneous change still needs names. |
-| B14 | Deletes fail once the reserve is used | [Fixed](full-disk-stops-checkpoints.md) in part: `SpaceReserveTest.checkpointsKeepTheLogWritableOnAFullDisk`. Open above about 30 MiB of checkpoints; no XFAIL. |
+| B14 | Deletes fail once the reserve is used | [Fixed](full-disk-stops-checkpoints.md) in part: `SpaceReserveTest.checkpointsKeepTheLogWritableOnAFullDisk`. Open if buffered rows exceed the free space: XFAIL `FullDiskTest.logIsTruncatedAlthoughBufferedRowsExceedTheReserve`. |
 | B15 | Two cells without a majority after one disk loss | Fixed in 0.4.0: `ErasedVoterTest.eitherVoterIsReplacedOnItsOwnSocket`. [Open again](both-voters-replaced-across-partition.md) for the lower address on a new machine: XFAIL `KnownIssuesTest.lowerOfTwoVotersIsReplacedOnAnotherMachine`. Seeds 7070524 and 8035958 pass on bca1739f, but a seed replays only on its own commit. |
 
 ## C. Security
