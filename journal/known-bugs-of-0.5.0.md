@@ -9,10 +9,10 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 |---|---|---|
 | A1 | Two old disks lose writes unnoticed | [Fixed](two-old-disks-lose-writes.md) without a reboot: `RestartRuleTest.twoOldDisksStopTheirGroupsUntilTheyAreTrusted`. Open after reboots: XFAIL `UndetectableFaultTest.writeSurvivesTwoOldDisksAndReboots`. |
 | A2 | With `--trust-disks`, one restored disk loses writes | [Fixed](trust-disks-skips-lossless-rebuild.md) where a lossless rebuild exists: `RecoverySourceTest.waitingCellIsRebuiltAlthoughDisksAreTrusted`. Otherwise open after a reboot, as the setting's stated risk: XFAIL `KnownIssuesTest.writeSurvivesOneRestoredDiskAlthoughDisksAreTrusted`. |
-| A3 | Evicted nodes acknowledge writes that are lost | [Fixed](evicted-nodes-acknowledge-lost-writes.md) for a demoted survivor: `DemotedVoterTest`. Open otherwise, but the writes are kept: XFAIL `LiveMajorityTest.evictedMajorityServesNothingWhileTheRecoveredNodeIsDown`. |
+| A3 | Evicted nodes acknowledge writes that are lost | [Fixed](evicted-nodes-acknowledge-lost-writes.md) with a lease: `DemotedVoterTest` and `LiveMajorityTest.evictedMajorityServesNothingWhileTheRecoveredNodeIsDown`. |
 | A4 | `recover` during a partition | [Open](recover-during-partition.md); the writes are kept and reported: XFAIL `UndetectableFaultTest.writeOfTheMajoritySurvivesARecoveryOfTheMinority`. A run on both sides was not examined. |
 | A5 | Two voters win one term | [Fixed](both-voters-replaced-across-partition.md): `ErasedVoterTest` |
-| A6 | A memory snapshot or running clone | [Open](memory-snapshot-restores-sync-position.md): XFAIL `LiveMajorityTest.resumedMemorySnapshotLosesNoWrite`, for a node that was stopped in it. A running one and a clone have none. |
+| A6 | A memory snapshot or running clone | [Partly fixed](memory-snapshot-restores-sync-position.md): `LiveMajorityTest.resumedMemorySnapshotLosesNoWrite`. XFAIL `LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed` and `LiveMajorityTest.secondInstanceOfARunningNodeLosesNoWrite`. |
 | A7 | `recover` loses what survivors lack | [Fixed](stale-shard-overrides-current-cell.md) for what a present disk has: `RecoveryStepTest`. A halted shard [needs consent](halted-shard-rebuilt-without-consent.md): `RecoverySourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`. Open for what none has: XFAIL `RecoveryIntentTest.exportedWriteThatNoSurvivorHasIsKept`. |
 | A8 | A hidden pause gives stale reads | [Fixed](hidden-pause-stale-read.md): `PauseTest`. Open for a sender that was paused too: XFAIL `UndetectableFaultTest.pauseThatIsHiddenFromANodeAndItsClientCausesNoStaleRead`. A new sender that lags has no XFAIL of its own. |
 | A9 | Clock rates over 5% apart | Open for a fast leader: XFAIL `ClockRateTest.fastClockOfALeaderCausesNoStaleRead`. No real suspend was tested. |
@@ -33,7 +33,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | B2 | A read error or failed sync stops the node | Intended, and [now also for segments](failed-segment-sync.md): `DiskSegmentStorageTest.onlyAFailedSyncIsNotRetriable`. An inaccessible mapped page was not examined. |
 | B3 | Diverged histories halt a group, or a node exits | The halt is intended: `RestartRuleTest.divergedGroupsHaltAndTheirNodesKeepRunning`, `ShardRollbackTest`. When a node still exits was not examined. |
 | B4 | A lost disk and a restart stop a group | [Fixed](live-majority-waits.md): `LiveMajorityTest.servesAfterOneLosesItsDiskAndAnotherRestarts`. Open after a reboot: XFAIL `LiveMajorityTest.servesAfterOneFailsAndAnotherReboots`. |
-| B5 | A live majority waits for an absent node | Fixed as B4: `LiveMajorityTest.servesAfterAllStopAndTwoRestart`. [Open](returned-voter-cannot-restore-majority.md) with a demoted voter: XFAIL `LiveMajorityTest.servesAfterADemotedVoterReturnsInsteadOfAnActiveOne`, and `KnownIssuesTest.bothActiveVotersRestartWhileTheThirdIsDemoted`, which served in 0.5.0. |
+| B5 | A live majority waits for an absent node | Fixed as B4: `LiveMajorityTest.servesAfterAllStopAndTwoRestart`. [Open](returned-voter-cannot-restore-majority.md) with a demoted voter: XFAIL `LiveMajorityTest.servesAfterADemotedVoterReturnsInsteadOfAnActiveOne`, and `LiveMajorityTest.servesAfterAllStopForAMinuteAndTwoRestart`, which served in 0.5.0. |
 | B6 | Two empty disks, or an old and an empty one | [Intended](live-majority-waits.md#what-remains), as no intact majority remains: `RestartRuleTest.oldAndEmptyDiskTogetherStopTheirGroups`. The audit's run was not repeated. |
 | B7 | A lost disk blocks a new group beside 0.4.0 | Open: XFAIL `NewGroupTest.newCellToleratesALostDiskWhileANodeRunsAnOldRelease` |
 | B8 | A missing segment file ended every start | [Fixed](chaos.md#a-missing-segment-file) before 0.5.0, and [a bug of that fix](missing-segment-id-reused.md) since: `SegmentRetentionTest`. The cause is unproven, and chaos seed 305801985 was not rerun. |
@@ -112,7 +112,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | A power loss of a backup's disk | [Fixed](interrupted-export-destroys-backup.md): `PointWriterTest.exportSurvivesTwoCrashesAtAnyRename`. No test drops unsynced writes. |
 | First export pages exceed the cursor limit | [Fixed](slow-readers-halt-node.md): `TransportBudgetsTest.startsNoExportWhileEarlierPagesAreUnsent` |
 | Other messages exceed a frame | [Fixed](large-map-blocks-join.md): `NettyTransportTest.deliversAMapThatExceedsAFrameAndLetsOtherMessagesPass`, `ReplyDeparturesTest` |
-| Long round trips prevent elections | [Open](long-round-trip-prevents-failover.md): XFAIL `ElectionTest.majorityElectsLeaderDespiteRoundTripsAboveTheElectionTimeout` |
+| Long round trips prevent elections | [Fixed](long-round-trip-prevents-failover.md): `ElectionTest.majorityElectsLeaderDespiteRoundTripsAboveTheElectionTimeout` |
 | A deleted corrupt segment halts a node | [Fixed](deleted-corrupt-segment-halts-node.md): `DiskSegmentStorageTest.unlinksAPreservedFileThatAnotherProgramHasDeleted` |
 | An `Error` leaves a future unfinished | [Fixed](client-error-leaves-future.md): `CoppiceClientTest.errorOnTheIoThreadFailsTheRequest` |
 | A Python fork while a pool's lock is held | Refuted by reading: the pools have [no lock](python-interrupt-deadlocks-client.md), and a child creates [its own transport](python-pid-reuse-drops-writes.md) |
