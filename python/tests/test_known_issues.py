@@ -1,0 +1,99 @@
+"""Open bugs of operation; see the README's known issues."""
+
+import os
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+from subprocess import CalledProcessError
+from typing import Any
+
+import numpy as np
+import pytest
+import urllib3
+
+import coppice
+from local_cluster import run_cluster, run_command
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the README's known issues")
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 120
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError("condition is false after 120 s")
+        time.sleep(0.2)
+
+
+def get_summary(url: str) -> Any:
+    return urllib3.request("GET", url + "/v1/cluster/summary", timeout=30).json()
+
+
+def test_history_survives_the_loss_of_the_directory_leader(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, 3, "--dimension", 2, "--id-shards", 1) as cluster:
+        wait_until(lambda: len(get_summary(cluster.get_url()).get("history", [])) > 2)
+        with coppice.Client(cluster.get_url()) as client:
+            leader_address = client.get_cluster()["directory"]["leader"]
+        leader, follower, _ = sorted(cluster.get_nodes(), key=lambda node: node["address"] != leader_address)
+        kill_time_ms = time.time() * 1000
+        os.kill(leader["pid"], signal.SIGKILL)
+        history: list[Any] = []
+
+        def has_new_sample() -> bool:
+            history[:] = get_summary(follower["http_url"]).get("history", [])
+            return any(sample["time_ms"] > kill_time_ms + 2000 for sample in history)
+
+        wait_until(has_new_sample)
+        assert history[0]["time_ms"] < kill_time_ms
+
+
+def test_old_and_new_token_are_valid_during_a_replacement(tmp_path: Path) -> None:
+    credentials = tmp_path / "credentials"
+    run_command("credentials", credentials)
+    token_path = credentials / "read-only.token"
+    old_token = token_path.read_text().strip()
+    options = ("--credentials", credentials)
+    with run_cluster(tmp_path / "data", 1, "--dimension", 2, "--id-shards", 1, *options) as cluster:
+        cluster.stop_nodes()
+        token_path.write_text(f"{old_token}\n{old_token[::-1]}\n")
+        try:
+            cluster.start_nodes(*options)
+        except CalledProcessError as error:
+            raise AssertionError("the node refuses a file with two tokens") from error
+        with urllib3.PoolManager(ca_certs=str(credentials / "ca.pem")) as pool:
+            statuses = [
+                pool.request("GET", cluster.get_url() + "/metrics", headers={"Authorization": f"Bearer {token}"}).status
+                for token in (old_token, old_token[::-1])
+            ]
+        assert statuses == [200, 200]
+
+
+def test_purge_erases_a_center_that_equals_a_deleted_vector(tmp_path: Path) -> None:
+    vectors = np.repeat(np.random.default_rng(1).random((2, 8), np.float32), 200, axis=0)
+    with run_cluster(tmp_path, 3, "--dimension", 8, "--id-shards", 1, "--max-cell-size", 300) as cluster:
+        with coppice.Client(cluster.get_url()) as client:
+            client.upsert(np.arange(400), vectors)
+            wait_until(lambda: client.get_cluster()["totals"]["split_count"] > 0)
+            client.delete(np.arange(200))
+        run_command("purge", "--seeds", cluster.get_nodes()[0]["address"])
+    paths = [path for pattern in ("wal-*", "segment-*") for path in tmp_path.rglob(pattern)]
+    assert [path.name for path in paths if vectors[0].tobytes() in path.read_bytes()] == []
+
+
+def test_node_replays_its_wal_with_a_smaller_heap(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Upserts of unchanged points write 80 MiB to the WAL, for a state of 1 MiB."""
+    vectors = np.random.default_rng(1).random((32, 4096), np.float32)
+    monkeypatch.setenv("COPPICE_JAVA_OPTIONS", "-Xmx512m")
+    with run_cluster(tmp_path, 1, "--dimension", 4096, "--id-shards", 1) as cluster:
+        with coppice.Client(cluster.get_url()) as client:
+            for _ in range(160):
+                client.upsert(np.arange(32), vectors)
+        os.kill(cluster.get_nodes()[0]["pid"], signal.SIGKILL)
+        cluster.stop_nodes()
+        monkeypatch.setenv("COPPICE_JAVA_OPTIONS", "-Xms80m -Xmx80m")
+        try:
+            cluster.start_nodes()
+        except CalledProcessError:
+            assert not list(tmp_path.rglob("fatal-error.log"))
+            raise
