@@ -20,3 +20,19 @@ last, so a second one can still wait for an election. Only the last attempt coun
 **Cost.** A search no longer outlasts an outage of 3 to 9 s by accident. Each further unavailable cell in a later round adds 250 ms.
 A search that ends at its client for lack of a credit is not counted. Nodes of 0.5.0 ignore the two new components of `SearchRequest`.
 The Python client goes on retrying a failed search for `timeout_s`, as documented.
+
+## Partial results after 4 to 5 s
+
+Model testers later saw two, of 4.2 and 5.2 s, from the Java client. Simulated partitions gave the same: a coordinator began a new wait
+when it restarted the query, and after a cell's replicas had reported the outage instead of timing out. Both now share the first wait
+(`QueryExecutionTest.waitsOnlyOnceDespiteARestart`, `waitsOnlyOnceIfTheReplicasReportTheFirstOutage`).
+
+| Errors and partial results later than 3.1 s, in 30 seeds | Before | After |
+|---|---|---|
+| A partition, 21,000 searches | 117, up to 4.6 s | 5, up to 3.5 s |
+| A third of the links cut anew every 4 s, 24,000 searches | About 500, up to 6.3 s | 254, up to 5.0 s |
+
+**Open.** A wait for an election in one round does not shorten the next round's wait for another cell. A client that has no reply does not
+know of an outage: it waits half its timeout for a credit, and up to all of it if no node answers. Neither can tell an outage from a slow
+query, so a shorter wait would fail searches of healthy cells; that was not tried. The Python client waits at two nodes for a partial result.
+`PartitionedRequestTest` has two expected failures, `searchEndsWithinThreeSeconds*`.

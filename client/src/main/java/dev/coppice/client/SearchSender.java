@@ -42,7 +42,7 @@ final class SearchSender {
     return search.future;
   }
 
-  private final class PendingSearch {
+  private final class PendingSearch implements GroupCaller.ReadFactory {
     final CompletableFuture<SearchResult> future = new CompletableFuture<>();
     private final Query query;
     private final long deadlineNanos;
@@ -50,6 +50,9 @@ final class SearchSender {
     private final int costClass;
     private long homeLabel;
     private boolean isWide;
+
+    /** The tree in which {@link #homeLabel} was found exactly, or -1 while it is only likely. */
+    private long homeTreeChangeCount = -1;
 
     PendingSearch(Query query, long deadlineNanos) {
       this.query = query;
@@ -60,13 +63,9 @@ final class SearchSender {
 
     void send() {
       homeLabel = map.getTree().findLikelyLeaf(query.vector()).owner();
+      homeTreeChangeCount = -1;
       caller.callReplica(
-          homeLabel,
-          costClass,
-          chooseTarget(),
-          this::createRequest,
-          deadlineNanos,
-          this::handleOutcome);
+          homeLabel, costClass, chooseTarget(), this, deadlineNanos, this::handleOutcome);
     }
 
     private ReadTarget chooseTarget() {
@@ -78,7 +77,17 @@ final class SearchSender {
           : ReadTarget.REPLICA_OR_PROXY;
     }
 
-    private SearchRequest createRequest(
+    @Override
+    public long findCurrentGroupId(long groupId) {
+      if (homeTreeChangeCount != map.getTreeChangeCount()) {
+        homeTreeChangeCount = map.getTreeChangeCount();
+        homeLabel = map.getTree().findLeaf(query.vector()).owner();
+      }
+      return homeLabel;
+    }
+
+    @Override
+    public SearchRequest createRequest(
         int demandCount, boolean isLastCredit, int cellTimeoutMillis, boolean willRetry) {
       return new SearchRequest(
           query.vector(),

@@ -90,12 +90,18 @@ final class SimulatedClient {
   }
 
   void getPoint(long id) {
+    getPoint(id, _ -> {});
+  }
+
+  void getPoint(long id, Consumer<Throwable> onFailure) {
     long startNanos = events.getNowNanos();
     send(
         client -> client.get(id),
         (vector, failure) -> {
           if (failure == null) {
             history.add(new Get(startNanos, events.getNowNanos(), id, vector.orElse(new float[0])));
+          } else {
+            onFailure.accept(failure);
           }
         });
   }

@@ -42,6 +42,11 @@ public final class GroupCaller {
   public interface ReadFactory {
     Message createRequest(
         int demandCount, boolean isLastCredit, int cellTimeoutMillis, boolean willRetry);
+
+    /** Returns the read's group in the current map, given that it was routed to {@code groupId}. */
+    default long findCurrentGroupId(long groupId) {
+      return groupId;
+    }
   }
 
   final Rpc rpc;

@@ -21,6 +21,13 @@ final class OutageWait {
     this.callStartNanos = callStartNanos;
   }
 
+  /** Returns the wait of the same search in {@code newQueue}, where the elapsed time counts too. */
+  OutageWait continueInQueue(ReadQueue newQueue) {
+    var continued = new OutageWait(newQueue, callStartNanos);
+    continued.firstFailureSentNanos = getStartNanos();
+    return continued;
+  }
+
   /** Records an attempt that has found a cell unavailable. */
   void recordFailure(long sentNanos) {
     firstFailureSentNanos = Math.min(firstFailureSentNanos, sentNanos);
@@ -48,8 +55,10 @@ final class OutageWait {
   }
 
   private long getElapsedNanos(long nowNanos) {
-    long startNanos =
-        Math.min(firstFailureSentNanos, Math.max(callStartNanos, queue.outageStartNanos));
-    return Math.max(0, nowNanos - startNanos);
+    return Math.max(0, nowNanos - getStartNanos());
+  }
+
+  private long getStartNanos() {
+    return Math.min(firstFailureSentNanos, Math.max(callStartNanos, queue.outageStartNanos));
   }
 }

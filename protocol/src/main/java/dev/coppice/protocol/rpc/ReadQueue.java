@@ -43,7 +43,7 @@ final class ReadQueue {
 
   private final GroupCaller caller;
   final ReadBacklog backlog;
-  private final int costClass;
+  final int costClass;
   private final Deque<ReplicaCall> waiters = new ArrayDeque<>();
   private @Nullable ErrorReply overloadError;
   private long nextExpiryNanos = Long.MAX_VALUE;
@@ -248,13 +248,16 @@ final class ReadQueue {
     // An overload says nothing about a read that may wait much longer than those that failed.
     long shedWaitNanos = isSheddingEarly ? getShedWaitNanos(nowNanos) : 0;
     boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);
+    var misroutedCalls = new ArrayList<ReplicaCall>();
     var bypassingCalls = new ArrayList<ReplicaCall>();
     var failedCalls = new ArrayList<ReplicaCall>();
     var unavailableCalls = new ArrayList<ReplicaCall>();
     nextExpiryNanos = Long.MAX_VALUE;
     for (int remainingCount = waiters.size(); remainingCount > 0; remainingCount--) {
       ReplicaCall call = removeWaiter(/* isNewest= */ false);
-      if (call.hasOutageWaitEnded(nowNanos)) {
+      if (call.isMisrouted(nowNanos)) {
+        misroutedCalls.add(call);
+      } else if (call.hasOutageWaitEnded(nowNanos)) {
         unavailableCalls.add(call);
       } else if (remainingCount > MAX_LENGTH
           || nowNanos >= call.getExpiryNanos()
@@ -274,6 +277,7 @@ final class ReadQueue {
       }
     }
     // Only now, because sending a read or ending one can change the queue.
+    misroutedCalls.forEach(call -> call.sendOrWait(nowNanos));
     for (ReplicaCall call : bypassingCalls.reversed()) {
       if (!call.tryLeaveQueue(nowNanos)) {
         addWaiter(call, nowNanos);

@@ -32,6 +32,13 @@ final class ReadRouter {
     this.call = call;
   }
 
+  /** Returns the router of the same read and round in {@code newQueue}. */
+  ReadRouter continueInQueue(ReadQueue newQueue) {
+    var continued = new ReadRouter(selector, newQueue, target, call);
+    continued.triedPeers.addAll(triedPeers);
+    return continued;
+  }
+
   void recordAttempt(PeerState peer) {
     triedPeers.add(peer);
   }

@@ -10,6 +10,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +21,15 @@ final class ReplicaCall {
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   private final GroupCaller caller;
-  private final ReadQueue queue;
   private final ReadTarget target;
   private final GroupCaller.ReadFactory requestFactory;
   private final long startNanos;
   private final long deadlineNanos;
   private final Consumer<GroupCaller.Outcome> onDone;
 
-  private final ReadRouter router;
-  private final OutageWait outageWait;
+  private ReadQueue queue;
+  private ReadRouter router;
+  private OutageWait outageWait;
   private final List<ReadAttempt> openAttempts = new ArrayList<>(2);
   private Scheduler.@Nullable Timer timer;
   private int noReplyCount;
@@ -83,7 +84,21 @@ final class ReplicaCall {
     return nowNanos >= deadlineNanos;
   }
 
-  private void sendOrWait(long nowNanos) {
+  /** Returns whether an outage delays the read at a group to which it no longer belongs. */
+  boolean isMisrouted(long nowNanos) {
+    return outageWait.hasStarted(nowNanos)
+        && requestFactory.findCurrentGroupId(queue.groupId) != queue.groupId;
+  }
+
+  /** The read must not be among the waiters of its queue. */
+  void sendOrWait(long nowNanos) {
+    if (isMisrouted(nowNanos)) {
+      long groupId = requestFactory.findCurrentGroupId(queue.groupId);
+      queue = caller.getReadQueue(new ReadQueue.Key(groupId, queue.costClass), nowNanos);
+      router = router.continueInQueue(queue);
+      outageWait = outageWait.continueInQueue(queue);
+      unavailableCount = 0;
+    }
     boolean isNext = target == ReadTarget.RANDOM_NODE || queue.mayOvertake(this, nowNanos);
     if (!isNext || !tryLeaveQueue(nowNanos)) {
       cancelTimer();
@@ -119,10 +134,17 @@ final class ReplicaCall {
   /** Only one open attempt is the last, whose coordinator counts the failure of the search. */
   private boolean mayRetryOutage(long nowNanos) {
     boolean isLastDue =
-        partialOutcome != null
+        hasPartialResultWithHomeCell()
             || unavailableCount + 1 >= GroupCaller.MAX_UNAVAILABLE_COUNT
             || (target != ReadTarget.REPLICA && outageWait.isLastAttemptDue(nowNanos));
     return !isLastDue || openAttempts.stream().anyMatch(attempt -> !attempt.willRetry);
+  }
+
+  /** A coordinator that misses even the home cell is as likely to be cut off as one that fails. */
+  private boolean hasPartialResultWithHomeCell() {
+    return partialOutcome != null
+        && partialOutcome.reply() instanceof SearchReply search
+        && Arrays.stream(search.missingCells()).noneMatch(label -> label == queue.groupId);
   }
 
   private boolean tryHedge(boolean isPeerLost, long nowNanos) {
@@ -229,6 +251,7 @@ final class ReplicaCall {
       case ErrorReply _ -> false;
       case SearchReply search when search.missingCells().length > 0 -> {
         outageWait.recordFailure(attempt.sentNanos);
+        unavailableCount++;
         partialOutcome = chooseOutcome(reply, attempt.peer.address);
         if (!attempt.willRetry) {
           queue.recordAnswer(attempt.peer, nowNanos);

@@ -20,7 +20,7 @@ final class CellTimeouts {
   private final NodeContext context;
   private final boolean willRetry;
 
-  /** The earliest deadline of a read that has timed out, which later rounds share. */
+  /** The earliest deadline of a read that has failed, which later rounds and restarts share. */
   private long outageDeadlineNanos;
 
   CellTimeouts(NodeContext context, SearchRequest message, long queryDeadlineNanos) {
@@ -38,6 +38,11 @@ final class CellTimeouts {
     return Math.min(timeoutNanos, Math.max(MIN_CELL_WAIT_NANOS, outageDeadlineNanos - nowNanos));
   }
 
+  /** Shortens the later reads, because the cell of {@code read} is unavailable. */
+  void recordOutage(CellRead read) {
+    outageDeadlineNanos = Math.min(outageDeadlineNanos, read.deadlineNanos);
+  }
+
   /** Returns whether {@code read} must end, which shortens the reads of later rounds. */
   boolean pollExpiry(CellRead read, long nowNanos) {
     boolean isExpired =
@@ -46,7 +51,7 @@ final class CellTimeouts {
                 && nowNanos - read.startNanos >= CUT_OFF_TIMEOUT_NANOS
                 && !reachesMajority(read.label, nowNanos));
     if (isExpired) {
-      outageDeadlineNanos = Math.min(outageDeadlineNanos, read.deadlineNanos);
+      recordOutage(read);
     }
     return isExpired;
   }

@@ -93,6 +93,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
   private final long slackNanos;
   private final NeighborMerger neighbors;
   private final LeafCoverage coverage;
+  private final CellTimeouts timeouts;
   private final ScanDispatcher dispatcher;
   private long homeLabel;
   private int demandCount;
@@ -123,6 +124,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
       LocalScanner localScanner,
       SearchRequest message,
       long deadlineNanos,
+      CellTimeouts timeouts,
       long slackNanos,
       Listener listener,
       long nowNanos) {
@@ -130,6 +132,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     this.localScanner = localScanner;
     this.message = message;
     this.deadlineNanos = deadlineNanos;
+    this.timeouts = timeouts;
     this.slackNanos = slackNanos;
     this.listener = listener;
     isPartialPossible = message.allowPartial();
@@ -140,13 +143,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
     startBallChangeCount = context.map().getTree().getBallChangeCount();
     neighbors = new NeighborMerger(message.k(), computeSquaredRadius(message.maxDistance()));
     coverage = new LeafCoverage(context.map(), message.vector());
-    dispatcher =
-        new ScanDispatcher(
-            context,
-            localScanner,
-            this,
-            new CellTimeouts(context, message, deadlineNanos),
-            deadlineNanos);
+    dispatcher = new ScanDispatcher(context, localScanner, this, timeouts, deadlineNanos);
   }
 
   static void start(
@@ -159,7 +156,14 @@ final class QueryExecution implements ScanDispatcher.Owner {
         nowNanos + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
     var execution =
         new QueryExecution(
-            context, localScanner, message, deadlineNanos, INITIAL_SLACK_NANOS, listener, nowNanos);
+            context,
+            localScanner,
+            message,
+            deadlineNanos,
+            new CellTimeouts(context, message, deadlineNanos),
+            INITIAL_SLACK_NANOS,
+            listener,
+            nowNanos);
     execution.demandCount = message.demandCount();
     execution.scanHomeCell();
   }
@@ -481,6 +485,7 @@ final class QueryExecution implements ScanDispatcher.Owner {
                   localScanner,
                   message,
                   deadlineNanos,
+                  timeouts,
                   newSlackNanos,
                   listener,
                   context.nanoTime());

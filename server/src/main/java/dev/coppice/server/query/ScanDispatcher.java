@@ -382,6 +382,7 @@ final class ScanDispatcher {
         boolean isRetryable =
             error.code() == ErrorCode.UNAVAILABLE || error.code() == ErrorCode.OVERLOADED;
         if (!isRetryable || ++read.refusalCount >= GroupCaller.MAX_UNAVAILABLE_COUNT) {
+          timeouts.recordOutage(read);
           endRead(read, address, error);
           return false;
         }

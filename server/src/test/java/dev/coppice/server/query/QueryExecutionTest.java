@@ -189,6 +189,33 @@ class QueryExecutionTest {
   }
 
   @Test
+  void waitsOnlyOnceIfTheReplicasReportTheFirstOutage() {
+    cluster.scanSquaredDistance = 9;
+    cluster.nodes.subList(0, 6).forEach(node -> node.redirectsScans = true);
+    CompletableFuture<Message> reply = startQuery(true, false);
+    cluster.scheduler.advanceMillis(2000);
+    cluster.nodes.subList(0, 3).forEach(node -> node.redirectsScans = false);
+    failCell(0, ErrorCode.UNAVAILABLE);
+    cluster.scheduler.advanceMillis(1100);
+    assertThat(((SearchReply) reply.resultNow()).missingCells()).containsExactly(1, 2);
+  }
+
+  @Test
+  void waitsOnlyOnceDespiteARestart() {
+    cluster.scheduler.advanceMillis(1000);
+    cluster.scanSquaredDistance = 9;
+    cluster.nodes.subList(0, 3).forEach(node -> node.redirectsScans = true);
+    cluster.nodes.subList(3, 12).forEach(node -> node.clockLeadMillis = 5000);
+    CompletableFuture<Message> reply = startQuery(true, false);
+    while (context.counters().get(Counter.QUERY_RESTARTS) == 0 && !reply.isDone()) {
+      cluster.scheduler.advanceMillis(1);
+    }
+    cluster.nodes.subList(3, 6).forEach(node -> node.redirectsScans = true);
+    cluster.scheduler.advanceMillis(400);
+    assertThat(((SearchReply) reply.resultNow()).missingCells()).containsExactly(1, 2);
+  }
+
+  @Test
   void listsTheUnreadCellsOfAllRoundsInAPartialResult() {
     replaceCluster(5000);
     failCell(0, ErrorCode.UNAVAILABLE);
