@@ -113,6 +113,19 @@ final class ReadTest {
   }
 
   @Test
+  void disabledLeasesCauseNoWaitAfterTwoOfThreeRestart() {
+    RaftOptions options = RaftOptions.createDefault().withLeases(false, SECOND);
+    SimulatedGroup group = SimulatedGroup.createIdle(1, options, 3, 0);
+    group.getMembers().forEach(SimulatedMember::keepIntactIndex);
+    group.getMember(2).submit(RaftNode::requestLease);
+    group.waitUntilIdle();
+    group.getMembers().forEach(SimulatedMember::crash);
+    group.getMember(2).restart();
+    group.getMember(3).restart();
+    assertThat(group.writeUntilReported(2, 3)).isLessThan(450 * MILLISECOND);
+  }
+
+  @Test
   void unansweredRenewalsDoNotProlongTheWaitOfTheNextLeader() {
     SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
     group.acquireLease(2);

@@ -3,7 +3,6 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.replica.Replica;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -12,12 +11,12 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a run within the fault bound, and acts as the operator of groups that wait.
+ * Keeps a run within the fault bound, and detects the {@link KnownWait}s that follow a loss.
  *
  * <p>A machine may lose synced data once the previous one to do so reports that it has recovered,
- * which is what an operator sees. A group may wait indefinitely only if an injected loss has left
- * one of its replicas without data, and another has restarted and is recovering. The operator then
- * trusts the disks that have lost nothing. Any other wait fails the run.
+ * which is what an operator sees. A wait is known only if an injected loss has left one of the
+ * group's replicas without data, and another has rebooted, or has restarted as one of two active
+ * voters. Any other wait fails the run.
  */
 final class DiskLosses {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
@@ -74,37 +73,45 @@ final class DiskLosses {
     if (events.getNowNanos() < getFaultEndNanos.getAsLong() + OPERATOR_DELAY_NANOS) {
       return;
     }
-    long[] groupIds =
-        cluster.getReadyMachines().stream()
-            .flatMap(machine -> machine.getReplicas().stream())
-            .filter(
-                replica ->
-                    Arrays.stream(replica.getAwaitedNodeIds())
-                        .filter(damagedNodeIds::contains)
-                        .anyMatch(nodeId -> hasNoData(nodeId, replica.getGroupId())))
-            .mapToLong(Replica::getGroupId)
-            .distinct()
-            .filter(this::hasRestartedReplica)
-            .toArray();
+    cluster.getReadyMachines().stream()
+        .flatMap(machine -> machine.getReplicas().stream())
+        .filter(
+            replica ->
+                Arrays.stream(replica.getAwaitedNodeIds())
+                    .filter(damagedNodeIds::contains)
+                    .anyMatch(nodeId -> hasNoData(nodeId, replica.getGroupId())))
+        .mapToLong(Replica::getGroupId)
+        .distinct()
+        .forEach(this::releaseKnownWait);
+  }
+
+  private void releaseKnownWait(long groupId) {
+    KnownWait knownWait = findKnownWait(groupId);
+    if (knownWait == null) {
+      return;
+    }
     for (SimulatedMachine machine : cluster.getReadyMachines()) {
       boolean isIntact = !machine.equals(victim) || !damagedNodeIds.contains(machine.getNodeId());
-      for (long groupId : groupIds) {
-        Replica replica = machine.findReplica(groupId);
-        if (isIntact && replica != null && replica.isRecovering()) {
-          environment.writeTrace(
-              "trust address=" + machine.getAddress() + " " + Ids.formatGroup(groupId));
-          environment.coverage().increment("disks_trusted");
-          machine.getProcess().execute(replica::trustDisk);
-        }
+      Replica replica = machine.findReplica(groupId);
+      if (isIntact && replica != null && replica.isRecovering()) {
+        knownWait.releaseReplica(environment, machine, replica);
       }
     }
   }
 
-  private boolean hasRestartedReplica(long groupId) {
-    return cluster.getReadyMachines().stream()
-        .filter(SimulatedMachine::hasCrashed)
-        .map(machine -> machine.findReplica(groupId))
-        .anyMatch(replica -> replica != null && replica.isRecovering() && !replica.isEmpty());
+  private @Nullable KnownWait findKnownWait(long groupId) {
+    for (SimulatedMachine machine : cluster.getReadyMachines()) {
+      Replica replica = machine.findReplica(groupId);
+      if (machine.hasCrashed() && replica != null && replica.isRecovering() && !replica.isEmpty()) {
+        if (replica.getVoterNodeIds().length == 2) {
+          return KnownWait.RESTART_BESIDE_LOST_SECOND_VOTER;
+        }
+        if (machine.hasRebootedSinceRecovery()) {
+          return KnownWait.REBOOT_BESIDE_LOST_VOTER;
+        }
+      }
+    }
+    return null;
   }
 
   private boolean hasNoData(long nodeId, long groupId) {

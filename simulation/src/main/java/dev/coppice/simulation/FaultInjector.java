@@ -100,7 +100,7 @@ final class FaultInjector {
   void moveToCopy(SimulatedMachine target, long downtimeNanos) {
     if (injectFault(Fault.KILL, target, downtimeNanos)) {
       leftDisksByAddress.put(target.getAddress(), copyWithMemory(target.getDisk()));
-      target.getDisk().eraseCommitPositions();
+      target.eraseCommitPositions();
     }
   }
 

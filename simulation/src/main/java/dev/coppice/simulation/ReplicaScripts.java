@@ -142,8 +142,8 @@ final class ReplicaScripts {
 
   /**
    * One node stays down for long, and another restarts from its own, an old or an empty disk. The
-   * cluster must serve again without the first, and without an operator. If all others restart, an
-   * operator only has to rule out that the first has run a recovery.
+   * cluster must serve again without the first, and without an operator. If all others reboot, the
+   * seed can meet {@link KnownWait#REBOOTS_BESIDE_DEMOTED_VOTER}.
    */
   static void restartWhileNodeIsDown(Simulation simulation) {
     EventQueue events = simulation.events;
@@ -181,7 +181,10 @@ final class ReplicaScripts {
     for (SimulatedMachine machine : simulation.cluster.getReadyMachines()) {
       machine.getReplicas().stream()
           .filter(Replica::awaitsDemotedVoters)
-          .forEach(replica -> machine.getProcess().execute(replica::trustDisk));
+          .forEach(
+              replica ->
+                  KnownWait.REBOOTS_BESIDE_DEMOTED_VOTER.releaseReplica(
+                      simulation.environment, machine, replica));
     }
   }
 

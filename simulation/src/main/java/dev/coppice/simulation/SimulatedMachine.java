@@ -31,6 +31,7 @@ final class SimulatedMachine {
   private @Nullable Consumer<StepDetector.Occurrence> stepListener;
   private boolean isResetAllowed;
   private boolean hasCrashed;
+  private boolean hasRebootedSinceRecovery;
   private long crashWindowEndNanos;
   private long crashDowntimeNanos;
 
@@ -68,6 +69,17 @@ final class SimulatedMachine {
 
   boolean hasCrashed() {
     return hasCrashed;
+  }
+
+  /** Returns whether an injected fault has voided the machine's proof that its disk is intact. */
+  boolean hasRebootedSinceRecovery() {
+    return hasRebootedSinceRecovery;
+  }
+
+  /** Erases the memory of a stopped machine, as if its disk had moved to another one. */
+  void eraseCommitPositions() {
+    disk.eraseCommitPositions();
+    hasRebootedSinceRecovery = true;
   }
 
   boolean isRunning() {
@@ -116,6 +128,7 @@ final class SimulatedMachine {
     recordCounters();
     process.kill();
     hasCrashed = true;
+    hasRebootedSinceRecovery = isPowerLoss || (hasRebootedSinceRecovery && !isRecovered());
     node = null;
     stepDetector = null;
     if (isPowerLoss) {
@@ -154,6 +167,7 @@ final class SimulatedMachine {
   void replaceDisk(InMemoryDisk newDisk) {
     disk = newDisk;
     isResetAllowed = true;
+    hasRebootedSinceRecovery = true;
   }
 
   /** Adds the counters of the running node to the coverage. Call it once per process. */

@@ -1,7 +1,9 @@
 package dev.coppice.simulation;
 
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
@@ -20,6 +22,7 @@ public final class SimulationRunner {
   private final AtomicLong nextSeed;
   private final Coverage total = new Coverage();
   private final TreeSet<Long> failedSeeds = new TreeSet<>();
+  private final Map<KnownWait, Long> seedCountsByKnownWait = new EnumMap<>(KnownWait.class);
   private long finishedCount;
 
   private SimulationRunner(
@@ -66,6 +69,9 @@ public final class SimulationRunner {
     }
     new TreeMap<>(total.counts())
         .forEach((name, count) -> System.out.printf("%s=%d%n", name, count));
+    seedCountsByKnownWait.forEach(
+        (knownWait, count) ->
+            System.out.printf("%d seeds had the expected failure %s%n", count, knownWait));
     System.out.printf(
         "%d of %d seeds failed: %s%n", failedSeeds.size(), finishedCount, failedSeeds);
     return failedSeeds.isEmpty();
@@ -88,6 +94,11 @@ public final class SimulationRunner {
   private synchronized void recordSuccess(Coverage coverage) {
     finishedCount++;
     total.addAll(coverage);
+    for (KnownWait knownWait : KnownWait.values()) {
+      if (knownWait.hasOccurred(coverage)) {
+        seedCountsByKnownWait.merge(knownWait, 1L, Long::sum);
+      }
+    }
   }
 
   private synchronized void recordFailure(long seed, Scenario scenario, Throwable failure) {

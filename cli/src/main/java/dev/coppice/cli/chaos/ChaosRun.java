@@ -10,10 +10,7 @@ import dev.coppice.cli.cluster.LocalCluster;
 import dev.coppice.cli.cluster.LocalClusterOptions;
 import dev.coppice.cli.cluster.LocalNode;
 import dev.coppice.client.CoppiceClient;
-import dev.coppice.client.RecoveryOptions;
-import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.ClusterStatus;
-import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -33,9 +30,6 @@ public final class ChaosRun {
   public static final int MAX_NODE_COUNT = ProxyNetwork.MAX_NODE_COUNT;
 
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
-
-  /** After this time, groups that wait for a lost disk are released as an operator would. */
-  private static final Duration OPERATOR_DELAY = Duration.ofSeconds(20);
 
   /** Requests that an outage excuses end within this, so that the next round is checked in full. */
   private static final Duration PAUSE_AFTER_OUTAGE = Duration.ofSeconds(5);
@@ -126,9 +120,6 @@ public final class ChaosRun {
         Thread.sleep(step.duration());
       }
     }
-    if (losesData(endOrder.getFirst()) && steps.stream().anyMatch(ChaosRun::restartsIntactNode)) {
-      releaseWaitingGroups();
-    }
     boolean hasRecovered = awaitRecovery();
     long endNanos = history.getNowNanos();
     for (int index = 0; index < steps.size(); index++) {
@@ -140,31 +131,6 @@ public final class ChaosRun {
       Thread.sleep(PAUSE_AFTER_OUTAGE);
     }
     return hasRecovered;
-  }
-
-  /**
-   * A group waits permanently if one replica has no data and another has restarted. No rebuild is
-   * allowed, because one lost disk must not need one.
-   */
-  private void releaseWaitingGroups() throws InterruptedException {
-    try {
-      cluster.awaitFullRedundancy(OPERATOR_DELAY);
-    } catch (IOException _) {
-      try (CoppiceClient client = CoppiceClient.connect(cluster.createClientOptions())) {
-        List<UnavailableGroup> groups =
-            client.recover(new RecoveryOptions(true, true, false), _ -> {}).groups();
-        if (!groups.isEmpty() && groups.stream().allMatch(UnavailableGroup::isWaiting)) {
-          printProgress("recover --trust-disks for %d groups".formatted(groups.size()));
-          client.recover(new RecoveryOptions(false, true, false), _ -> {});
-        }
-      } catch (CoppiceException e) {
-        printProgress("recover failed: " + e.getMessage());
-      }
-    }
-  }
-
-  private static boolean restartsIntactNode(Step step) {
-    return step.kind() == FaultKind.KILL || step.kind() == FaultKind.STOP;
   }
 
   private static boolean losesData(Step step) {

@@ -115,6 +115,20 @@ class DiskFaultIT {
   }
 
   @Test
+  void killedNodeServesAgainWhileAnotherIsPaused() throws Exception {
+    damagedNode.kill();
+    Repair resume = fixture.injector.startFault(FaultKind.PAUSE, List.of(1));
+    try {
+      fixture.cluster.startNode(0);
+      awaitReady(damagedNode);
+      assertThat(fixture.recorder.exportPoints()).isInstanceOf(Export.class);
+    } finally {
+      resume.run();
+    }
+    fixture.awaitStableStatus(_ -> true);
+  }
+
+  @Test
   void killedNodeServesAgainWhileAnotherHasLongBeenPaused() throws Exception {
     Repair resume = fixture.injector.startFault(FaultKind.PAUSE, List.of(1));
     try {

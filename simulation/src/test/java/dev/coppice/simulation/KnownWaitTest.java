@@ -1,0 +1,74 @@
+package dev.coppice.simulation;
+
+import static dev.coppice.simulation.KnownIssue.expectFailure;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Each test fails once its {@link KnownWait} no longer occurs, which must then be removed. */
+final class KnownWaitTest {
+  private static final long DOWNTIME_NANOS = MILLISECONDS.toNanos(50);
+
+  private Simulation simulation;
+
+  @Test
+  void recoversAfterOneVoterIsEmptiedAndAnotherReboots() {
+    List<SimulatedMachine> voters = startCluster();
+
+    simulation.faults.injectFault(Fault.EMPTY_DISK, voters.get(0), DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.POWER_LOSS, voters.get(1), DOWNTIME_NANOS);
+
+    expectWait(KnownWait.REBOOT_BESIDE_LOST_VOTER);
+  }
+
+  @Test
+  void recoversAfterOneOfTwoActiveVotersIsEmptiedAndTheOtherRestarts() {
+    List<SimulatedMachine> voters = startCluster();
+    simulation.faults.injectFault(Fault.KILL, voters.get(2), SECONDS.toNanos(13));
+    simulation.events.runFor(SECONDS.toNanos(12));
+
+    simulation.faults.injectFault(Fault.EMPTY_DISK, voters.get(0), DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.KILL, voters.get(1), DOWNTIME_NANOS);
+
+    expectWait(KnownWait.RESTART_BESIDE_LOST_SECOND_VOTER);
+  }
+
+  @Test
+  void recoversAfterAllActiveVotersRebootBesideADemotedOne() {
+    OptionalLong waitingSeed =
+        LongStream.range(0, 200)
+            .filter(
+                seed ->
+                    KnownWait.REBOOTS_BESIDE_DEMOTED_VOTER.hasOccurred(
+                        Simulation.run(Scenario.ABSENT_VOTER, seed, _ -> {})))
+            .findFirst();
+
+    expectFailure(() -> assertThat(waitingSeed).isEmpty());
+  }
+
+  /** Starts the first seed with three nodes, where no spare node can replace a voter. */
+  private List<SimulatedMachine> startCluster() {
+    simulation =
+        LongStream.range(0, 200)
+            .mapToObj(seed -> new Simulation(Scenario.ABSENT_VOTER, seed, _ -> {}))
+            .filter(candidate -> candidate.cluster.getMachines().size() == 3)
+            .findFirst()
+            .orElseThrow();
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("before the first fault");
+    simulation.convergence.waitUntilConverged();
+    return simulation.cluster.getMachines();
+  }
+
+  private void expectWait(KnownWait knownWait) {
+    simulation.faults.waitUntilEnded();
+    simulation.convergence.waitUntilConverged();
+    expectFailure(
+        () -> assertThat(knownWait.hasOccurred(simulation.environment.coverage())).isFalse());
+  }
+}
