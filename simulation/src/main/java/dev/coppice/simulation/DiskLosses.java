@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A machine may lose synced data once the previous one to do so reports that it has recovered,
  * which is what an operator sees. A wait is known only if an injected loss has left one of the
- * group's replicas without data, and another has rebooted, or has restarted as one of two active
- * voters. Any other wait fails the run.
+ * group's replicas without data, and another is recovering in one of those cases. Any other wait
+ * fails the run.
  */
 final class DiskLosses {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
@@ -108,6 +108,9 @@ final class DiskLosses {
         }
         if (machine.hasRebootedSinceRecovery()) {
           return KnownWait.REBOOT_BESIDE_LOST_VOTER;
+        }
+        if (!machine.hasCommittedBeforeCrash(groupId)) {
+          return KnownWait.RESTART_BEFORE_FIRST_COMMIT;
         }
       }
     }

@@ -14,6 +14,8 @@ enum KnownWait {
   REBOOT_BESIDE_LOST_VOTER,
   /** Of two active voters, one has lost its replica and the other has restarted. */
   RESTART_BESIDE_LOST_SECOND_VOTER,
+  /** One voter has lost its replica, and another has restarted before it knew any commit. */
+  RESTART_BEFORE_FIRST_COMMIT,
   /** All active voters have rebooted, and a demoted one is still absent. */
   REBOOTS_BESIDE_DEMOTED_VOTER;
 

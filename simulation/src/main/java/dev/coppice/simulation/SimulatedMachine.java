@@ -11,7 +11,9 @@ import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +21,14 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedMachine {
   private static final int MEAN_OPERATIONS_BEFORE_CRASH = 10;
 
+  /** The index of a group's first configuration, which its voters start with as committed. */
+  private static final long BOOTSTRAP_INDEX = 1;
+
   private final Environment environment;
   private final EventQueue events;
   private final NodeConfig config;
   private final DiskHistory diskHistory;
+  private final Set<Long> committedGroupIds = new HashSet<>();
   private InMemoryDisk disk = new InMemoryDisk();
   private SimulatedProcess process;
   private SimulatedWorkers workers;
@@ -69,6 +75,11 @@ final class SimulatedMachine {
 
   boolean hasCrashed() {
     return hasCrashed;
+  }
+
+  /** Returns whether a crashed process had a recovered replica that knew a commit of the group. */
+  boolean hasCommittedBeforeCrash(long groupId) {
+    return committedGroupIds.contains(groupId);
   }
 
   /** Returns whether an injected fault has voided the machine's proof that its disk is intact. */
@@ -126,6 +137,9 @@ final class SimulatedMachine {
       return;
     }
     recordCounters();
+    getReplicas().stream()
+        .filter(replica -> !replica.isRecovering() && replica.getCommitIndex() > BOOTSTRAP_INDEX)
+        .forEach(replica -> committedGroupIds.add(replica.getGroupId()));
     process.kill();
     hasCrashed = true;
     hasRebootedSinceRecovery = isPowerLoss || (hasRebootedSinceRecovery && !isRecovered());

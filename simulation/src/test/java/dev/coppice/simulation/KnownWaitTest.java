@@ -39,6 +39,24 @@ final class KnownWaitTest {
   }
 
   @Test
+  void recoversAfterOneVoterOfANewCellIsEmptiedAndAnotherRestarts() {
+    List<SimulatedMachine> voters = startCluster();
+    simulation.faults.addRule(
+        (_, _, type) -> type.equals("RaftBatch") ? DOWNTIME_NANOS : 0, SECONDS.toNanos(5));
+    simulation.operator.start(List.of(Operator.Order.SPLIT), new DurationRange(200, 400));
+    simulation.events.waitUntilResolved(
+        () -> voters.stream().allMatch(KnownWaitTest::hasNewGroup) ? null : "no split has started",
+        SECONDS.toNanos(5));
+    simulation.operator.stop();
+    simulation.events.runFor(DOWNTIME_NANOS / 2);
+
+    simulation.faults.injectFault(Fault.EMPTY_DISK, voters.get(0), DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.KILL, voters.get(1), DOWNTIME_NANOS);
+
+    expectWait(KnownWait.RESTART_BEFORE_FIRST_COMMIT);
+  }
+
+  @Test
   void recoversAfterAllActiveVotersRebootBesideADemotedOne() {
     OptionalLong waitingSeed =
         LongStream.range(0, 200)
@@ -51,12 +69,19 @@ final class KnownWaitTest {
     expectFailure(() -> assertThat(waitingSeed).isEmpty());
   }
 
-  /** Starts the first seed with three nodes, where no spare node can replace a voter. */
+  private static boolean hasNewGroup(SimulatedMachine machine) {
+    return machine.getReplicas().stream().anyMatch(replica -> replica.getCommitIndex() == 1);
+  }
+
+  /** Starts the first seed that has no spare node, and points that a split can separate. */
   private List<SimulatedMachine> startCluster() {
     simulation =
         LongStream.range(0, 200)
             .mapToObj(seed -> new Simulation(Scenario.ABSENT_VOTER, seed, _ -> {}))
             .filter(candidate -> candidate.cluster.getMachines().size() == 3)
+            .filter(
+                candidate ->
+                    candidate.environment.parameters().distribution() == VectorDistribution.UNIFORM)
             .findFirst()
             .orElseThrow();
     simulation.workload.upsertAll();

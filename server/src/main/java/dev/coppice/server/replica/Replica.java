@@ -107,6 +107,10 @@ public final class Replica {
     return raft.getTerm();
   }
 
+  public long getCommitIndex() {
+    return raft.getCommitIndex();
+  }
+
   public @Nullable LeaderRole getLeaderRole() {
     return leadership.getRole();
   }
