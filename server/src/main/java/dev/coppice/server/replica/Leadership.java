@@ -8,6 +8,8 @@ import dev.coppice.server.message.NodeMessage.QuorumProbe;
 import dev.coppice.server.message.Operation.Reconfigure;
 import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.runtime.Counters.Counter;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica runs only while it leads: its role, and at most one membership change. */
@@ -17,6 +19,10 @@ final class Leadership {
   private final ProposalQueue proposals;
   private final ReadBarrier readBarrier;
   private final VoterMonitor voterMonitor;
+
+  /** Redirected when the role ends, because this node may not reach the next leader. */
+  private final SequencedSet<Request> pendingProbes = new LinkedHashSet<>();
+
   private @Nullable LeaderRole role;
   private long roleTerm;
   private @Nullable Reconfigurer reconfigurer;
@@ -64,12 +70,16 @@ final class Leadership {
       request.reply(owner.createRedirect(replica.getGroupId()));
     } else if (message instanceof QuorumProbe probe) {
       LeaderRole probedRole = role;
+      pendingProbes.add(request);
       readBarrier.awaitReadIndex(
-          isReady ->
+          isReady -> {
+            if (pendingProbes.remove(request)) {
               request.reply(
                   isReady
                       ? probedRole.createProbeReply(probe)
-                      : owner.createRedirect(replica.getGroupId())));
+                      : owner.createRedirect(replica.getGroupId()));
+            }
+          });
     } else if (message instanceof OperationOrder(Reconfigure target)) {
       startReconfiguration(target);
     } else {
@@ -105,6 +115,9 @@ final class Leadership {
     if (closedRole != null) {
       closedRole.close();
       proposals.failAll();
+      while (!pendingProbes.isEmpty()) {
+        pendingProbes.removeFirst().reply(owner.createRedirect(replica.getGroupId()));
+      }
     }
   }
 
