@@ -97,6 +97,9 @@ A later review of every path that deletes a segment found two causes. The logs o
 
 The same test cuts the power before every disk operation of 300 random steps, and finds no checkpoint without its files.
 
+On 758aeb60 the seed ran for 34 minutes: 224 faults, ten of them `torn_wal`, 210,006 acknowledged writes and 289,194 exact searches. No node
+exited, no round needed aid, and promises 1 to 4 held. Ten writes were refused, [for another reason](deposed-leader-holds-probe.md).
+
 ## Nine machines under the restart rule
 
 At 58bb585, nine machines with `--churn` and TLS took 29 faults in 9 minutes: 14 power losses of one node, 6 of all nodes, 7 partitions

@@ -102,6 +102,9 @@ No request failed, no write was lost and no checked answer was wrong. Each entry
 On 98 nodes such groups had returned 7 s after the pause. That was not reproduced. With 2,000 clients, the group answered about 1.5 s after the resume on 16 real nodes,
 and 1 to 2 s after it on 64 simulated ones. One run each. Handshakes of all clients with the resumed node remain a possible cause.
 
+That pause also overlapped the dead voter's replacement. `PauseBesideDeadVoterTest` starts it 12 to 20 s after the kill: in 200 seeds with one client,
+every search and write that started 2 s after the resume succeeded within 1 s.
+
 ## Detectors
 
 `PeerState` is the one judge of whether a peer answers, with one timeout from which the RPC layer derives its intervals. `FailureDetector` alone
