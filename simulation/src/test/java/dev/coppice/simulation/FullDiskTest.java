@@ -9,6 +9,7 @@ import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.runtime.Workers.Lane;
 import dev.coppice.server.storage.InMemoryDisk;
@@ -61,6 +62,22 @@ final class FullDiskTest {
     restartServer(2);
 
     assertReadsSucceed();
+  }
+
+  /** A leader can step down between the commit of a cell write and its reply. */
+  @Test
+  void noReplicaReportsOneFullDiskAsAFullMajority() {
+    startCluster(0, 3);
+    Server leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL);
+    leader.workers.stallLane(Lane.LOG, SECONDS.toNanos(120));
+    startUpserts(1);
+
+    for (int step = 0; step < 15; step++) {
+      cluster.runSeconds(1);
+      assertThat(servers)
+          .flatMap(server -> server.node.getReplicas())
+          .noneMatch(replica -> replica.isRestricted(WriteRestriction.UPSERTS));
+    }
   }
 
   @Test

@@ -106,9 +106,13 @@ final class VoterMonitor {
         : new Reconfigure(replica.getGroupId(), targetNodeIds, new long[0], 0);
   }
 
-  /** Returns whether the voters' disks leave no majority that is free of {@code restriction}. */
+  /**
+   * Returns whether the voters' disks leave no majority that is free of {@code restriction}. Only a
+   * leader knows which voters respond.
+   */
   boolean isRestricted(WriteRestriction restriction) {
-    return Arrays.stream(raft.getConfiguration().voters())
+    return raft.isLeader()
+        && Arrays.stream(raft.getConfiguration().voters())
             .anyMatch(voter -> hasRestriction(voter, restriction))
         && !hasResponsiveQuorum(voter -> !hasRestriction(voter, restriction));
   }
