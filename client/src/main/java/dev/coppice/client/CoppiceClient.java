@@ -378,7 +378,7 @@ public final class CoppiceClient implements AutoCloseable {
     pendingRequests.add(result, writtenIds);
     if (isClosed) {
       pendingRequests.remove(result);
-      throw new IllegalStateException("the client is closed");
+      throw new ClientClosedException();
     }
     // Unlike whenComplete, handle creates no second exception for its own future.
     BiFunction<@Nullable T, @Nullable Throwable, Boolean> complete =

@@ -1,5 +1,6 @@
 package dev.coppice.server.http;
 
+import dev.coppice.client.ClientClosedException;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.util.concurrent.TimeoutException;
@@ -30,6 +31,10 @@ record ApiError(int status, String code, String message) {
     Throwable cause = CoppiceException.unwrapFailure(failure);
     if (cause instanceof CoppiceException exception) {
       return create(exception.getCode(), String.valueOf(exception.getMessage()));
+    }
+    if (cause instanceof ClientClosedException) {
+      // The node has rejoined, or is stopping.
+      return fromFailure(ClusterConnector.createNotReadyException());
     }
     if (cause instanceof TimeoutException) {
       return create(ErrorCode.DEADLINE_EXCEEDED, "the node did not answer before the timeout");
