@@ -1,17 +1,53 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
+import dev.coppice.protocol.message.ClientMessage.StatusReply;
+import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.StatusReplies;
+import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 final class DrainTest {
+  @Test
+  void statusListsAStoppedNodeUntilItsLastGroupHasRemovedIt() {
+    var cluster = new ManualCluster(1);
+    cluster.settings = new ClusterSettings(1, 32, 1000, true, true);
+    List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d", "e"), 1);
+    long nodeId = servers.getLast().getNodeId();
+    servers.getLast().kill();
+    cluster.runSeconds(15);
+    cluster.await(() -> cluster.call("a", new DrainRequest("e", true)));
+
+    for (int pollCount = 0; ; pollCount++) {
+      assertThat(pollCount).isLessThan(900);
+      ClusterStatus status =
+          StatusReplies.decode(
+              (StatusReply) cluster.await(() -> cluster.call("a", new StatusRequest(true))));
+      if (status.nodes().stream().noneMatch(node -> node.nodeId() == nodeId)) {
+        break;
+      }
+      cluster.events.runFor(MILLISECONDS.toNanos(100));
+    }
+
+    Server leader = ReplicaFinder.findLeader(servers.subList(0, 4), Ids.DIRECTORY);
+    assertThat(
+            leader.node.getContext().map().getActivePlacements().stream()
+                .filter(placement -> placement.hasNode(nodeId))
+                .count())
+        .isZero();
+  }
+
   @Test
   void directoryAcceptsOnlyOneOfThreeConcurrentDrainsOfFourNodes() {
     var cluster = new ManualCluster(1);

@@ -341,7 +341,10 @@ final class StatusBuilder {
       leaderCounts.addTo(group.load().leaderNodeId(), 1);
     }
     return map.getNodes().stream()
-        .filter(node -> node.state() != NodeState.REPLACED)
+        .filter(
+            node ->
+                node.state() != NodeState.REPLACED
+                    || (replicaCounts.get(node.nodeId()) > 0 && isRemovedByDrain(node)))
         .map(
             node -> {
               long id = node.nodeId();
@@ -352,7 +355,7 @@ final class StatusBuilder {
                   node.address(),
                   node.httpUrl(),
                   node.zone(),
-                  getState(node),
+                  node.state() == NodeState.REPLACED ? NodeState.DOWN : getState(node),
                   replicaCounts.get(id),
                   leaderCounts.get(id),
                   observation == null ? null : observation.load(),
@@ -360,6 +363,16 @@ final class StatusBuilder {
             })
         .sorted(Comparator.comparing(NodeStatus::address))
         .toList();
+  }
+
+  /** Such a node is replaced before its groups remove it, and a drain must wait for those. */
+  private boolean isRemovedByDrain(NodeRecord replaced) {
+    return !replaced.isEvicted()
+        && map.getNodes().stream()
+            .noneMatch(
+                node ->
+                    node.state() != NodeState.REPLACED
+                        && node.address().equals(replaced.address()));
   }
 
   private List<GroupStatus> describeCells() {
