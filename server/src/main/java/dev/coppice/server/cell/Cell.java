@@ -88,6 +88,7 @@ public final class Cell implements StateMachine {
   private final CellLoad load;
   private final CellHandoffs handoffs;
   private final ActivationGate activationGate;
+  private long transferCount;
   private final RegionPublisher regionPublisher;
   private CellRegions regions;
   private boolean isRetired;
@@ -226,8 +227,14 @@ public final class Cell implements StateMachine {
       case Finish finish -> endOutgoing(finish.handoffId(), true);
       case Retire _ -> retireIfEmpty();
       case Stage stage -> new HandoffReply(handoffs.stageAttempt(stage.attempt(), isRetired));
-      case StageChunk chunk -> new HandoffReply(handoffs.stageChunk(chunk));
-      case Activate activate -> new HandoffReply(applyActivate(activate));
+      case StageChunk chunk -> {
+        transferCount++;
+        yield new HandoffReply(handoffs.stageChunk(chunk));
+      }
+      case Activate activate -> {
+        transferCount++;
+        yield new HandoffReply(applyActivate(activate));
+      }
       case Discard discard -> new HandoffReply(handoffs.discardAttempt(discard.attempt()));
     };
   }
@@ -252,6 +259,11 @@ public final class Cell implements StateMachine {
   @Override
   public boolean hasUnfinishedWork() {
     return handoffs.isOpen();
+  }
+
+  @Override
+  public long getTransferCount() {
+    return transferCount;
   }
 
   /** A later handoff would carry the departures into its recipient's log. */

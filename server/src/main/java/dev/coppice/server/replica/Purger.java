@@ -12,9 +12,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,14 @@ import org.jspecify.annotations.Nullable;
  * once a day and on request. See journal/erasure.md.
  */
 public final class Purger {
-  private static final long INTERVAL_NANOS = HOURS.toNanos(24);
+  /** Less than a day, so that a daily downtime does not cover every purge. */
+  private static final long INTERVAL_NANOS = HOURS.toNanos(23);
+
+  private static final long MIN_UPTIME_NANOS = HOURS.toNanos(1);
+
+  /** A purge that was due this recently may have been missed or interrupted by the restart. */
+  private static final long RESTART_WINDOW_NANOS = HOURS.toNanos(1);
+
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(1000);
   private static final int MAX_REMEMBERED_ID_COUNT = 64;
@@ -33,8 +39,11 @@ public final class Purger {
   private final NodeContext context;
   private final LongLinkedOpenHashSet purgeIds = new LongLinkedOpenHashSet();
 
-  /** A snapshot brings a new machine, whose files may come from a node that is not purged yet. */
-  private final Set<StateMachine> purgedMachines = Collections.newSetFromMap(new WeakHashMap<>());
+  /**
+   * The {@link StateMachine#getTransferCount} at each machine's purge. A snapshot, which brings a
+   * new machine, or a handoff may come from a node that is not purged yet.
+   */
+  private final Map<StateMachine, Long> purgedMachines = new WeakHashMap<>();
 
   /** The segment files that no store used when the last replica had been purged. */
   private final LongSet obsoleteFileIds = new LongOpenHashSet();
@@ -53,8 +62,9 @@ public final class Purger {
   public Purger(ReplicaSet replicas) {
     this.replicas = replicas;
     context = replicas.context;
-    // Node ids are random, so the nodes take turns.
-    context.scheduler().schedule(hashToPhaseNanos(context.nodeId()), this::purgePeriodically);
+    long delayNanos =
+        computeFirstDelayNanos(context.nodeId(), context.scheduler().currentTimeMillis());
+    context.scheduler().schedule(delayNanos, this::purgePeriodically);
   }
 
   /** Begins a purge if {@code purgeId} is new, and returns the progress. */
@@ -71,9 +81,16 @@ public final class Purger {
     return new PurgeReply(!isRunning, isRunning ? pendingStep : "");
   }
 
-  private static long hashToPhaseNanos(long nodeId) {
-    return INTERVAL_NANOS
-        - Math.floorMod(HashCommon.mix(nodeId), INTERVAL_NANOS - HOURS.toNanos(1));
+  /**
+   * The schedule follows the wall clock, so a restart does not reset it. Node ids are random, so
+   * the nodes take turns.
+   */
+  static long computeFirstDelayNanos(long nodeId, long startTimeMillis) {
+    long phaseNanos = Math.floorMod(HashCommon.mix(nodeId), INTERVAL_NANOS);
+    long windowStartNanos = MILLISECONDS.toNanos(startTimeMillis) - RESTART_WINDOW_NANOS;
+    long delayNanos =
+        Math.floorMod(phaseNanos - windowStartNanos, INTERVAL_NANOS) - RESTART_WINDOW_NANOS;
+    return Math.max(MIN_UPTIME_NANOS, delayNanos);
   }
 
   private void purgePeriodically() {
@@ -113,7 +130,7 @@ public final class Purger {
         return false;
       }
       if (progress == ReplicaPurge.Progress.DONE) {
-        purgedMachines.add(replicaPurge.getMachine());
+        purgedMachines.put(replicaPurge.getMachine(), replicaPurge.getTransferCount());
       } else {
         retryNanos = context.nanoTime() + RETRY_DELAY_NANOS;
       }
@@ -138,8 +155,12 @@ public final class Purger {
   private List<Replica> findUnpurgedReplicas() {
     return replicas.getAll().stream()
         .filter(replica -> replica.getGroupId() != Ids.DIRECTORY)
-        .filter(replica -> !purgedMachines.contains(replica.getMachine()))
+        .filter(replica -> !isPurged(replica.getMachine()))
         .toList();
+  }
+
+  private boolean isPurged(StateMachine machine) {
+    return purgedMachines.getOrDefault(machine, -1L) == machine.getTransferCount();
   }
 
   /** Returns whether the old log files and the replaced segment files are gone. */

@@ -28,6 +28,7 @@ final class ReplicaPurge {
   /** Null until no open intent or handoff holds a removed row. */
   private @Nullable List<PointStore> stores;
 
+  private long transferCount;
   private boolean isRewriting;
   private boolean hasFailed;
 
@@ -46,6 +47,11 @@ final class ReplicaPurge {
     return machine;
   }
 
+  /** Returns how many of the machine's transfers this purge covers. */
+  long getTransferCount() {
+    return transferCount;
+  }
+
   Progress advancePurge() {
     if (hasFailed || replica.isClosed() || !replica.getMachine().equals(machine)) {
       return Progress.FAILED;
@@ -54,6 +60,7 @@ final class ReplicaPurge {
       return Progress.RUNNING;
     }
     if (stores == null) {
+      transferCount = machine.getTransferCount();
       machine.dropRemovedVectors();
       stores = machine.getStores();
       stores.forEach(PointStore::beginPurge);

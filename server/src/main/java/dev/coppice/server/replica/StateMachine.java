@@ -30,6 +30,11 @@ public interface StateMachine {
   /** Drops the overwritten vectors that are on the heap and could be written again. */
   default void dropRemovedVectors() {}
 
+  /** Returns how many commands with another group's vectors this instance has applied. */
+  default long getTransferCount() {
+    return 0;
+  }
+
   /** Returns whether large merges of the stores should wait. It must not stay true for long. */
   default boolean defersLargeRewrites() {
     return false;

@@ -1,0 +1,108 @@
+package dev.coppice.simulation;
+
+import static dev.coppice.simulation.ReplicaFinder.findLeader;
+import static dev.coppice.simulation.ReplicaFinder.findReplica;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.PurgeReply;
+import dev.coppice.protocol.message.ClientMessage.PurgeRequest;
+import dev.coppice.server.message.NodeMessage.OperationOrder;
+import dev.coppice.server.message.Operation.Merge;
+import dev.coppice.server.message.Operation.Split;
+import dev.coppice.server.message.Operation.SplitCause;
+import dev.coppice.simulation.ManualCluster.Server;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+final class HandoffPurgeTest {
+  private static final long DONOR_LABEL = 1 << 20;
+  private static final int POINT_COUNT = 200;
+
+  private final ManualCluster cluster = new ManualCluster(1);
+
+  @Test
+  void mergeIntoPurgedNodesLeavesNoOverwrittenVector() {
+    cluster.settings = new ClusterSettings(2, 1, 250, /* isBalancerEnabled= */ false, true);
+    List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d", "e", "f"), 1);
+    ClientCore client = cluster.connect(List.of("a"));
+    for (int id = 0; id < POINT_COUNT; id++) {
+      upsertPoint(client, id, createVector(id));
+    }
+    List<Server> recipients =
+        servers.stream()
+            .filter(server -> findReplica(server, Ids.FIRST_LABEL).isPresent())
+            .toList();
+    long[] donorIds =
+        servers.stream()
+            .filter(server -> !recipients.contains(server))
+            .mapToLong(Server::getNodeId)
+            .toArray();
+    var split = new Split(Ids.FIRST_LABEL, SplitCause.SIZE, DONOR_LABEL, donorIds, new long[0]);
+    var _ = cluster.call(findLeader(servers, Ids.FIRST_LABEL).address, new OperationOrder(split));
+    cluster.runSeconds(20);
+
+    // One of these points leaves the donor.
+    upsertPoint(client, 0, createVector(POINT_COUNT - 2));
+    upsertPoint(client, POINT_COUNT - 1, createVector(1));
+    assertThat(servers).anyMatch(HandoffPurgeTest::hasOverwrittenVector);
+    purgeNodes(recipients);
+    assertThat(recipients).noneMatch(HandoffPurgeTest::hasOverwrittenVector);
+    var _ =
+        cluster.call(
+            findLeader(servers, DONOR_LABEL).address,
+            new OperationOrder(new Merge(DONOR_LABEL, Ids.FIRST_LABEL)));
+    cluster.waitUntil(
+        () ->
+            servers.getFirst().node.getContext().map().getActivePlacements().stream()
+                .noneMatch(placement -> placement.groupId() == DONOR_LABEL));
+    purgeNodes(servers);
+
+    assertThat(servers).as("after the merge").noneMatch(HandoffPurgeTest::hasOverwrittenVector);
+  }
+
+  private void upsertPoint(ClientCore client, long id, float[] vector) {
+    cluster.await(() -> client.upsert(new long[] {id}, vector, null));
+  }
+
+  private void purgeNodes(List<Server> servers) {
+    for (int pollCount = 0; pollCount < 900; pollCount++) {
+      var calls =
+          servers.stream()
+              .map(server -> cluster.call(server.address, new PurgeRequest(1)))
+              .toList();
+      cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+      if (calls.stream()
+          .allMatch(call -> call.getNow(null) instanceof PurgeReply reply && reply.isDone())) {
+        return;
+      }
+    }
+    throw new AssertionError("the purge has not ended after 90 s");
+  }
+
+  private static boolean hasOverwrittenVector(Server server) {
+    return server.disk.list().stream()
+        .filter(name -> !name.startsWith("reserve"))
+        .map(name -> new String(server.disk.read(name), ISO_8859_1))
+        .anyMatch(
+            content ->
+                content.contains(encodeVector(0))
+                    || content.contains(encodeVector(POINT_COUNT - 1)));
+  }
+
+  private static String encodeVector(int id) {
+    ByteBuffer bytes = ByteBuffer.allocate(2 * Float.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.asFloatBuffer().put(createVector(id));
+    return new String(bytes.array(), ISO_8859_1);
+  }
+
+  private static float[] createVector(int id) {
+    return new float[] {id + 0.123f, 0.456f};
+  }
+}
