@@ -15,6 +15,9 @@ final class ClusterCutter {
   private static final int MAX_TRAINING_COUNT = 4096;
   private static final int TRAINING_COUNT_PER_CENTER = 128;
 
+  /** A center outlives a purge, so it must not be a copy of one probe. */
+  private static final int BALL_CENTER_PROBE_COUNT = 8;
+
   /** A cut that misses the requested share by more than this is used only as a last resort. */
   private static final double SHARE_TOLERANCE = 0.03;
 
@@ -151,11 +154,20 @@ final class ClusterCutter {
   }
 
   /**
-   * Returns a ball around one of the probes. Its radius is a float64, so it separates vectors that
-   * are too close together for float32 centers to lie between them.
+   * Returns a ball around the mean of some adjacent probes. Its radius is a float64, so it
+   * separates vectors that are too close together for float32 centers to lie between them.
    */
-  private static Division fitBall(List<Probe> probes, double share, RandomGenerator random) {
-    float[] center = probes.get(random.nextInt(probes.size())).center();
+  static Division fitBall(List<Probe> probes, double share, RandomGenerator random) {
+    float[] sampled = probes.get(random.nextInt(probes.size())).center();
+    float[] center =
+        Vectors.computeMean(
+            probes.stream()
+                .map(Probe::center)
+                .sorted(
+                    Comparator.comparingDouble(
+                        point -> Distance.computeSquaredDistance(sampled, point)))
+                .limit(BALL_CENTER_PROBE_COUNT)
+                .toList());
     double[] distances = new double[probes.size()];
     Arrays.setAll(
         distances,
