@@ -1,0 +1,43 @@
+package dev.coppice.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.coppice.client.CoppiceClient;
+import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+final class AbandonedExportIT {
+  private static final int DIMENSION = 1024;
+  private static final int POINT_COUNT = 2000;
+  private static final int MAX_CURSOR_COUNT = 64;
+
+  @Test
+  void directoryExportWaitsForAbandonedCursors(@TempDir Path directory) throws Exception {
+    var cluster = new TestCluster(directory);
+    cluster.create(1, "--dimension", DIMENSION, "--id-shards", 1);
+    try (CoppiceClient client = cluster.connect()) {
+      client.upsert(LongStream.range(0, POINT_COUNT).toArray(), new float[POINT_COUNT * DIMENSION]);
+      for (int index = 0; index < MAX_CURSOR_COUNT; index++) {
+        assertThatThrownBy(
+                () ->
+                    client.exportShard(
+                        0,
+                        _ -> {
+                          throw new CancellationException();
+                        }))
+            .isInstanceOf(CancellationException.class);
+      }
+
+      assertThat(cluster.run("export", directory.resolve("parts")).checkSuccess())
+          .contains("Exported 2,000 points");
+    } finally {
+      cluster.destroy();
+    }
+  }
+}
