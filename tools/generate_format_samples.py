@@ -103,6 +103,26 @@ def write_unusual_hdf5_samples() -> None:
         os.truncate(name, os.path.getsize(name) - 8)
 
 
+def write_hdf5_storage_samples() -> None:
+    with h5py.File("compact.h5", "w") as file:
+        for name, values in (("train", VECTORS.astype(">f4")), ("ids", IDS)):
+            properties = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+            properties.set_layout(h5py.h5d.COMPACT)
+            file.create_dataset(name, data=values, dcpl=properties)
+    for name, values in (("train", VECTORS), ("ids", IDS), ("labels", IDS)):
+        with h5py.File(f"committed-{name}.h5", "w") as file:
+            file["types/element"] = values.dtype
+            file.create_dataset(name, data=values, dtype=file["types/element"])
+            if name != "train":
+                file["train"] = VECTORS
+    write_hdf5("external.h5", external="external.raw")
+    with h5py.File("virtual.h5", "w") as file:
+        layout = h5py.VirtualLayout(VECTORS.shape, VECTORS.dtype)
+        layout[:] = h5py.VirtualSource(file.create_dataset("sources/train", data=VECTORS))
+        file.create_virtual_dataset("train", layout)
+    write_hdf5("sparse-index.h5", VERSION_1_10, chunks=(1, 3), maxshape=(5000, 3))
+
+
 def write_npz_samples() -> None:
     np.savez("single.npz", VECTORS)
     np.savez("corrupt.npz", VECTORS)
@@ -157,6 +177,7 @@ def write_unusual_parquet_samples() -> None:
     # Its pages end with 8 bytes of padding.
     frame = pd.DataFrame(VECTORS, columns=["x0", "x1", "x2"]).assign(id=IDS)
     frame.to_parquet("fastparquet.parquet", engine="fastparquet", index=False)
+    frame.to_parquet("inferred-nulls.parquet", engine="fastparquet", index=False, has_nulls="infer")
 
 
 def main() -> None:
@@ -166,6 +187,7 @@ def main() -> None:
         write_hdf5_samples()
         write_bitshuffle_samples()
         write_unusual_hdf5_samples()
+        write_hdf5_storage_samples()
         write_npz_samples()
         write_parquet_samples()
         write_unusual_parquet_samples()

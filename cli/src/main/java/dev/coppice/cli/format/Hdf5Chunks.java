@@ -15,6 +15,7 @@ import io.jhdf.dataset.chunked.indexing.ExtensibleArrayIndex;
 import io.jhdf.dataset.chunked.indexing.FixedArrayIndex;
 import io.jhdf.dataset.chunked.indexing.ImplicitChunkIndex;
 import io.jhdf.dataset.chunked.indexing.SingleChunkIndex;
+import io.jhdf.exceptions.HdfException;
 import io.jhdf.filter.FilterManager;
 import io.jhdf.object.message.DataLayoutMessage;
 import io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessage;
@@ -73,7 +74,22 @@ final class Hdf5Chunks {
     chunkColumnCount = isMatrix ? chunkShape[1] : 1;
     chunkBytes = Math.toIntExact((long) chunkRowCount * chunkColumnCount * elementBytes);
     decodedChunks = new byte[Math.ceilDiv(columnCount, chunkColumnCount)][];
-    readIndex(header.getMessageOfType(DataLayoutMessage.class));
+    try {
+      readIndex(header.getMessageOfType(DataLayoutMessage.class));
+    } catch (HdfException e) {
+      if (Arrays.equals(dataset.getMaxSize(), dataset.getDimensionsAsLong())) {
+        throw e;
+      }
+      throw createSparseIndexError(TextValues.describeRootCause(e));
+    }
+  }
+
+  /** jhdf also parses the index pages that HDF5 leaves uninitialized until they have a chunk. */
+  private IllegalArgumentException createSparseIndexError(String cause) {
+    return new IllegalArgumentException(
+        ("%s has unwritten chunks within its maxshape, or a damaged chunk index (%s); if h5py"
+                + " reads it, copy it to a dataset without maxshape")
+            .formatted(dataset.getPath(), cause));
   }
 
   /** Returns the elements of the rows, row-major and in the file's byte order. */

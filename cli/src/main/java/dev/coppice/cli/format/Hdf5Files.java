@@ -6,11 +6,13 @@ import io.jhdf.api.Dataset;
 import io.jhdf.api.Group;
 import io.jhdf.api.Link;
 import io.jhdf.api.Node;
+import io.jhdf.dataset.CompactDataset;
 import io.jhdf.dataset.DatasetBase;
 import io.jhdf.dataset.DatasetReader;
 import io.jhdf.dataset.chunked.ChunkedDatasetBase;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
+import io.jhdf.object.message.DataTypeMessage;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
@@ -87,6 +89,7 @@ final class Hdf5Files {
 
   private static Dataset openVectors(HdfFile file, String name, ReadOptions options) {
     Dataset dataset = file.getDatasetByPath(name);
+    checkInlineType(dataset);
     long[] shape = dataset.getDimensionsAsLong();
     if (shape.length != 2 || !(isInteger(dataset) || isIeeeFloat(dataset))) {
       throw new IllegalArgumentException(
@@ -157,6 +160,7 @@ final class Hdf5Files {
   }
 
   private static Dataset checkIds(Dataset ids, long rowCount) {
+    checkInlineType(ids);
     if (!hasOneIntegerPerRow(ids, rowCount)) {
       throw new IllegalArgumentException(
           "%s does not hold one integer for each of the %d vectors; pass --row-ids to ignore it"
@@ -167,9 +171,25 @@ final class Hdf5Files {
 
   private static boolean hasOneIntegerPerRow(Dataset dataset, long rowCount) {
     long[] shape = dataset.getDimensionsAsLong();
-    return isInteger(dataset)
-        && (Arrays.equals(shape, new long[] {rowCount})
-            || Arrays.equals(shape, new long[] {rowCount, 1}));
+    return (Arrays.equals(shape, new long[] {rowCount})
+            || Arrays.equals(shape, new long[] {rowCount, 1}))
+        && (hasSharedType(dataset) || isInteger(dataset));
+  }
+
+  /** jhdf parses the reference to such a type as if it were the type. */
+  private static boolean hasSharedType(Dataset dataset) {
+    return ((DatasetBase) dataset)
+        .getHeader()
+        .getMessageOfType(DataTypeMessage.class)
+        .isMessageShared();
+  }
+
+  private static void checkInlineType(Dataset dataset) {
+    if (hasSharedType(dataset)) {
+      throw new IllegalArgumentException(
+          "%s has a committed or shared datatype, which is not supported; copy it to a dataset with a plain dtype"
+              .formatted(dataset.getPath()));
+    }
   }
 
   private static boolean isInteger(Dataset dataset) {
@@ -211,6 +231,12 @@ final class Hdf5Files {
     BiFunction<Long, Integer, ByteBuffer> readBytes;
     if (dataset instanceof ChunkedDatasetBase chunked) {
       readBytes = callLibrary(() -> new Hdf5Chunks(chunked))::readRows;
+    } else if (dataset instanceof CompactDataset compact) {
+      ByteBuffer content = callLibrary(compact::getDataBuffer).slice();
+      int rowBytes = columnCount * dataset.getDataType().getSize();
+      readBytes =
+          (firstRow, count) ->
+              content.slice(Math.toIntExact(firstRow * rowBytes), count * rowBytes);
     } else if (dataset.isEmpty() && shape[0] > 0) {
       throw new IllegalArgumentException(dataset.getPath() + " was never written");
     } else {
@@ -251,7 +277,7 @@ final class Hdf5Files {
       }
       throw new IllegalArgumentException(
           ("cannot read HDF5: %s. If h5py reads the file, copy the data to a file with its default"
-                  + " libver, no attributes and no filter but gzip or lzf, or to .npy")
+                  + " libver and storage, no attributes and no filter but gzip or lzf, or to .npy")
               .formatted(TextValues.describeRootCause(e)),
           e);
     }

@@ -1,7 +1,9 @@
 package dev.coppice.cli.format;
 
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.row.PqList;
@@ -26,7 +28,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Parses a Parquet file whose vectors are one list column, or one column per component. */
 final class ParquetParser {
-  private record Layout(@Nullable SchemaNode idField, List<SchemaNode> vectorFields) {}
+  private record Layout(@Nullable SchemaNode idField, List<SchemaNode> vectorFields) {
+    List<String> listNames() {
+      return Stream.concat(Stream.ofNullable(idField), vectorFields.stream())
+          .map(SchemaNode::name)
+          .toList();
+    }
+  }
 
   /** The library announces its decoders at level INFO. A level lasts only while its logger does. */
   private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
@@ -47,6 +55,7 @@ final class ParquetParser {
       if (layout.idField() == null && !options.ignoresIds() && options.idsFile() == null) {
         checkPandasIndex(file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"));
       }
+      checkRepetitionTypes(file.getFileMetaData(), layout);
       ColumnProjection projection = createProjection(file.getFileSchema(), layout);
       try (RowReader rows = file.buildRowReader().projection(projection).build()) {
         for (long rowIndex = 0; rows.hasNext(); rowIndex++) {
@@ -66,6 +75,21 @@ final class ParquetParser {
     }
   }
 
+  /** The library takes such a column for optional, and would decode its values as null flags. */
+  private static void checkRepetitionTypes(FileMetaData metadata, Layout layout) {
+    List<String> names = layout.listNames();
+    for (SchemaElement column : metadata.schema()) {
+      if (column.isPrimitive()
+          && column.repetitionType() == null
+          && names.contains(column.name())) {
+        throw new IllegalArgumentException(
+            ("column %s has no valid repetition_type, as fastparquet writes it with"
+                    + " has_nulls='infer'; save the file with has_nulls=True or False")
+                .formatted(TextValues.quote(column.name())));
+      }
+    }
+  }
+
   /** The extension ".gz" is also customary for a file of which only the pages are compressed. */
   private static MemorySegment mapContent(Path path) throws IOException {
     MemorySegment stored = InputFiles.mapFile(path);
@@ -73,10 +97,7 @@ final class ParquetParser {
   }
 
   private static ColumnProjection createProjection(FileSchema schema, Layout layout) {
-    List<String> names =
-        Stream.concat(Stream.ofNullable(layout.idField()), layout.vectorFields().stream())
-            .map(SchemaNode::name)
-            .toList();
+    List<String> names = layout.listNames();
     List<String> allNames = schema.getRootNode().children().stream().map(SchemaNode::name).toList();
     for (String name : names) {
       if (allNames.indexOf(name) != allNames.lastIndexOf(name)) {
