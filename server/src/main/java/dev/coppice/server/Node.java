@@ -127,6 +127,7 @@ public final class Node {
   /** The same for a stopped node that has run {@code onEvicted}. It rejoins only its cluster. */
   public void setDataAside() {
     resetDisk(disk);
+    disk.markQuarantineObsolete(); // The caller has moved a diverged store elsewhere.
     NodeServices current = services;
     ClusterJoiner.createRejoinMarkers(
         disk, clusterId, current == null ? 0 : current.recovery.getMinRecoveryVersion());

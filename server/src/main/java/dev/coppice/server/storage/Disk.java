@@ -104,4 +104,11 @@ public interface Disk {
 
   /** Deletes the files that {@link #quarantine} has moved aside. */
   void deleteQuarantine();
+
+  /** Marks the quarantined files as unneeded, until the process ends or they are replaced. */
+  default void markQuarantineObsolete() {}
+
+  default boolean isQuarantineObsolete() {
+    return false;
+  }
 }

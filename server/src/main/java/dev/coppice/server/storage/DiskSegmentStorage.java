@@ -95,6 +95,8 @@ public final class DiskSegmentStorage implements SegmentStorage {
     if (deletesQuarantine) {
       disk.deleteQuarantine();
       disk.list().stream().filter(name -> name.endsWith(".dropped")).forEach(disk::delete);
+    } else if (disk.isQuarantineObsolete()) {
+      disk.deleteQuarantine();
     }
     disk.syncDirectory();
   }

@@ -49,6 +49,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private final Path dataDirectory;
   private final Path storeDirectory;
+  private volatile boolean isQuarantineObsolete;
   private final FileChannel lockFile;
   private final CommitPositionFile commitPositionFile;
 
@@ -220,7 +221,18 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public void markQuarantineObsolete() {
+    isQuarantineObsolete = true;
+  }
+
+  @Override
+  public boolean isQuarantineObsolete() {
+    return isQuarantineObsolete;
+  }
+
+  @Override
   public void deleteQuarantine() {
+    isQuarantineObsolete = false;
     if (Files.exists(getQuarantineDirectory())) {
       listDirectory(getQuarantineDirectory()).forEach(FileDisk::deletePath);
       deletePath(getQuarantineDirectory());

@@ -1,6 +1,7 @@
 package dev.coppice.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,37 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class DivergedStoresTest {
+  @Test
+  void periodicPurgeDeletesAnEvictedStoreButNoDamagedOne(@TempDir Path directory) {
+    try (var disk = new FileDisk(directory)) {
+      disk.quarantine();
+      disk.markQuarantineObsolete();
+      new DiskSegmentStorage(disk).completeDeletions(false);
+      assertThat(directory.resolve("store.quarantined")).doesNotExist();
+
+      disk.markQuarantineObsolete();
+      disk.quarantine();
+      new DiskSegmentStorage(disk).completeDeletions(false);
+      assertThat(directory.resolve("store.quarantined")).exists();
+    }
+  }
+
+  @Test
+  void periodicPurgeDeletesAnEvictedStoreAfterARestart(@TempDir Path directory) {
+    try (var disk = new FileDisk(directory)) {
+      disk.quarantine();
+      disk.markQuarantineObsolete();
+    }
+    try (var disk = new FileDisk(directory)) {
+      new DiskSegmentStorage(disk).completeDeletions(false);
+    }
+
+    assertThatThrownBy(
+            () -> assertThat(directory.resolve("store.quarantined")).doesNotExist(),
+            "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void keptStoresOutlastLaterEvictionsAndPurges(@TempDir Path directory) throws IOException {
     var stores = new DivergedStores(directory);
