@@ -25,5 +25,5 @@ A removed vector has five possible locations, and the steps of a purge follow fr
 A node that is done can receive a snapshot from one that is not. It therefore remembers state machines, not groups, and resumes
 when a new one appears. The command ends when all nodes are done in two polls in a row.
 
-**Not covered.** A center of the routing tree is a mean of sampled vectors. It can equal one of them, for example if that vector
-has many duplicates. Rounding the centers would break the cuts between nearly equal vectors and still reveal three digits.
+**Not covered.** A center of the routing tree is a mean of sampled vectors. It can equal one of them, if that vector
+has many duplicates or is far from all others. Rounding the centers would break the cuts between nearly equal vectors and still reveal three digits.
