@@ -22,12 +22,12 @@ final class DrainTest {
   @Test
   void statusListsAStoppedNodeUntilItsLastGroupHasRemovedIt() {
     var cluster = new ManualCluster(1);
-    cluster.settings = new ClusterSettings(1, 32, 1000, true, true);
-    List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d", "e"), 1);
+    cluster.settings = new ClusterSettings(1, 128, 1000, true, true);
+    List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d", "e", "f"), 1);
     long nodeId = servers.getLast().getNodeId();
     servers.getLast().kill();
     cluster.runSeconds(15);
-    cluster.await(() -> cluster.call("a", new DrainRequest("e", true)));
+    cluster.await(() -> cluster.call("a", new DrainRequest("f", true)));
 
     for (int pollCount = 0; ; pollCount++) {
       assertThat(pollCount).isLessThan(900);
@@ -40,7 +40,7 @@ final class DrainTest {
       cluster.events.runFor(MILLISECONDS.toNanos(100));
     }
 
-    Server leader = ReplicaFinder.findLeader(servers.subList(0, 4), Ids.DIRECTORY);
+    Server leader = ReplicaFinder.findLeader(servers.subList(0, 5), Ids.DIRECTORY);
     assertThat(
             leader.node.getContext().map().getActivePlacements().stream()
                 .filter(placement -> placement.hasNode(nodeId))
