@@ -1,6 +1,7 @@
 package dev.coppice.simulation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -72,8 +73,8 @@ final class FullDiskTest {
     leader.workers.stallLane(Lane.LOG, SECONDS.toNanos(120));
     startUpserts(1);
 
-    for (int step = 0; step < 15; step++) {
-      cluster.runSeconds(1);
+    for (int step = 0; step < 15_000; step++) {
+      cluster.events.runFor(MILLISECONDS.toNanos(1));
       assertThat(servers)
           .flatMap(server -> server.node.getReplicas())
           .noneMatch(replica -> replica.isRestricted(WriteRestriction.UPSERTS));
