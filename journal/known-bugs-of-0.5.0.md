@@ -14,8 +14,8 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | A5 | Two voters win one term | [Fixed](both-voters-replaced-across-partition.md): `ErasedVoterTest` |
 | A6 | A memory snapshot or running clone | [Partly fixed](memory-snapshot-restores-sync-position.md): `LiveMajorityTest.resumedMemorySnapshotLosesNoWrite`. XFAIL `LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed` and `LiveMajorityTest.secondInstanceOfARunningNodeLosesNoWrite`. |
 | A7 | `recover` loses what survivors lack | [Fixed](stale-shard-overrides-current-cell.md) for what a present disk has: `RecoveryStepTest`. A halted shard [needs consent](halted-shard-rebuilt-without-consent.md): `RecoverySourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`. Open for what none has: XFAIL `RecoveryIntentTest.exportedWriteThatNoSurvivorHasIsKept`. |
-| A8 | A hidden pause gives stale reads | [Fixed](hidden-pause-stale-read.md): `PauseTest`. Open for a sender that was paused too: XFAIL `UndetectableFaultTest.pauseThatIsHiddenFromANodeAndItsClientCausesNoStaleRead`. A new sender that lags has no XFAIL of its own. |
-| A9 | Clock rates over 5% apart | Open for a fast leader: XFAIL `ClockRateTest.fastClockOfALeaderCausesNoStaleRead`. No real suspend was tested. |
+| A8 | A hidden pause gives stale reads | [Fixed](hidden-pause-stale-read.md): `PauseTest`. Open for a sender that was paused too: XFAIL `UndetectableFaultTest.pauseThatIsHiddenFromANodeAndItsClientCausesNoStaleRead`. |
+| A9 | Clock rates over 5% apart | Fixed for one fast leader: `ClockRateTest`. Open for two fast voters, or across a change of leader. No real suspend was tested. |
 | A10 | A delayed plain HTTP write overwrites | [Fixed](delayed-plain-write.md) with the token, and open without: XFAIL cases of `test_delayed_http_upsert_does_not_undo_a_delete` |
 | A11 | A late retry or an unknown write overwrites | [Fixed](timed-out-write-overtakes-later-write.md) with the token: `LateWriteTest`. Without it, [fixed](expired-retry-overwrites.md) for 30 minutes, and open later: XFAIL `SessionTableTest.earlierSequenceIsAbandonedAfter30Minutes`. |
 | A12 | An unacknowledged write appears and vanishes | [Refuted](unacknowledged-write-reverts.md) as a broken promise. `SurvivalChecker` requires that the write survives. |
@@ -33,10 +33,10 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | B2 | A read error or failed sync stops the node | Intended, and [now also for segments](failed-segment-sync.md): `DiskSegmentStorageTest.onlyAFailedSyncIsNotRetriable`. An inaccessible mapped page was not examined. |
 | B3 | Diverged histories halt a group, or a node exits | The halt is intended: `RestartRuleTest.divergedGroupsHaltAndTheirNodesKeepRunning`, `ShardRollbackTest`. When a node still exits was not examined. |
 | B4 | A lost disk and a restart stop a group | [Fixed](live-majority-waits.md): `LiveMajorityTest.servesAfterOneLosesItsDiskAndAnotherRestarts`. Open after a reboot: XFAIL `LiveMajorityTest.servesAfterOneFailsAndAnotherReboots`. |
-| B5 | A live majority waits for an absent node | Fixed as B4: `LiveMajorityTest.servesAfterAllStopAndTwoRestart`. [Open](returned-voter-cannot-restore-majority.md) with a demoted voter: XFAIL `LiveMajorityTest.servesAfterADemotedVoterReturnsInsteadOfAnActiveOne`, and `LiveMajorityTest.servesAfterAllStopForAMinuteAndTwoRestart`, which served in 0.5.0. |
+| B5 | A live majority waits for an absent node | Fixed as B4: `LiveMajorityTest.servesAfterAllStopAndTwoRestart`. [Open](returned-voter-cannot-restore-majority.md) with a demoted voter: XFAIL `LiveMajorityTest.servesAfterADemotedVoterReturnsInsteadOfAnActiveOne`, and `LiveMajorityTest.servesAfterAllStopForAMinuteAndTwoRestart`, which served in 0.5.0 if the absent voter was demoted. |
 | B6 | Two empty disks, or an old and an empty one | [Intended](live-majority-waits.md#what-remains), as no intact majority remains: `RestartRuleTest.oldAndEmptyDiskTogetherStopTheirGroups`. The audit's run was not repeated. |
 | B7 | A lost disk blocks a new group beside 0.4.0 | Open: XFAIL `NewGroupTest.newCellToleratesALostDiskWhileANodeRunsAnOldRelease` |
-| B8 | A missing segment file ended every start | [Fixed](chaos.md#a-missing-segment-file) before 0.5.0, and [a bug of that fix](missing-segment-id-reused.md) since: `SegmentRetentionTest`. The cause is unproven, and chaos seed 305801985 was not rerun. |
+| B8 | A missing segment file ended every start | [Fixed](chaos.md#a-missing-segment-file) before 0.5.0, and [a bug of that fix](missing-segment-id-reused.md) since: `SegmentRetentionTest`. The cause is unproven. Chaos seed 305801985 ran for 34 minutes on 758aeb60 without an exit, and [found refused writes](deposed-leader-holds-probe.md), now fixed: `CutOffCellLeaderTest`. |
 | B9 | WAL replay exhausts the heap | [Fixed](wal-tail-prevents-start.md) for an unchanged heap: `WalLengthTest`. Open if the heap shrinks; no XFAIL. |
 | B10 | Queries without a radius stall event loops | [One such stall](departure-stall.md) is fixed: `LeafCoverageTest`. Not examined at a billion points. |
 | B11 | Clients' CPU time after a hotspot | Not examined |
@@ -66,11 +66,11 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | D5 | Hotspots of three cells; one slow recovery | Open, as D1. Those runs were not examined. |
 | D6 | Saturated nodes under ramps and Zipf load | Only speed: XFAIL `QueryLoadTest.balancesZipfLoadAt95Percent`, `QueryLoadTest.equalizesRampAtOtherUtilizations`. The hotspot of 250 cells was not examined. |
 | D7 | 17 write errors in an overload | Not examined |
-| D8 | Errors after a power loss of all nodes | Not examined: no run with the original windows is recorded |
+| D8 | Errors after a power loss of all nodes | [Open](power-loss-on-nine-nodes.md): rerun with the original window on 5 cores. Promises 1 to 4 held, and promise 5 did not. |
 | D9 | Overload fails requests to healthy cells | Confined to the overloaded nodes in `HotspotContainmentTest.overloadedCellAffectsOnlyItsNodesAndOnlyWhileItIsOverloaded`. Otherwise open, as D1. |
 | D10 | Cold nodes, or a hotspot during `purge`, shed queries | Only speed; not rerun |
 | D11 | A starting node delays queries | Only speed; not rerun |
-| D12 | Groups returned 7 s late after a pause beside a dead voter | Not examined |
+| D12 | Groups returned 7 s late after a pause beside a dead voter | [Not reproduced](failover.md#a-pause-that-overlaps-a-dead-voter): `PauseBesideDeadVoterTest` |
 | D13 | Queries of every cell at 2,000/s | Only speed; not rerun |
 | D14 | A query that outlasts the departure horizon fails | Open; no XFAIL. The horizon is now [shorter on small heaps](departure-log-heap.md). |
 | D15 | Healthy cells need other groups | [Open](lost-id-shard.md): XFAIL `HealthyCellTest`, `FrozenHandoffTest.writeToAFrozenLeafNeedsNoRecipient`, and `RecoveryIntentTest.getNeedsOnlyItsShard`, a case that worked in 0.5.0 |
@@ -81,7 +81,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | D20 | Oversized cells | Only speed: XFAIL `CellSizeTest.keepsUpWithBulkWritesOnAnotherSeed`. The flood of one cell was not rerun. |
 | D21 | The query rate on 400 nodes | Only speed |
 | D22 | The tree's shape and storage balance | Only speed |
-| D23 | Gaps of the operator's tools | [Several files](unusual-files-refused.md) now import: `PythonFilesTest`. Open: XFAIL `test_parquet_with_brotli_is_imported`, `test_hdf5_file_with_an_opaque_attribute_is_imported`. `REQUESTS_FAILING` and the exit code of `bench` are documented as before. |
+| D23 | Gaps of the operator's tools | [Several files](unusual-files-refused.md) now import: `PythonFilesTest`. Open: XFAIL `test_hdf5_file_with_an_opaque_attribute_is_imported`. `REQUESTS_FAILING` and the exit code of `bench` are documented as before. |
 | D24 | Slight overload goes undetected | Only speed; not rerun |
 
 ## E. Weakened checks
@@ -90,11 +90,11 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 
 | Item | Subject | Result |
 |---|---|---|
-| E1 | Longer windows for nine machines | Not examined, as D8 |
+| E1 | Longer windows for nine machines | Restored for one machine; open, as D8 |
 | E2 | The model and flood of `OverloadTest` | Only speed; the old values were not rerun |
 | E3 | Its tuned 50 ms case | Only speed, and [loosened further](far-query-overload-latency.md) |
-| E14 | `DiskFaultIT` waits for a demotion; `ReadTest` restarts three members | Both are unchanged. `LiveMajorityTest` has the old cases, in the simulator. |
-| E15 | The simulator and chaos trust disks after a loss and a restart | Open: both aids remain, and `ABSENT_VOTER` has a new one. The XFAIL tests of B4 and B5 show the waits. |
+| E14 | `DiskFaultIT` waits for a demotion; `ReadTest` restarts three members | [Both restored](trusted-disks-hid-waits.md) |
+| E15 | The simulator and chaos trust disks after a loss and a restart | [Removed from chaos, and confined in the simulator](trusted-disks-hid-waits.md): XFAIL `KnownWaitTest` |
 | E19 | Gaps of the Spin model | Open: [the new model](live-majority-waits.md#model) has the same gaps |
 | E20 | Unaudited areas | Model testers found bugs in hidden pauses, `--accept-data-loss`, address changes and Python. Several machines and other processors were not examined. |
 | E21 | Long runs precede the final commit | Open; each result names its commit or build |
@@ -105,7 +105,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 
 | Lead | Result |
 |---|---|
-| `recover` with TLS or mixed releases | Not examined here; no test |
+| `recover` with TLS or mixed releases | A model tester found nothing in 20 recoveries with TLS. [One bug](upgraded-recover-trusts-half-filled-shard.md) after an upgrade is fixed: `ShardRecoveryTest`. |
 | `recover` after a power loss of a cell's survivor | [Fixed](recover-drops-cell-log-tail.md): `RecoveryStepTest` |
 | A query during a hidden pause misses a moved point | [Fixed](hidden-pause-stale-read.md), unless the scanning nodes are paused too: `QueryExecutionTest.restartsAfterAHiddenPauseBetweenItsScans` |
 | Damage cancels in codes, boxes or the Bloom filter | [Fixed](segment-damage-hides-point.md): `CheckedChunksTest` |
@@ -121,13 +121,13 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | A large Python write stops at a failed batch | [Fixed](write-stops-at-lost-cell.md): `test_rows_after_a_lost_cell_are_sent` |
 | Uploads over a slow link fail | [Fixed](export-over-slow-link.md): `SlowLinkTest` |
 | A query refuses its own second round | [Fixed](query-refuses-own-round.md): `QueryExecutionTest.delaysARoundThatItsOwnScansWouldMakeTheNodesRefuse` |
-| One-hot data gives no split plan | Only speed: XFAIL `PlannerTest.oversizedCellOfOneHotVectorsSplits`. 20,001 points had no plan in 3 of 3 seeds at dimension 4, in 1 of 3 at 64, and in none at five other dimensions. |
+| One-hot data gives no split plan | [Fixed](one-hot-cell-does-not-split.md): `PlannerTest.oversizedCellOfOneHotVectorsSplits` |
 | An import just after `recover` fails | [Fixed](import-after-shard-rebuild.md): `UploadWindowTest.failsAfterOutlastingTheWriteRefusalOfARebuiltShard` |
 | A locked data directory exits with 1 | Refuted by reading: the "duplicate node" of exit code 2 is a running copy (`NodeConflictException`), and a lock is another failure |
 | An `add` of 2 GiB throws | [Fixed](importer-interrupt-drops-rows.md): `CellSorterTest.addDoesNotCopyAllVectorsAtOnce` |
 | Contradiction 1: search by id and ties | [Fixed](search-by-id-omits-point.md): `test_search_by_id_includes_its_point_among_identical_vectors` |
 | 2: a demotion after 5 or 10 s | Fixed in the README |
-| 3: what `purge` erases, and when | Open, in wording: the changelog of 0.4.0 overstates it; see C4 |
+| 3: what `purge` erases, and when | Fixed in the changelog; see C4 |
 | 4: the meaning of `timeout_s` | Refuted by reading: it bounds one request, and a batch that has made progress starts another |
 | 5: chaos allows no overload failure | Fixed in `docs/chaos.md`: the check is stricter than the guarantee |
 | 6: repair stops without the directory | The guarantees now say so; only the directory places replicas. Demotions [now go on](no-demotion-without-directory.md): `IdleDemotionTest`. |
