@@ -19,7 +19,6 @@ nothing, so the client sees the same calls whether or not the caller still waits
 |---|---|
 | Treat every asynchronous write as abandoned from its start | Safe, but it breaks correct programs. Of 200 concurrent upserts of 100 ids on a healthy simulated cluster, 100 were refused instead of 0. |
 | Acknowledge an overtaken write as replaced at once | Not built. It needs proof that the other write was not visible before this one started. For one that was admitted before this one arrived, only clocks can tell, and an error loses a write. |
-| Detect a wrapper by `getNumberOfDependents`, and count its caller as waiting for 1 s | Kept (`waitBehindAWrappingFutureIsLimited`). A wrapped write that takes longer is refused for the ids that may have been written since. |
+| Detect a wrapper by `getNumberOfDependents`, and count its caller as waiting for 1 s | Reverted. A model tester showed that it breaks `allOf(futures).join()` on a healthy cluster, since a burst that takes over 1 s makes itself stale: 97 of 100 upserts of 1,000 random ids failed, and 8 of 100 writes of 10,000 distinct ids. None fail on 0.5.0. `waitInJoinOfAllOfDoesNotExpire` guards against that. |
 
-So a wrapped write can still replace one that starts in its first second. There is no limit for a divided write, or for an `anyOf` that has
-completed between two attempts, which leaves no dependent.
+So a wrapped write whose caller has stopped waiting can replace a later one until its own timeout, unless the caller cancels it.

@@ -179,7 +179,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> upsertAsync(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity) {
-    var result = new WriteFuture(DividedWrite.exceedsRequestLimits(ids.length, vectors.length));
+    var result = new WriteFuture();
     return submit(result, ids, prepareUpsert(ids, vectors, identity, result));
   }
 
@@ -217,7 +217,7 @@ public final class CoppiceClient implements AutoCloseable {
 
   public CompletableFuture<@Nullable Void> deleteAsync(
       long[] ids, @Nullable WriteIdentity identity) {
-    var result = new WriteFuture(DividedWrite.exceedsRequestLimits(ids.length, 0));
+    var result = new WriteFuture();
     return submit(result, ids, prepareDelete(ids, identity, result));
   }
 

@@ -31,38 +31,22 @@ class ObservedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
-    callerWait.addBlockedThreads(1);
     try {
       return super.get();
     } catch (InterruptedException e) {
       callerWait.recordEnd();
       throw e;
-    } finally {
-      callerWait.addBlockedThreads(-1);
     }
   }
 
   @Override
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
-    callerWait.addBlockedThreads(1);
     try {
       return super.get(timeout, unit);
     } catch (InterruptedException | TimeoutException e) {
       callerWait.recordEnd();
       throw e;
-    } finally {
-      callerWait.addBlockedThreads(-1);
-    }
-  }
-
-  @Override
-  public T join() {
-    callerWait.addBlockedThreads(1);
-    try {
-      return super.join();
-    } finally {
-      callerWait.addBlockedThreads(-1);
     }
   }
 

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * to writes that start from then on.
  */
 final class WriteFuture extends ObservedFuture<@Nullable Void> implements WriteCaller {
-  WriteFuture(boolean isDivided) {
-    super(new CallerWait(isDivided));
+  WriteFuture() {
+    super(new CallerWait());
     callerWait.addStage(this);
   }
 

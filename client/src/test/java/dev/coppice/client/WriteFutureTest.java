@@ -1,18 +1,15 @@
 package dev.coppice.client;
 
-import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class WriteFutureTest {
-  private final WriteFuture write = new WriteFuture(/* isDivided= */ false);
+  private final WriteFuture write = new WriteFuture();
   private final CompletableFuture<Integer> derived = write.thenRun(() -> {}).thenApply(_ -> 1);
 
   @Test
@@ -65,21 +62,10 @@ class WriteFutureTest {
   }
 
   @Test
-  void waitBehindAWrappingFutureIsLimited() throws InterruptedException {
-    var _ = CompletableFuture.allOf(derived);
+  void waitInJoinOfAllOfDoesNotExpire() throws InterruptedException {
+    Thread.startVirtualThread(CompletableFuture.allOf(write)::join);
 
-    Thread.sleep(Duration.ofNanos(CallerWait.WRAPPED_WAIT_NANOS));
-
-    assertThat(hasWaitEnded()).isTrue();
-  }
-
-  @Test
-  void waitOfBlockedThreadsIsNotLimited() throws InterruptedException {
-    var _ = derived.orTimeout(1, HOURS);
-    Thread.startVirtualThread(write::join);
-    Thread.startVirtualThread(new FutureTask<>(derived::get));
-
-    Thread.sleep(Duration.ofNanos(CallerWait.WRAPPED_WAIT_NANOS));
+    Thread.sleep(1500);
 
     assertThat(hasWaitEnded()).isFalse();
     write.complete(null);

@@ -53,7 +53,7 @@ final class WriteSenderTest implements Transport, Connection {
   private final EventLoop loop = new EventLoop("client", Throwable::printStackTrace);
   private final BlockingQueue<Envelope> requests = new LinkedBlockingQueue<>();
   private @Nullable Listener listener;
-  private final WriteFuture caller = new WriteFuture(/* isDivided= */ false);
+  private final WriteFuture caller = new WriteFuture();
   private final WriteSender sender = loop.call(this::createSender);
 
   @AfterEach
