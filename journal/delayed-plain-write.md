@@ -31,10 +31,17 @@ Checked by a model that did not write it: the argument holds for a request that 
 
 ## A delay that the connection shows
 
-Without a token, a caller counts as waiting only until the first gap of 100 ms in its request (`InputStalls`). For a connection's first
-request that includes the time since the accept. The idle time before a later request counts only if the caller has closed the connection, for
+Without a token, a caller counts as waiting only until the first gap of 100 ms in its request (`InputStalls`).
+The idle time before a request, since the accept or the previous response, counts only if the caller has closed the connection, for
 which the write waits 2 ms. Otherwise two keep-alive clients that take turns on one id would be refused every time.
 
-**Tests.** `HttpWriteOrderTest.callerCountsAsWaitingUntilItsRequestStalled` and `idleTimeCountsAsAStallOnlyIfTheCallerHasClosed`.
+**Tests.** `HttpWriteOrderTest.callerCountsAsWaitingUntilItsRequestStalled` and the two after it.
 
-**Cost.** A write that stalls, or is the first on a connection that was opened in advance, gets 503 for the ids that were written meanwhile.
+**Cost.** A write that stalls, or whose caller half-closes a connection that was idle, gets 503 for the ids that were written meanwhile.
+
+A model tester found two bugs in the first version:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A sequential caller with a pool of connections got 503 for 10 of 10 deletes | The time since the accept counted as a stall, also on an open connection | It counts as idle time, and the test's case for it is inverted. A first request that is held whole, on a connection that stays open, can again replace a later write. |
+| A late `POST /v1/points/upsert` restored 6 of 20 deleted ids | Only `PUT` and deletes waited for the end of input | `Route.isWrite` |

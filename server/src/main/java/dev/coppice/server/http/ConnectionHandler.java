@@ -291,7 +291,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     if (content instanceof LastHttpContent) {
       state = State.PROCESSING;
       currentRequest.setStallTimes(stalls.getTimes());
-      if ((route == Route.UPSERT || route == Route.DELETE)
+      if (currentRequest.getRoute().isWrite()
           && currentRequest.getWriteToken() == null
           && stalls.getTimes().idleNanos().isPresent()) {
         var _ =

@@ -12,9 +12,9 @@ final class InputStalls {
   /**
    * The {@link System#nanoTime} at which each kind of gap of one request began.
    *
-   * @param stallNanos the first gap after the request's first byte, or after the accept if it is
-   *     the connection's first request
-   * @param idleNanos the gap between the previous response and the request's first byte
+   * @param stallNanos the first gap after the request's first byte
+   * @param idleNanos the gap between the accept or the previous response and the request's first
+   *     byte
    */
   record Times(OptionalLong stallNanos, OptionalLong idleNanos) {
     static final Times NONE = new Times(OptionalLong.empty(), OptionalLong.empty());
@@ -22,7 +22,7 @@ final class InputStalls {
 
   private Times times = Times.NONE;
   private long lastActivityNanos = System.nanoTime();
-  private boolean isIdle;
+  private boolean isIdle = true;
 
   Times getTimes() {
     return times;

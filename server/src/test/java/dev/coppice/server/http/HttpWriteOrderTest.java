@@ -14,7 +14,9 @@ import dev.coppice.server.http.TestConnection.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,7 +75,7 @@ final class HttpWriteOrderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 0", "true, 10", "false, 10"})
+  @CsvSource({"true, 10", "false, 10"})
   void callerCountsAsWaitingUntilItsRequestStalled(boolean isFirstRequest, int prefixLength)
       throws Exception {
     if (!isFirstRequest) {
@@ -90,9 +92,12 @@ final class HttpWriteOrderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void idleTimeCountsAsAStallOnlyIfTheCallerHasClosed(boolean isClosed) throws Exception {
-    connection.call(DELETE, IDS);
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void idleTimeCountsAsAStallOnlyIfTheCallerHasClosed(boolean isFirstRequest, boolean isClosed)
+      throws Exception {
+    if (!isFirstRequest) {
+      connection.call(DELETE, IDS);
+    }
     var writeStart = new CompletableFuture<Void>();
     var writeCompletion = new CompletableFuture<Void>();
     cluster.writeHandler =
@@ -114,6 +119,28 @@ final class HttpWriteOrderTest {
     writeCompletion.complete(null);
 
     assertThat(lateNanos > MILLISECONDS.toNanos(STALL_MILLIS / 2)).isEqualTo(isClosed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DELETE, "PUT /v1/points", "POST /v1/points/upsert"})
+  void writeAfterIdleTimeWaitsForCloseDetection(String requestLine) throws Exception {
+    String vector = Arrays.toString(new float[FakeCluster.DIMENSION]);
+    String body =
+        requestLine.equals(DELETE) ? IDS : "{\"points\":[{\"id\":1,\"vector\":" + vector + "}]}";
+    var delayNanos = new AtomicLong();
+    cluster.writeHandler =
+        _ -> {
+          long readNanos = ((HttpWriteCaller) cluster.lastCaller).request().getReadNanos();
+          delayNanos.set(System.nanoTime() - readNanos);
+          return CompletableFuture.completedFuture(null);
+        };
+
+    // Class loading alone can delay the first requests.
+    for (int index = 0; index < 5; index++) {
+      Thread.sleep(500);
+      assertThat(connection.call(requestLine, body).status()).isEqualTo(200);
+      assertThat(delayNanos).hasValueGreaterThanOrEqualTo(MILLISECONDS.toNanos(2));
+    }
   }
 
   @Test
