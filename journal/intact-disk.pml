@@ -13,6 +13,8 @@
 #define PROPOSED 0
 #define NO_FENCES 1     /* Every claim counts. Expected to fail. */
 #define DEMOTED_VOTES 2 /* A demoted voter may stand in for an active one. Expected to fail. */
+#define INTACT_HALF 3   /* One intact voter of two counts as recovered. Expected to fail. */
+#define FIRST_FENCES 4  /* The initial entry of a new group fences its voters. Expected to fail. */
 
 #ifndef RULE
 #define RULE PROPOSED
@@ -41,6 +43,13 @@
 
 #ifndef CAN_REQUEST_FENCES /* See memory-snapshot-restores-sync-position.md. */
 #define CAN_REQUEST_FENCES 0
+#endif
+
+#ifndef MAX_ROLLED_BACK /* Those of MAX_LOST that have an old disk, and not an empty one. */
+#define MAX_ROLLED_BACK MAX_LOST
+#endif
+#ifndef IS_NEW_GROUP /* No replica exists at the start. See trusted-disks-hid-waits.md. */
+#define IS_NEW_GROUP 0
 #endif
 
 #define FOLLOWER 0
@@ -95,6 +104,7 @@ byte spare_owner = NONE;
 Term terms[5];
 byte entry_count, restart_count;
 byte recovering, emptied;     /* Bit masks of nodes; emptied is a subset of recovering. */
+byte prepared;                /* Nodes whose present run has the proof of GroupFounder. */
 byte rolled_back;             /* Ghost state for the fault bound. */
 hidden byte i, j, swapped;
 
@@ -106,16 +116,20 @@ hidden byte i, j, swapped;
 #define POSITION(log) ((log) == NONE -> 0 : entries[log].term * 8 + (log))
 #define SELF machines[id]
 #define LAST entries[SELF.log]
+#define HAS_REPLICA(node) (machines[node].log != NONE || HAS(emptied, node))
 
 #define IS_INTACT(node, log) \
   (!HAS(recovering, node) || \
-   machines[node].claim >= (RULE == NO_FENCES -> 1 : entries[log].fence[node]))
+   entries[log].fence[node] > 0 && \
+      machines[node].claim >= (RULE == NO_FENCES -> 1 : entries[log].fence[node]))
 
 #define IS_QUORUM(voters, all, nonempty, intact, recovered) \
   (2 * COUNT((voters) & (all)) > COUNT(voters) && \
       2 * COUNT((voters) & (recovered)) >= COUNT(voters) || \
    2 * COUNT((voters) & (intact)) > COUNT(voters) || \
    ((voters) & (nonempty)) == (voters) || \
+   RULE == INTACT_HALF && COUNT(voters) == 2 && ((voters) & (all)) == (voters) && \
+      ((voters) & (intact)) || \
    RULE == DEMOTED_VOTES && COUNT(voters) == 2 && ((voters) & (recovered)) && COUNT(recovered) >= 2)
 
 #define IS_QUORUM_WITH_SELF(voters, replies) \
@@ -201,7 +215,7 @@ inline start_election() {
 }
 
 inline grant_vote(candidate) {
-  candidate < NODE_COUNT && candidate != id && nodes[candidate].role == CANDIDATE &&
+  HAS_REPLICA(id) && candidate < NODE_COUNT && candidate != id && nodes[candidate].role == CANDIDATE &&
   !HAS(recovering & nodes[candidate].restarted_peers, id) &&
   POSITION(SELF.log) <= POSITION(machines[candidate].log) &&
   (SELF.term < machines[candidate].term ||
@@ -243,7 +257,8 @@ inline append_entry(changed_node, known) {
   entries[entry_count].points = LAST.points | (known);
   for (i : 0 .. NODE_COUNT - 1) {
     entries[entry_count].fence[i] =
-        (HAS(known, i) && !IS_INTACT(i, SELF.log) -> INDEX(entry_count) : LAST.fence[i])
+        (HAS(known, i) && !IS_INTACT(i, SELF.log) || LAST.fence[i] == 0 ->
+            INDEX(entry_count) : LAST.fence[i])
   }
   SELF.is_configuration_committed = SELF.is_configuration_committed && changed_node == id;
   SELF.log = entry_count;
@@ -272,6 +287,7 @@ inline commit_entry(entry) {
 
 /* Receives the log of the leader of leader_term up to entry, with or without its commit index. */
 inline accept_entries(leader_term, entry, has_commit) {
+  HAS_REPLICA(id) &&
   CONTAINS(terms[leader_term].log, entry) && (!has_commit || terms[leader_term].commit != NONE) &&
   (SELF.term < leader_term || SELF.term == leader_term && nodes[id].role != LEADER) ->
   step_down();
@@ -305,12 +321,14 @@ inline accept_entries(leader_term, entry, has_commit) {
 
 #define CAN_RESTART (MAX_RESTARTS == 0 || restart_count < MAX_RESTARTS)
 #define CAN_LOSE_STATE (CAN_RESTART && COUNT((rolled_back | emptied) & ~BIT(id)) < MAX_LOST)
+#define CAN_ROLL_BACK (CAN_LOSE_STATE && COUNT(rolled_back & ~BIT(id)) < MAX_ROLLED_BACK)
 #define WAS_COMMITTED_IN(term, entry) CONTAINS(terms[term].commit, entry)
 
 inline restart_process() {
   step_down();
   restart_count = restart_count + (MAX_RESTARTS > 0);
   recovering = recovering | BIT(id);
+  prepared = prepared & ~BIT(id);
   clear_points();
   for (i : 0 .. NODE_COUNT - 1) {
     if
@@ -337,7 +355,7 @@ inline erase_disk() {
 }
 
 inline restore_disk(entry) {
-  entry <= entry_count && CAN_LOSE_STATE ->
+  entry <= entry_count && CAN_ROLL_BACK ->
   reboot_machine();
   SELF.term = entries[entry].term;
   SELF.vote = NONE;
@@ -364,10 +382,36 @@ inline start_copy() {
 }
 
 inline switch_machine() {
-  CAN_LOSE_STATE && spare_owner == id && !HAS(emptied, id) ->
+  CAN_ROLL_BACK && spare_owner == id && !HAS(emptied, id) ->
   restart_process();
   SWAP(term); SWAP(vote); SWAP(log); SWAP(is_configuration_committed); SWAP(claim);
   rolled_back = rolled_back | BIT(id)
+}
+
+/* The copy precedes the group, so the node has lost state until it has a proof or recovers. */
+inline start_copy_without_replica() {
+  IS_NEW_GROUP && CAN_ROLL_BACK && spare_owner == NONE && SELF.claim > 0 ->
+  start_copy();
+  SELF.term = 0;
+  SELF.vote = NONE;
+  SELF.log = NONE;
+  rolled_back = rolled_back | BIT(id)
+}
+
+/* An atomic inquiry, for at most three nodes. */
+inline prepare_group() {
+  IS_NEW_GROUP && !HAS_REPLICA(0) && !HAS_REPLICA(1) && !HAS_REPLICA(NODE_COUNT - 1) ->
+  prepared = prepared | BIT(id)
+}
+
+inline create_replica() {
+  !HAS_REPLICA(id) ->
+  SELF.term = 1;
+  SELF.log = 0;
+  SELF.claim = HAS(prepared, id);
+  recovering = recovering & ~(prepared & BIT(id));
+  rolled_back = rolled_back & ~(prepared & BIT(id));
+  prepared = prepared & ~BIT(id)
 }
 
 #define FOR_EACH_INDEX(step) \
@@ -400,10 +444,16 @@ proctype run_node(byte id) {
   FOR_EACH_INDEX(restore_disk)
   :: d_step { start_copy() }
   :: d_step { switch_machine() }
+  :: d_step { start_copy_without_replica() }
+  :: d_step { prepare_group() }
+  :: d_step { create_replica() }
   od
 }
 
-/* Node 0 leads term 1, and every node has entry 0, which is committed and fences them all. */
+/*
+ * Unless IS_NEW_GROUP, node 0 leads term 1, and every node has entry 0, which is committed and
+ * fences them all.
+ */
 init {
   byte id;
   atomic {
@@ -411,17 +461,19 @@ init {
       terms[id].log = (id == 1 -> 0 : NONE);
       terms[id].commit = terms[id].log
     }
-    terms[1].is_active = 1;
+    terms[1].is_active = !IS_NEW_GROUP;
+    recovering = (IS_NEW_GROUP -> BIT(NODE_COUNT) - 1 : 0);
     entries[0].term = 1;
     entries[0].prefix = 1;
     entries[0].voters = BIT(INITIAL_VOTER_COUNT) - 1;
-    nodes[0].role = LEADER;
+    nodes[0].role = (IS_NEW_GROUP -> FOLLOWER : LEADER);
     for (id : 0 .. NODE_COUNT - 1) {
-      SELF.term = 1;
-      SELF.vote = id;
+      SELF.term = !IS_NEW_GROUP;
+      SELF.vote = (IS_NEW_GROUP -> NONE : id);
+      SELF.log = (IS_NEW_GROUP -> NONE : 0);
       SELF.is_configuration_committed = 1;
-      SELF.claim = 1;
-      entries[0].fence[id] = 1;
+      SELF.claim = !IS_NEW_GROUP;
+      entries[0].fence[id] = !IS_NEW_GROUP || RULE == FIRST_FENCES;
       run run_node(id)
     }
   }

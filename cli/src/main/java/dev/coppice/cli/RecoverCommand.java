@@ -120,6 +120,14 @@ final class RecoverCommand implements Callable<Integer> {
       out.println(
           "Releasing a group can lose writes if a present voter's disk was restored from a copy.");
     }
+    if (report.groups().stream()
+        .anyMatch(group -> group.action() == Action.WAIT && group.isWaiting())) {
+      out.println(
+          """
+          If `coppice recover` has run on an absent node, start that node instead: a resumed group
+          would serve old points, and its new writes would be set aside when that node returns.\
+          """);
+    }
     if (isRebuilt(report, Ids::isShard)) {
       out.println(
           """
@@ -146,7 +154,7 @@ final class RecoverCommand implements Callable<Integer> {
       return "release it";
     }
     if (group.action() == Action.WAIT) {
-      return "wait for it; check its disks, links and load";
+      return group.isWaiting() ? "resume it" : "wait for it; check its disks, links and load";
     }
     if (Ids.isCell(group.groupId())) {
       return "rebuild it from the ID shards";

@@ -5,8 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,20 +47,31 @@ final class KnownWaitTest {
 
   @Test
   void recoversAfterOneVoterOfANewCellIsEmptiedAndAnotherRestarts() {
-    List<SimulatedMachine> voters = startCluster();
-    simulation.faults.addRule(
-        (_, _, type) -> type.equals("RaftBatch") ? DOWNTIME_NANOS : 0, SECONDS.toNanos(5));
-    simulation.operator.start(List.of(Operator.Order.SPLIT), new DurationRange(200, 400));
-    simulation.events.waitUntilResolved(
-        () -> voters.stream().allMatch(KnownWaitTest::hasNewGroup) ? null : "no split has started",
-        SECONDS.toNanos(5));
-    simulation.operator.stop();
-    simulation.events.runFor(DOWNTIME_NANOS / 2);
-
-    simulation.faults.injectFault(Fault.EMPTY_DISK, voters.get(0), DOWNTIME_NANOS);
-    simulation.faults.injectFault(Fault.KILL, voters.get(1), DOWNTIME_NANOS);
+    injectFaultsIntoNewCell();
 
     expectWait(KnownWait.RESTART_BEFORE_FIRST_COMMIT);
+  }
+
+  @Test
+  void recoveryRebuildsAWaitingNewCellWithoutFlags() {
+    SimulatedMachine coordinator = injectFaultsIntoNewCell().getLast();
+    // DiskLosses trusts no disk while a fault is active.
+    simulation.faults.addRule((_, _, _) -> 0, SECONDS.toNanos(600));
+    simulation.events.runFor(SECONDS.toNanos(5));
+
+    requestRecovery(coordinator);
+    simulation.events.runFor(SECONDS.toNanos(60));
+    RecoveryReport report = requestRecovery(coordinator);
+
+    assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);
+    assertThat(report.groups()).anyMatch(UnavailableGroup::isWaiting);
+    simulation.convergence.waitUntilConverged();
+    simulation.workload.readAll();
+    simulation.workload.upsertAll();
+    simulation.workload.requireSuccess("after the recovery");
+    Coverage coverage = simulation.environment.coverage();
+    simulation.workload.getHistory().checkEvents(coverage);
+    assertThat(KnownWait.values()).noneMatch(wait -> wait.hasOccurred(coverage));
   }
 
   @Test
@@ -67,6 +85,30 @@ final class KnownWaitTest {
             .findFirst();
 
     expectFailure(() -> assertThat(waitingSeed).isEmpty());
+  }
+
+  private List<SimulatedMachine> injectFaultsIntoNewCell() {
+    List<SimulatedMachine> voters = startCluster();
+    simulation.faults.addRule(
+        (_, _, type) -> type.equals("RaftBatch") ? DOWNTIME_NANOS : 0, SECONDS.toNanos(5));
+    simulation.operator.start(List.of(Operator.Order.SPLIT), new DurationRange(200, 400));
+    simulation.events.waitUntilResolved(
+        () -> voters.stream().allMatch(KnownWaitTest::hasNewGroup) ? null : "no split has started",
+        SECONDS.toNanos(5));
+    simulation.operator.stop();
+    simulation.events.runFor(DOWNTIME_NANOS / 2);
+
+    simulation.faults.injectFault(Fault.EMPTY_DISK, voters.get(0), DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.KILL, voters.get(1), DOWNTIME_NANOS);
+    return voters;
+  }
+
+  private RecoveryReport requestRecovery(SimulatedMachine coordinator) {
+    var reply = new CompletableFuture<Message>();
+    simulation.operator.call(
+        coordinator.getAddress(), new RecoverRequest(1, false, false, false), reply::complete);
+    simulation.events.runUntil(reply::isDone, SECONDS.toNanos(60));
+    return ((RecoverReply) reply.resultNow()).report();
   }
 
   private static boolean hasNewGroup(SimulatedMachine machine) {

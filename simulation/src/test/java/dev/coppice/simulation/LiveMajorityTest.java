@@ -222,6 +222,90 @@ final class LiveMajorityTest {
     expectFailure(() -> assertThat(restarted.node.isRecovered()).isTrue());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryResumesAnIntactMajorityWithoutFlags(boolean isThirdDemoted) {
+    third.kill();
+    cluster.runSeconds(isThirdDemoted ? 20 : 0);
+    upsertPoint(first, 3);
+    servers.forEach(Server::kill);
+    cluster.runSeconds(60);
+    restartServer(first);
+    Server restarted = restartServer(second);
+
+    RecoveryReport report = runRecovery(restarted, /* acceptsDataLoss= */ false);
+
+    assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);
+    assertThat(report.groups()).isNotEmpty().allMatch(UnavailableGroup::isWaiting);
+    checkService(restarted);
+    Server returned = restartServer(third);
+    checkService(returned);
+    ClientCore client = cluster.connect(List.of(returned.address));
+    assertThat(cluster.await(() -> client.get(3))).isPresent();
+  }
+
+  @Test
+  void recoveryWithoutFlagsRefusesAMajorityWithARestoredDisk() {
+    InMemoryDisk oldDisk = second.disk.copy();
+    first.kill();
+    upsertPoint(third, 2);
+    servers.forEach(Server::kill);
+    cluster.runSeconds(60);
+    oldDisk.adoptCommitPositions(second.disk);
+    cluster.start(second.address, SEEDS, oldDisk);
+    Server lagging = restartServer(first);
+
+    RecoveryReport report = runRecovery(lagging, /* acceptsDataLoss= */ false);
+
+    assertThat(report.error()).contains("--trust-disks");
+    assertThat(lagging.node.getReplicas()).allMatch(Replica::isRecovering);
+  }
+
+  /** With {@code hasCopyRun}, only the copy and the emptied voter had id 2 and the copy's fence. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryWithoutFlagsRefusesOneIntactVoterOfTwo(boolean hasCopyRun) {
+    third.kill();
+    cluster.runSeconds(20);
+    second.kill();
+    if (hasCopyRun) {
+      Server copy = cluster.start(second.address, SEEDS, second.disk.copy());
+      cluster.waitUntilRecovered(List.of(copy));
+      upsertPoint(first, 2);
+      copy.kill();
+    }
+    first.kill();
+    cluster.start(first.address, SEEDS, new InMemoryDisk());
+    restartServer(third);
+    Server original = restartServer(second);
+    cluster.runSeconds(10);
+
+    RecoveryReport report = runRecovery(original, /* acceptsDataLoss= */ false);
+
+    assertThat(report.error()).contains("--accept-data-loss");
+    assertThat(original.node.getReplicas()).allMatch(Replica::isRecovering);
+
+    var request = new RecoverRequest(2, false, false, /* acceptsDataLoss= */ true);
+    cluster.await(() -> cluster.call(original.address, request));
+    cluster.runSeconds(180);
+    ClientCore client = cluster.connect(List.of(original.address));
+    assertThat(cluster.await(() -> client.get(2))).isEmpty();
+    checkService(original);
+  }
+
+  /** The operator must not recover both sides, which neither side can detect. */
+  @Test
+  void evictedMajorityKeepsItsDataAfterASecondRecovery() {
+    List<Server> evicted = restartEvictedMajority();
+    runRecovery(evicted.getFirst(), /* acceptsDataLoss= */ false);
+    upsertPoint(evicted.getFirst(), 2);
+
+    restartServer(third);
+
+    cluster.waitUntil(() -> evicted.stream().allMatch(server -> server.isEvicted));
+    assertThat(evicted).allMatch(server -> server.node.mayHaveDivergedWrites());
+  }
+
   @Test
   void leaseOfAnotherNodeEndsTheWaitForAnAbsentVoter() {
     var larger = new ManualCluster(1);

@@ -34,7 +34,10 @@ public record RecoveryReport(
     REBUILD,
     /** Lets a majority that has restarted go on without the other voters. */
     TRUST_DISKS,
-    /** Waits for a group that has its voters, and fails if it still cannot commit. */
+    /**
+     * Waits for a group that has its voters, and fails if it still cannot commit. One that {@link
+     * UnavailableGroup#isWaiting} first stops asking its absent voters whether it was evicted.
+     */
     WAIT
   }
 

@@ -25,6 +25,13 @@ public sealed interface RecoveryCall {
   record TrustDisks(long[] groupIds) implements RecoveryCall {}
 
   /**
+   * Lets a node's replicas of {@code groupIds} lead without the maps of their absent voters, for
+   * this run of the node. They still need a quorum.
+   */
+  @Added
+  record SkipDemotedVoterCheck(long[] groupIds) implements RecoveryCall {}
+
+  /**
    * Makes a node durably halt its replicas of {@code haltedGroupIds}, merge {@code facts}, and
    * start its replicas of the new groups among them.
    */

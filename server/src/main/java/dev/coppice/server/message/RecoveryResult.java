@@ -26,6 +26,7 @@ public sealed interface RecoveryResult {
    * @param latestPlacement that of the last configuration in its log, which may be uncommitted
    * @param committedPlacement that of its last committed configuration; null unless the replica has
    *     recovered since its start and is not halted
+   * @param awaitsDemotedVoters it has a quorum, and waits only to rule out its eviction
    */
   record ReplicaState(
       long groupId,
@@ -33,7 +34,8 @@ public sealed interface RecoveryResult {
       boolean isHalted,
       boolean isWaiting,
       @Added @Nullable Placement latestPlacement,
-      @Added @Nullable Placement committedPlacement) {}
+      @Added @Nullable Placement committedPlacement,
+      @Added boolean awaitsDemotedVoters) {}
 
   /**
    * The reply to {@link RecoveryCall.InspectCell}.

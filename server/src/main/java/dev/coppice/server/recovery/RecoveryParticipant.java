@@ -24,6 +24,7 @@ import dev.coppice.server.message.RecoveryCall.OpenRows;
 import dev.coppice.server.message.RecoveryCall.ReadRows;
 import dev.coppice.server.message.RecoveryCall.Refill;
 import dev.coppice.server.message.RecoveryCall.ReplaceGroup;
+import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
 import dev.coppice.server.message.RecoveryCall.TrustDisks;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.message.RecoveryResult.Applied;
@@ -78,6 +79,10 @@ final class RecoveryParticipant {
       case InspectNode inspect -> request.reply(new RecoveryReply(inspectNode(inspect)));
       case TrustDisks trust -> {
         replicas.trustDisks(trust.groupIds());
+        replyWhenDurable(request);
+      }
+      case SkipDemotedVoterCheck skip -> {
+        streamReplicas(skip.groupIds()).forEach(Replica::skipDemotedVoterCheck);
         replyWhenDurable(request);
       }
       case UpdateNode update -> {
@@ -217,7 +222,8 @@ final class RecoveryParticipant {
                         GroupReplacer.getLatestPlacement(replica),
                         replica.isRecovering() || replica.isHalted()
                             ? null
-                            : GroupReplacer.getCommittedPlacement(replica)))
+                            : GroupReplacer.getCommittedPlacement(replica),
+                        replica.awaitsDemotedVoters()))
             .toList();
     return new NodeInspection(
         self,

@@ -7,6 +7,7 @@ import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
 import dev.coppice.server.message.RecoveryCall.TrustDisks;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -98,7 +99,8 @@ final class RecoveryRun {
       return absences.waitForLeases(survey.getAbsentNodes()).thenCompose(_ -> planAndExecute());
     }
     state = RecoveryReport.State.RUNNING;
-    return releaseGroups(survey, waitingIds)
+    return resumeGroups(survey)
+        .thenCompose(_ -> releaseGroups(survey, waitingIds))
         .thenCompose(
             _ ->
                 caller.forEach(
@@ -108,6 +110,17 @@ final class RecoveryRun {
                 survey.getGroupIds(Action.REBUILD).length == 0
                     ? Futures.createCompleted()
                     : new Rebuild(caller, survey, this::recordStep).run());
+  }
+
+  private CompletableFuture<Void> resumeGroups(Survey survey) {
+    long[] groupIds = survey.getResumableGroupIds();
+    if (groupIds.length == 0) {
+      return Futures.createCompleted();
+    }
+    return caller
+        .applyOnNodes(survey.getPresentNodes(), new SkipDemotedVoterCheck(groupIds))
+        .thenCompose(_ -> caller.forEach(LongArrayList.wrap(groupIds), caller::waitForQuorum))
+        .thenRun(() -> recordStep("Waiting groups resumed: " + groupIds.length));
   }
 
   private CompletableFuture<Void> releaseGroups(Survey survey, long[] groupIds) {

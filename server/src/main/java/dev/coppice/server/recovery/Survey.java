@@ -132,6 +132,13 @@ final class Survey {
         .toArray();
   }
 
+  long[] getResumableGroupIds() {
+    return groups.stream()
+        .filter(group -> group.action() == Action.WAIT && group.isWaiting())
+        .mapToLong(UnavailableGroup::groupId)
+        .toArray();
+  }
+
   /** Returns the unavailable groups whose present replicas have every commit. */
   Set<Long> getCompleteGroupIds() {
     return completeGroupIds;
@@ -146,7 +153,24 @@ final class Survey {
     boolean canMerge = findOutdatedAddresses().isEmpty();
     return unavailableGroupIds.stream()
         .filter(isOfKind::test)
-        .allMatch(groupId -> canMerge && completeGroupIds.contains(groupId));
+        .allMatch(
+            groupId -> canMerge && (completeGroupIds.contains(groupId) || isResumable(groupId)));
+  }
+
+  /**
+   * Returns whether the present voters are a quorum without trust in their disks, and wait only
+   * because a recovery on an absent node may have evicted them. An earlier release cannot skip that
+   * check.
+   */
+  private boolean isResumable(long groupId) {
+    List<ReplicaState> waiting =
+        getHolders(groupId).stream().map(Holder::replica).filter(ReplicaState::isWaiting).toList();
+    return !waiting.isEmpty()
+        && waiting.stream().allMatch(ReplicaState::awaitsDemotedVoters)
+        && !recovery.isRebuilding(groupId)
+        && !isHalted(groupId)
+        && countVoters(getPlacement(groupId)).hasMajority()
+        && findOutdatedAddresses().isEmpty();
   }
 
   private boolean mayLackWrites(LongPredicate isOfKind) {
@@ -399,6 +423,13 @@ final class Survey {
     }
     if (isHalted(groupId)) {
       return new UnavailableGroup(groupId, Action.REBUILD, "its replicas are halted");
+    }
+    if (isResumable(groupId)) {
+      return new UnavailableGroup(
+          groupId,
+          Action.WAIT,
+          "a quorum has restarted, and cannot rule out its eviction",
+          /* isWaiting= */ true);
     }
     boolean isWaiting = holders.stream().anyMatch(holder -> holder.replica().isWaiting());
     VoterCount voters = countVoters(getPlacement(groupId));

@@ -57,6 +57,7 @@ public final class Replica {
   private boolean isClosed;
   private boolean isHaltReported;
   private boolean awaitsDemotedVoters;
+  private boolean isDemotedVoterCheckSkipped;
 
   /** The voters that the last quorum of an election has lacked. */
   private long[] absentVoters = {};
@@ -163,6 +164,12 @@ public final class Replica {
    */
   public boolean awaitsDemotedVoters() {
     return awaitsDemotedVoters && isRecovering() && !isHalted() && raft.getLeaderId() == 0;
+  }
+
+  /** Skips the {@link DemotedVoterCheck}. Only an operator can rule out an earlier recovery. */
+  public void skipDemotedVoterCheck() {
+    isDemotedVoterCheckSkipped = true;
+    awaitsDemotedVoters = false;
   }
 
   /** Returns the active voters of the latest configuration in the log. */
@@ -465,7 +472,9 @@ public final class Replica {
     public boolean mayLead(boolean areAllRecovering, long[] newAbsentVoters) {
       absentVoters = newAbsentVoters;
       awaitsDemotedVoters =
-          areAllRecovering && !owner.demotedVoterCheck.checkVoters(Replica.this, absentVoters);
+          areAllRecovering
+              && !isDemotedVoterCheckSkipped
+              && !owner.demotedVoterCheck.checkVoters(Replica.this, absentVoters);
       return !awaitsDemotedVoters && owner.getSoleVoterCheck().mayLead(Replica.this);
     }
 
