@@ -10,18 +10,21 @@ import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two of three nodes run with intact disks. A restart is no reboot unless the test says so. */
@@ -223,12 +226,15 @@ final class LiveMajorityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recoveryResumesAnIntactMajorityWithoutFlags(boolean isThirdDemoted) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void recoveryResumesAnIntactMajorityWithoutFlags(boolean isThirdDemoted, boolean isReboot) {
     third.kill();
     cluster.runSeconds(isThirdDemoted ? 20 : 0);
     upsertPoint(first, 3);
     servers.forEach(Server::kill);
+    if (isReboot) {
+      servers.forEach(server -> server.disk.eraseCommitPositions());
+    }
     cluster.runSeconds(60);
     restartServer(first);
     Server restarted = restartServer(second);
@@ -242,6 +248,45 @@ final class LiveMajorityTest {
     checkService(returned);
     ClientCore client = cluster.connect(List.of(returned.address));
     assertThat(cluster.await(() -> client.get(3))).isPresent();
+  }
+
+  @Test
+  void recoveryRebuildsALostCellFromAResumedShard() {
+    var larger = new ManualCluster(1);
+    List<Server> all = larger.foundCluster(List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1"), 3);
+    ClientCore writer = larger.connect(SEEDS);
+    larger.await(() -> writer.upsert(new long[] {1}, new float[] {1}, null));
+    larger.runSeconds(120);
+    ClusterMap map = all.getFirst().node.getContext().map();
+    var cell = map.getPlacement(Ids.FIRST_LABEL);
+    var shard = map.getPlacement(Ids.getShardGroupId(0));
+    List<Server> absent =
+        all.stream()
+            .filter(server -> cell.hasNode(server.getNodeId()))
+            .sorted(Comparator.comparing(server -> shard.hasNode(server.getNodeId())))
+            .limit(2)
+            .toList();
+    all.forEach(Server::kill);
+    larger.runSeconds(60);
+    List<String> addresses =
+        all.stream()
+            .filter(server -> !absent.contains(server))
+            .map(old -> larger.start(old.address, SEEDS, old.disk).address)
+            .toList();
+    larger.runSeconds(30);
+
+    var request = new RecoverRequest(1, false, false, false);
+    larger.await(() -> larger.call(addresses.getFirst(), request));
+    larger.runSeconds(60);
+    RecoveryReport report =
+        ((RecoverReply) larger.await(() -> larger.call(addresses.getFirst(), request))).report();
+
+    assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);
+    assertThat(report.groups())
+        .extracting(UnavailableGroup::action)
+        .contains(Action.WAIT, Action.REBUILD);
+    ClientCore reader = larger.connect(addresses);
+    assertThat(larger.await(() -> reader.get(1))).isPresent();
   }
 
   @Test
