@@ -35,13 +35,14 @@ Without a token, a caller counts as waiting only until the first gap of 100 ms i
 The idle time before a request, since the accept or the previous response, counts only if the caller has closed the connection, for
 which the write waits 2 ms. Otherwise two keep-alive clients that take turns on one id would be refused every time.
 
-**Tests.** `HttpWriteOrderTest.callerCountsAsWaitingUntilItsRequestStalled` and the two after it.
+**Tests.** `HttpWriteOrderTest.callerCountsAsWaitingUntilItsRequestStalled` and the three after it.
 
 **Cost.** A write that stalls, or whose caller half-closes a connection that was idle, gets 503 for the ids that were written meanwhile.
 
-A model tester found two bugs in the first version:
+A model tester found three bugs in the first version:
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | A sequential caller with a pool of connections got 503 for 10 of 10 deletes | The time since the accept counted as a stall, also on an open connection | It counts as idle time, and the test's case for it is inverted. A first request that is held whole, on a connection that stays open, can again replace a later write. |
 | A late `POST /v1/points/upsert` restored 6 of 20 deleted ids | Only `PUT` and deletes waited for the end of input | `Route.isWrite` |
+| A pipelined upsert that stalled in its body restored 5 of 5 deleted ids | The previous response made the connection idle | Not while a request is queued. A stall within pipelined headers still counts as idle time. |

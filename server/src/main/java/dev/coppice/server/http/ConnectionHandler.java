@@ -331,7 +331,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private void finishResponse(ChannelHandlerContext context, boolean isKeepAlive) {
     releaseRequest();
-    stalls.recordResponse();
+    stalls.recordResponse(/* hasPipelinedRequest= */ !queuedMessages.isEmpty());
     head = null;
     route = null;
     if (!isKeepAlive || isShuttingDown) {

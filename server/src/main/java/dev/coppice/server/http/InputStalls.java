@@ -40,9 +40,9 @@ final class InputStalls {
     isIdle = false;
   }
 
-  void recordResponse() {
+  void recordResponse(boolean hasPipelinedRequest) {
     times = Times.NONE;
     lastActivityNanos = System.nanoTime();
-    isIdle = true;
+    isIdle = !hasPipelinedRequest;
   }
 }

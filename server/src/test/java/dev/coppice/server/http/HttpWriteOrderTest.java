@@ -144,6 +144,18 @@ final class HttpWriteOrderTest {
   }
 
   @Test
+  void stallInThePipelinedBodyIsNotIdleTime() throws Exception {
+    CompletableFuture<Long> lateNanos = captureLateNanos();
+    String requests = formatRequest("GET /healthz", "") + formatRequest(DELETE, IDS);
+
+    connection.send(requests.substring(0, requests.length() - 1));
+    Thread.sleep(STALL_MILLIS);
+    connection.send(requests.substring(requests.length() - 1));
+
+    assertThat(lateNanos.join()).isGreaterThan(MILLISECONDS.toNanos(STALL_MILLIS / 6));
+  }
+
+  @Test
   void callerCountsAsWaitingUntilItsTokenWasIssued() throws IOException {
     String token = connection.call("GET /healthz", "").headers().get(WriteTokens.HEADER);
     cluster.clockNanos = 1 + TOKEN_AGE_NANOS;
