@@ -20,7 +20,7 @@ for 1.1 s, and until the lag is steady, so does each rise of 50 ms above its hig
 its first request is over 10 ms late. Six variants of that rule for all senders failed `HotspotScaleOutTest`, whose queues reach 3 s.
 
 **What remains.** An HTTP caller whose first request follows the pause, and that lags by just as much, [looks exact](hidden-pause-stale-read.md).
-A clock that is set back can still look like a queue for 3 s.
+A clock that is set back can still look like a queue for 3 s. `ClockLeadTest` has an expected failure for each.
 
 **Tests.** `ClockLeadTest`, `PauseTest.leadThatHasEndedHidesNoPause` and `senderWithAWrongClockRevealsAHiddenPause`.
 

@@ -28,6 +28,17 @@ final class ClockRateTest {
   /** The leader takes a lease for expired while its holder still uses it. */
   @Test
   void fastClockOfALeaderCausesNoStaleRead() {
+    assertThat(isFollowerReadStale(/* isThirdVoterFast= */ false)).isFalse();
+  }
+
+  @Test
+  void fastClocksOfTwoVotersCauseNoStaleRead() {
+    boolean isStale = isFollowerReadStale(/* isThirdVoterFast= */ true);
+
+    KnownIssue.expectFailure(() -> assertThat(isStale).isFalse());
+  }
+
+  private boolean isFollowerReadStale(boolean isThirdVoterFast) {
     cluster.await(() -> client.upsert(IDS, new float[] {1}, null));
     Server leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL);
     Server follower =
@@ -45,12 +56,17 @@ final class ClockRateTest {
             ADDRESSES.contains(source) && destination.equals(follower.address) ? Rule.DROP : 0,
         SECONDS.toNanos(10));
     tripleClockRate(leader);
+    if (isThirdVoterFast) {
+      servers.stream()
+          .filter(server -> server != leader && server != follower)
+          .filter(server -> ReplicaFinder.findReplica(server, Ids.FIRST_LABEL).isPresent())
+          .forEach(this::tripleClockRate);
+    }
     cluster.await(() -> client.upsert(IDS, new float[] {2}, null));
 
     Message reply = searchNode(reader, follower);
 
-    boolean isStale = reply instanceof SearchReply result && result.squaredDistances()[0] == 1;
-    assertThat(isStale).isFalse();
+    return reply instanceof SearchReply result && result.squaredDistances()[0] == 1;
   }
 
   private void tripleClockRate(Server server) {

@@ -2,6 +2,7 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,26 @@ final class ClockLeadTest {
     assertThat(sendRequests(-29_000, 10)).isTrue();
   }
 
+  /** Expected to fail; see journal/second-hidden-pause-after-slew.md. */
+  @Test
+  void newHttpSenderRevealsAPauseThatEqualsItsLag() {
+    long pauseMillis = 30_000;
+    long lagMillis = 30_000;
+    clock = new SenderClock(pauseMillis - lagMillis, 0, SenderLag.UNKNOWN);
+
+    expectUndetectedPause(sendRequests(pauseMillis - lagMillis, 10));
+  }
+
+  /** Expected to fail; see journal/second-hidden-pause-after-slew.md. */
+  @Test
+  void senderWhoseClockWasJustSetBackRevealsAPause() {
+    long pauseMillis = 1000;
+    sendRequests(0, 4000);
+    sendRequests(-30_000, 1000);
+
+    expectUndetectedPause(sendRequests(-30_000 + pauseMillis, 10));
+  }
+
   @Test
   void queuedRequestsKeepTheirLeases() {
     sendRequests(0, 3000);
@@ -66,6 +87,11 @@ final class ClockLeadTest {
     replies.recordReply(-29_800, 1, 4);
     assertThat(replies.hasGainedSince(3)).isTrue();
     assertThat(replies.hasGainedSince(4)).isFalse();
+  }
+
+  private static void expectUndetectedPause(boolean isSuspect) {
+    assertThatThrownBy(() -> assertThat(isSuspect).isTrue(), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Sends a request every 10 ms, and returns whether the last one is suspect. */
