@@ -307,8 +307,8 @@ public final class Node {
       // acknowledged already.
       case WriteRequest _, RelayedWrite _ when getPauseDetector().mayHaveDelayedInput() ->
           request.reply(new RedirectReply(0, null));
-      case WriteRequest write
-          when unfencedWriteFilter != null && !unfencedWriteFilter.checkWrite(write) ->
+      case WriteRequest _, RelayedWrite _
+          when unfencedWriteFilter != null && !unfencedWriteFilter.checkWrite(request) ->
           request.replyError(
               ErrorCode.UNAVAILABLE,
               "the write has no fence, and may be from a removed node of 0.5.0 that still runs");

@@ -1,60 +1,62 @@
 package dev.coppice.server;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
 import dev.coppice.server.runtime.NodeContext;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.WeakHashMap;
 
 /**
  * Rejects the writes of a removed node of 0.5.0, whose gateway drops write tokens until it exits.
- * They look like those of a Java client of 0.5.0. So a client without fences is accepted only when
- * it retries after a probe that no such node has answered. See
+ * Without credentials they look like those of a Java client of 0.5.0. So a connection may write
+ * without fences only after a probe that no such node has answered. See
  * journal/removed-old-node-ignores-write-token.md.
  */
 final class UnfencedWriteFilter {
-  private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(1);
-  private static final int MAX_CLIENT_COUNT = 10_000;
+  /** A connection's first write waits this long if a removed node's machine is powered off. */
+  private static final long PROBE_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final class Probe {
+    int pendingReplyCount;
+    boolean hasOldNodeAnswered;
+  }
 
   private final NodeContext context;
 
-  /** Least recently used first. */
-  private final ObjectLinkedOpenHashSet<String> acceptedClientIds = new ObjectLinkedOpenHashSet<>();
-
-  /** The clients that were rejected since the running probe started. */
-  private Set<String> waitingClientIds = new HashSet<>();
-
-  private int pendingReplyCount;
-  private boolean hasOldNodeAnswered;
+  /** The running probes, and those that no old node has answered. */
+  private final Map<Object, Probe> probesByConnection = new WeakHashMap<>();
 
   UnfencedWriteFilter(NodeContext context) {
     this.context = context;
   }
 
-  /** Returns whether {@code write} may proceed. If not, a retry may. */
-  boolean checkWrite(WriteRequest write) {
+  /**
+   * Returns whether the direct or relayed write of {@code request} may proceed. If not, a retry
+   * may.
+   */
+  boolean checkWrite(Request request) {
+    WriteRequest write =
+        request.getMessage() instanceof RelayedWrite relayed
+            ? relayed.write()
+            : (WriteRequest) request.getMessage();
     if (write.fence() != null
+        || request.isLocal()
+        || request.getRole() != Role.NODE
         || context.map().getCommittedFeatureLevel() < WriteTokenClock.FENCE_LEVEL) {
       return true;
     }
-    if (acceptedClientIds.contains(write.clientId()) || findOldNodes().isEmpty()) {
-      acceptClient(write.clientId());
-      return true;
-    }
-    if (waitingClientIds.size() < MAX_CLIENT_COUNT) {
-      waitingClientIds.add(write.clientId());
-    }
-    if (pendingReplyCount == 0) {
-      probeOldNodes();
-    }
-    return false;
+    Probe probe =
+        probesByConnection.computeIfAbsent(request.getConnectionIdentity(), this::probeOldNodes);
+    return probe.pendingReplyCount == 0;
   }
 
   private List<NodeRecord> findOldNodes() {
@@ -69,13 +71,10 @@ final class UnfencedWriteFilter {
         .anyMatch(other -> other.address().equals(node.address()));
   }
 
-  private void probeOldNodes() {
-    Set<String> clientIds = waitingClientIds;
-    waitingClientIds = new HashSet<>();
-    List<NodeRecord> oldNodes = findOldNodes();
-    pendingReplyCount = oldNodes.size();
-    hasOldNodeAnswered = false;
-    for (NodeRecord node : oldNodes) {
+  private Probe probeOldNodes(Object connectionIdentity) {
+    var probe = new Probe();
+    for (NodeRecord node : findOldNodes()) {
+      probe.pendingReplyCount++;
       context
           .rpc()
           .call(
@@ -84,21 +83,15 @@ final class UnfencedWriteFilter {
               PROBE_TIMEOUT_NANOS,
               /* failureCount= */ 4,
               reply -> {
-                hasOldNodeAnswered |=
+                probe.hasOldNodeAnswered |=
                     reply instanceof JoinReply(NodeRecord other, _)
                         && other.nodeId() == node.nodeId()
                         && other.featureLevel() < WriteTokenClock.FENCE_LEVEL;
-                if (--pendingReplyCount == 0 && !hasOldNodeAnswered) {
-                  clientIds.forEach(this::acceptClient);
+                if (--probe.pendingReplyCount == 0 && probe.hasOldNodeAnswered) {
+                  probesByConnection.remove(connectionIdentity);
                 }
               });
     }
-  }
-
-  private void acceptClient(String clientId) {
-    acceptedClientIds.addAndMoveToLast(clientId);
-    if (acceptedClientIds.size() > MAX_CLIENT_COUNT) {
-      acceptedClientIds.removeFirst();
-    }
+    return probe;
   }
 }

@@ -217,6 +217,11 @@ final class SimulatedNetwork {
     }
 
     @Override
+    public Object getIdentity() {
+      return remoteEnd;
+    }
+
+    @Override
     public Object getOrigin() {
       return remoteEnd.owner.address;
     }

@@ -12,6 +12,8 @@ import dev.coppice.client.WriteException;
 import dev.coppice.client.WriteIdentity;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Rpc;
@@ -193,6 +195,55 @@ final class LateWriteTest {
   }
 
   @Test
+  void oldJavaClientWaitsForOneShortProbePerConnection() {
+    addRemovedOldNode();
+    dropProbesOfOldNode(new OldNodeStub(cluster));
+    Rpc sender = cluster.createClientRpc();
+    String address = ReplicaFinder.findLeader(servers, SHARD_ID).address;
+    cluster.await(() -> cluster.call(sender, address, createUnfencedUpsert("first")));
+    cluster.events.runFor(MILLISECONDS.toNanos(400));
+
+    for (String clientId : List.of("first", "second")) {
+      assertThat(cluster.await(() -> cluster.call(sender, address, createUnfencedUpsert(clientId))))
+          .isInstanceOf(WriteReply.class);
+    }
+  }
+
+  @Test
+  void oldGatewayCannotUseTheAcceptedConnectionOfARelay() {
+    addRemovedOldNode();
+    Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
+    String relayAddress = servers.get(leader == servers.getFirst() ? 1 : 0).address;
+    long leaderId = leader.node.getContext().nodeId();
+    relayWrite(
+        cluster.createClientRpc(),
+        relayAddress,
+        new RelayedWrite(leaderId, createUnfencedUpsert("client")));
+    assertThat(getPoint()).isPresent();
+    cluster.await(() -> second.delete(IDS, null));
+
+    relayWrite(
+        new OldNodeStub(cluster).rpc,
+        relayAddress,
+        new RelayedWrite(leaderId, createUnfencedUpsert("old")));
+
+    assertThat(getPoint()).isEmpty();
+  }
+
+  @Test
+  void oldGatewayThatAnswersNoProbeDoesNotUndoALaterDelete() {
+    addRemovedOldNode();
+    var oldNode = new OldNodeStub(cluster);
+    dropProbesOfOldNode(oldNode);
+    cluster.await(() -> second.delete(IDS, null));
+
+    sendUnfencedUpsert(oldNode.rpc, /* attemptCount= */ 2);
+
+    Optional<float[]> point = getPoint();
+    KnownIssue.expectFailure(() -> assertThat(point).isEmpty());
+  }
+
+  @Test
   void oldJavaClientWritesWhileTheRemovedNodeIsStopped() {
     addRemovedOldNode();
 
@@ -275,8 +326,23 @@ final class LateWriteTest {
     cluster.runSeconds(5);
   }
 
+  private static void dropProbesOfOldNode(OldNodeStub oldNode) {
+    oldNode.rpc.setRequestHandler(_ -> {});
+  }
+
+  private static WriteRequest createUnfencedUpsert(String clientId) {
+    return new WriteRequest(0, clientId, 1, 1, IDS, new float[] {1}, 1000, null);
+  }
+
+  private void relayWrite(Rpc sender, String relayAddress, RelayedWrite write) {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      cluster.await(() -> cluster.call(sender, relayAddress, write));
+      cluster.runSeconds(2);
+    }
+  }
+
   private void sendUnfencedUpsert(Rpc sender, int attemptCount) {
-    var write = new WriteRequest(0, "old", 1, 1, IDS, new float[] {1}, 1000, null);
+    WriteRequest write = createUnfencedUpsert("old");
     for (int attempt = 0; attempt < attemptCount; attempt++) {
       String address = ReplicaFinder.findLeader(servers, SHARD_ID).address;
       cluster.await(() -> cluster.call(sender, address, write));

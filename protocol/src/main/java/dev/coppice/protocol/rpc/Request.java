@@ -11,6 +11,11 @@ public interface Request {
 
   Role getRole();
 
+  /** Returns the same object for all requests of one connection. */
+  default Object getConnectionIdentity() {
+    return this;
+  }
+
   /** Returns whether the request came from this process. */
   boolean isLocal();
 

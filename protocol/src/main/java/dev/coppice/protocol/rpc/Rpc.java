@@ -487,6 +487,11 @@ public final class Rpc implements Transport.Listener {
     }
 
     @Override
+    public Object getConnectionIdentity() {
+      return connection.getIdentity();
+    }
+
+    @Override
     public boolean isLocal() {
       return false;
     }

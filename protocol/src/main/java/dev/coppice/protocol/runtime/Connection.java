@@ -13,6 +13,11 @@ public interface Connection {
   /** Returns the role that the peer authenticated as; {@code NODE} on an outbound connection. */
   Role getRole();
 
+  /** Returns the same object for all requests of one connection. */
+  default Object getIdentity() {
+    return this;
+  }
+
   /**
    * Returns a value that is equal for the connections from one machine, as far as that is known.
    */

@@ -18,6 +18,11 @@ record ForwardedConnection(Connection socket, Consumer<Envelope> sender) impleme
   }
 
   @Override
+  public Object getIdentity() {
+    return socket.getIdentity();
+  }
+
+  @Override
   public Object getOrigin() {
     return socket.getOrigin();
   }
