@@ -17,6 +17,7 @@ VECTOR = [0.5] * 8
 REQUESTS: list[tuple[str, str, str, Any, int]] = [
     ("put", "/v1/points", "", {"points": [{"id": ID, "vector": VECTOR}]}, 200),
     ("put", "/v1/points", "", {"points": [{"id": 1, "vector": [0.5]}]}, 400),
+    ("post", "/v1/points/upsert", "", {"points": [{"id": ID, "vector": VECTOR}]}, 200),
     ("get", "/v1/points/{id}", ID, None, 200),
     ("post", "/v1/search", "", {"id": int(ID), "allow_partial": True, "timeout_ms": 9000}, 200),
     ("post", "/v1/search/batch", "", {"searches": [{"vector": VECTOR, "k": 1}, {"id": 1}]}, 200),
