@@ -4,7 +4,10 @@
 
 **Cause.** The [seeds' vote](foreign-seed-wins-vote.md) left out empty seeds, so the cluster had one vote of two.
 
-**Fix.** An empty seed counts for a cluster whose map has its address, as a silent one does.
+**Fix.** A node also joins without that majority if no seeds disagree, and a member of the seed's cluster has announced the same `--seeds`.
+
+**Failed attempt.** Counting an empty seed for a cluster whose map has its address. A model tester showed that the node then joined another
+cluster that had once had that address.
 
 **Test.** `MovedSeedTest`.
 

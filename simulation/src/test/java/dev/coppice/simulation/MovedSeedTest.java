@@ -24,4 +24,15 @@ final class MovedSeedTest {
 
     assertThat(emptied.node.getClusterId()).isEqualTo(servers.getFirst().node.getClusterId());
   }
+
+  @Test
+  void emptySeedDoesNotJoinAClusterThatOnceHadItsAddress() {
+    var cluster = new ManualCluster(1);
+    cluster.foundCluster(List.of("f0:1", "a1:1", "a2:1"), 3).getLast().kill();
+
+    Server emptied = cluster.start("a2:1", List.of("a0:1", "a1:1", "a2:1"), new InMemoryDisk());
+    cluster.runSeconds(30);
+
+    assertThat(emptied.node.getClusterId()).isZero();
+  }
 }

@@ -79,22 +79,19 @@ public final class SeedVote {
 
   /**
    * Returns null if more than half of the seeds belong to the cluster of {@code map}, and otherwise
-   * a description of the others. A seed that has named no cluster belongs to it if the map has its
-   * address. Other seeds that have answered that they have no cluster do not count.
+   * a description of the others. A seed that has not answered belongs to it if the map has its
+   * address. Seeds that have answered that they have no cluster do not count.
    */
   public @Nullable String describeMissingMajority(ClusterMap map) {
     Set<String> addresses = map.getNodes().stream().map(NodeRecord::address).collect(toSet());
     List<String> countedSeeds =
-        seeds.stream()
-            .filter(
-                seed -> clusterIdsBySeed.getOrDefault(seed, -1L) != 0 || addresses.contains(seed))
-            .toList();
+        seeds.stream().filter(seed -> clusterIdsBySeed.getOrDefault(seed, -1L) != 0).toList();
     List<String> otherSeeds =
         countedSeeds.stream()
             .filter(
                 seed ->
-                    clusterIdsBySeed.getOrDefault(seed, 0L) != 0
-                        ? clusterIdsBySeed.getOrDefault(seed, 0L) != map.getClusterId()
+                    clusterIdsBySeed.containsKey(seed)
+                        ? clusterIdsBySeed.get(seed) != map.getClusterId()
                         : !addresses.contains(seed))
             .toList();
     return 2 * otherSeeds.size() < countedSeeds.size()

@@ -213,12 +213,18 @@ public final class ClusterJoiner {
         vote -> {
           vote.recordAnswer(seed, map.getClusterId());
           String missingMajority = vote.describeMissingMajority(map);
-          if (missingMajority == null) {
+          if (missingMajority == null
+              || (vote.describeDisagreement() == null && hasMemberWithSameSeeds(map))) {
             finishJoin(map);
           } else {
             retryJoin(seed, requireNonNullElse(vote.describeDisagreement(), missingMajority));
           }
         });
+  }
+
+  /** A map does not list the former address of a seed that has moved. */
+  private boolean hasMemberWithSameSeeds(ClusterMap map) {
+    return member != null && map.getNode(member.nodeId()) != null;
   }
 
   private void foundOrRejoin() {
