@@ -405,3 +405,10 @@ client.delete([1])
 assert set(sys.modules) == modules, set(sys.modules) - modules
 """
     run_program(server, source)
+
+
+def test_upsert_is_repeated_after_a_removed_old_node_has_rejected_its_method(server: ScriptedServer) -> None:
+    error = {"error": {"code": "METHOD_NOT_ALLOWED", "message": "/v1/points/upsert takes GET, not POST"}}
+    server.replies = [(405, json.dumps(error).encode()), OK]
+    server.connect_client().upsert(1, [0.0])
+    assert len(server.bodies) == 2

@@ -314,8 +314,8 @@ def _parse_failure(url: str, response: urllib3.BaseHTTPResponse) -> Failure:
         # A proxy has answered, so the node's own answer is unknown.
         error = CoppiceError(f"{url} returned status={response.status} without a Coppice error", "UNAVAILABLE")
         return Failure(error, is_transient=response.status >= 500, is_unanswered=True, fields={})
-    if error.code == "WRONG_CLUSTER":
-        # The node may also be one that has not joined its cluster yet.
+    if error.code in ("WRONG_CLUSTER", "METHOD_NOT_ALLOWED"):
+        # The node may also be one that has not joined its cluster yet, or a removed one of 0.5.0.
         error = CoppiceError(f"{url}: {error.message}", "UNAVAILABLE")
         return Failure(error, is_transient=True, is_unanswered=False, fields={}, is_foreign=True)
     is_transient = error.code in TRANSIENT_CODES or "Retry-After" in response.headers
