@@ -37,7 +37,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | B6 | Two empty disks, or an old and an empty one | [Intended](live-majority-waits.md#what-remains), as no intact majority remains: `RestartRuleTest.oldAndEmptyDiskTogetherStopTheirGroups`. The audit's run was not repeated. |
 | B7 | A lost disk blocks a new group beside 0.4.0 | Open: XFAIL `NewGroupTest.newCellToleratesALostDiskWhileANodeRunsAnOldRelease` |
 | B8 | A missing segment file ended every start | [Fixed](chaos.md#a-missing-segment-file) before 0.5.0, and [a bug of that fix](missing-segment-id-reused.md) since: `SegmentRetentionTest`. The cause is unproven. Chaos seed 305801985 ran for 34 minutes on 758aeb60 without an exit, and [found refused writes](deposed-leader-holds-probe.md), now fixed: `CutOffCellLeaderTest`. |
-| B9 | WAL replay exhausts the heap | [Fixed](wal-tail-prevents-start.md) for an unchanged heap: `WalLengthTest`. Open if the heap shrinks; no XFAIL. |
+| B9 | WAL replay exhausts the heap | [Fixed](wal-tail-prevents-start.md) for an unchanged heap: `WalLengthTest`. Open if the heap shrinks: XFAIL `test_node_replays_its_wal_with_a_smaller_heap`. |
 | B10 | Queries without a radius stall event loops | [One such stall](departure-stall.md) is fixed: `LeafCoverageTest`. Not examined at a billion points. |
 | B11 | Clients' CPU time after a hotspot | Not examined |
 | B12 | Many clients in one process exhaust its descriptors | Not examined. Only [nodes](descriptor-limit-halt.md) have a budget. |
@@ -51,8 +51,8 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 |---|---|---|
 | C1 | One certificate; any certificate of the CA is a node | Not examined; documented as before |
 | C2 | Without credentials, local processes have full access | Not examined; documented as before |
-| C3 | Replacing a token fails requests | Open; no XFAIL. A second valid token would be a feature. |
-| C4 | No encryption; what `purge` misses | [One leak](split-rewrites-purged-vector.md) is fixed: `CellTest.handoffCarriesNoVectorThatAPurgeHasDropped`. The rest is documented as before; no XFAIL. |
+| C3 | Replacing a token fails requests | Open: XFAIL `test_old_and_new_token_are_valid_during_a_replacement`. A second valid token would be a feature. |
+| C4 | No encryption; what `purge` misses | [One leak](split-rewrites-purged-vector.md) is fixed: `CellTest.handoffCarriesNoVectorThatAPurgeHasDropped`. The rest is documented as before; XFAIL `test_purge_erases_a_center_that_equals_a_deleted_vector`. |
 | C5 | Clients displace each other at the limits | Intended; [more limits](request-memory.md) now refuse instead of halting: `TransportBudgetsTest`. Fairness was not examined. |
 
 ## D. Other broken promises
