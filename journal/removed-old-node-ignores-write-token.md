@@ -22,3 +22,8 @@ removed address does not respond, and for as long as a removed node runs.
 
 **Limit.** A removed node passes if it reaches another node but leaves its probe unanswered for 200 ms, and has not exited by then
 (`oldGatewayThatAnswersNoProbeDoesNotUndoALaterDelete`, expected to fail).
+The end of a partition can suffice, since the old node's connection may recover before that of the probe: the tester saw up to 20 of 20
+deleted ids return, also with the probe of 1 s.
+
+**A failed attempt** rejected every write without a fence on a connection that had carried a message between nodes, and let a relay identify
+itself as upgraded. In two runs, 7 and 20 of the 20 ids still returned.
