@@ -15,6 +15,3 @@ a `Via` or `Forwarded` header, and letting a shard recognize a copy without `cli
 **Tests.** `test_upsert_uses_a_method_that_proxies_do_not_repeat`. `test_repeated_put_does_not_list_a_stored_id_as_refused` is expected to fail.
 
 **Cost.** A second path for one operation.
-
-**A regression,** found by a model tester: a drained, partitioned node of 0.5.0 answered the `POST` with 405, which failed 10 of 40 upserts.
-The client now retries on another node (`test_upsert_is_retried_after_405_from_a_removed_old_node`).

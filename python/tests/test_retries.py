@@ -412,11 +412,3 @@ def test_upsert_is_repeated_after_a_removed_old_node_has_rejected_its_method(ser
     server.replies = [(405, json.dumps(error).encode()), OK]
     server.connect_client().upsert(1, [0.0])
     assert len(server.bodies) == 2
-
-
-def test_upsert_is_retried_after_405_from_a_removed_old_node(server: ScriptedServer) -> None:
-    body = json.dumps({"error": {"code": "METHOD_NOT_ALLOWED", "message": ISOLATED_MESSAGE}}).encode()
-    server.replies = [(405, body), OK]
-    with server.connect_client() as client:
-        client.upsert([1], [[1.0]])
-    assert len(server.bodies) == 2

@@ -253,9 +253,6 @@ class Transport:
         failure = _parse_failure(url, response)
         if new_token and failure.error.code == STALE_TOKEN_CODE:
             return replace(failure, renewal=TokenRenewal(url, new_token))
-        if failure.error.code == "METHOD_NOT_ALLOWED" and not new_token:
-            # A removed node of 0.5.0 runs for as long as it is partitioned, and has no upsert by POST.
-            failure = replace(failure, is_transient=True)
         if failure.is_transient:
             self.record_failure(url)
         return replace(failure, is_isolated=self.has_write_token() and not new_token, write_token=new_token or "")
