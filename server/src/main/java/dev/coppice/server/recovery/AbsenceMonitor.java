@@ -67,7 +67,10 @@ final class AbsenceMonitor {
     isClosed = true;
   }
 
-  /** A probe fails if a member is starting at the address. */
+  /**
+   * A probe fails if a member is starting at the address. A successor that advertises another
+   * address may answer there.
+   */
   private void probeNode(NodeRecord node) {
     if (isClosed) {
       return;
@@ -76,7 +79,8 @@ final class AbsenceMonitor {
         NodeFinder.findNode(caller, node.address(), caller.context.nanoTime())
             .whenComplete(
                 (found, failure) -> {
-                  if (failure != null || found.isPresent()) {
+                  if (failure != null
+                      || found.filter(other -> other.nodeId() == node.nodeId()).isPresent()) {
                     absencesByNodeId.remove(node.nodeId());
                   } else {
                     caller.scheduler.schedule(
