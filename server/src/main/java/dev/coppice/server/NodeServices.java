@@ -322,7 +322,9 @@ final class NodeServices implements GroupFactory {
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());
-    replicas.getMembershipLease().tick(recoveryMonitor.isRecovered());
+    replicas
+        .getMembershipLease()
+        .tick(recoveryMonitor.isRecovered(), reporter.getLastReportMachineNanos());
     health.tick();
     reporter.scheduleReport();
   }

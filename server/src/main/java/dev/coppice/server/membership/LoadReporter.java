@@ -46,6 +46,7 @@ public final class LoadReporter {
   private boolean isScheduled;
   private boolean isInFlight;
   private boolean hasReported;
+  private long lastReportMachineNanos = Long.MIN_VALUE;
   private boolean isReportWaiting;
 
   /** Whether the last report got its delta. If not, unpublished facts may be published by now. */
@@ -72,6 +73,11 @@ public final class LoadReporter {
   /** Returns whether the directory has updated the map since the start. */
   public boolean hasReported() {
     return hasReported;
+  }
+
+  /** Returns when the last report that another node answered was sent, on the machine's clock. */
+  public long getLastReportMachineNanos() {
+    return lastReportMachineNanos;
   }
 
   public NodeLoad getLoad() {
@@ -147,6 +153,7 @@ public final class LoadReporter {
             store.getDurableFeatureLevel());
     isInFlight = true;
     sampler.onReportSent();
+    long sendMachineNanos = context.scheduler().getMachineNanos();
     context
         .caller()
         .callLeader(
@@ -164,6 +171,10 @@ public final class LoadReporter {
                   map.merge(reply.delta());
                   isMapCurrent = true;
                   hasReported = true;
+                  // A deposed leader of the directory still answers its own reports.
+                  if (!self.address().equals(outcome.address())) {
+                    lastReportMachineNanos = sendMachineNanos;
+                  }
                 }
                 if (reply.health() != null) {
                   health.updateClusterHealth(reply.health());

@@ -26,6 +26,8 @@ public final class MembershipLease {
   private final CommitPositions positions;
   private final long minUptimeNanos;
   private long firstRenewalNanos = Long.MAX_VALUE;
+  private long pauseEndNanos = Long.MIN_VALUE;
+  private long lastTickNanos;
   private boolean isHeld;
 
   MembershipLease(Scheduler scheduler, NodeStore store) {
@@ -37,15 +39,27 @@ public final class MembershipLease {
 
   /** Takes over the lease of the previous run. Call it once the node answers a recovery. */
   public void start() {
-    long nowNanos = scheduler.getMachineNanos();
-    firstRenewalNanos = nowNanos + minUptimeNanos;
-    isHeld = nowNanos < positions.getLeaseExpiryNanos();
+    resumeLease(minUptimeNanos);
   }
 
-  /** Renews the lease. A node without one acquires it once {@code isNodeRecovered}. */
-  public void tick(boolean isNodeRecovered) {
-    isHeld |= isNodeRecovered;
+  private void resumeLease(long renewalDelayNanos) {
+    long startNanos = scheduler.getMachineNanos();
+    lastTickNanos = startNanos;
+    firstRenewalNanos = startNanos + renewalDelayNanos;
+    isHeld = startNanos < positions.getLeaseExpiryNanos();
+  }
+
+  /**
+   * Renews the lease. A node without one acquires it once {@code isNodeRecovered}, and the
+   * directory has answered a report that it sent after its last pause.
+   *
+   * @param lastReportNanos when the last answered report was sent, on the machine's clock
+   */
+  public void tick(boolean isNodeRecovered, long lastReportNanos) {
     long nowNanos = scheduler.getMachineNanos();
+    checkPause(nowNanos);
+    lastTickNanos = nowNanos;
+    isHeld |= isNodeRecovered && lastReportNanos >= pauseEndNanos;
     if (isHeld && nowNanos >= firstRenewalNanos) {
       positions.storeLeaseExpiry(nowNanos + DURATION_NANOS);
     }
@@ -53,6 +67,17 @@ public final class MembershipLease {
 
   /** Returns whether the node's map has the evictions of every recovery that could reach it. */
   public boolean isHeld() {
+    if (isHeld) {
+      checkPause(scheduler.getMachineNanos());
+    }
     return isHeld;
+  }
+
+  /** A recovery cannot distinguish a pause from a stop, so its end counts as a restart. */
+  private void checkPause(long nowNanos) {
+    if (nowNanos - lastTickNanos > MIN_UPTIME_NANOS) {
+      pauseEndNanos = nowNanos;
+      resumeLease(MIN_UPTIME_NANOS);
+    }
   }
 }
