@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
@@ -9,9 +10,12 @@ import dev.coppice.server.replica.MembershipLease;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three nodes is demoted in every group, and the two others stop. */
 final class DemotedVoterTest {
@@ -43,6 +47,48 @@ final class DemotedVoterTest {
   }
 
   @Test
+  void nodeThatWasPausedDuringItsEvictionRenewsNoLease() {
+    Server paused = activeVoters.getFirst();
+    long resumeNanos = cluster.events.getNowNanos() + SECONDS.toNanos(60);
+    paused.process.pause(SECONDS.toNanos(60));
+    cluster.network.addRule(
+        (_, destination, _) -> destination.equals(paused.address) ? Rule.DROP : 0,
+        SECONDS.toNanos(60));
+    activeVoters.getLast().kill();
+    Server survivor = restartServer(demoted);
+    runRecovery(survivor, new RecoverRequest(1, false, false, true));
+    survivor.kill();
+    cluster.events.runFor(resumeNanos + SECONDS.toNanos(5) - cluster.events.getNowNanos());
+
+    paused.kill();
+    List<Server> evicted = activeVoters.stream().map(this::restartServer).toList();
+    cluster.runSeconds(30);
+
+    assertThat(getReplicas(evicted)).isNotEmpty().allMatch(Replica::isRecovering);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void otherNodeAtTheRecoveredNodesAddressDoesNotEndTheWait(boolean isEmpty) {
+    activeVoters.forEach(Server::kill);
+    Server survivor = restartServer(demoted);
+    runRecovery(survivor, new RecoverRequest(1, false, false, true));
+    survivor.kill();
+
+    Server second = activeVoters.getLast();
+    List<Server> evicted =
+        List.of(
+            restartServer(activeVoters.getFirst()),
+            cluster.start(isEmpty ? second.address : survivor.address, SEEDS, second.disk));
+    if (isEmpty) {
+      cluster.start(survivor.address, SEEDS, new InMemoryDisk());
+    }
+    cluster.runSeconds(30);
+
+    assertThat(getReplicas(evicted)).isNotEmpty().allMatch(Replica::isRecovering);
+  }
+
+  @Test
   void restartedVotersServeOnceTheDemotedOneReturns() {
     List<Server> restarted = restartActiveVoters();
     assertThat(getReplicas(restarted))
@@ -58,6 +104,12 @@ final class DemotedVoterTest {
   void restartedVotersServeOnceTheDemotedOneIsReplaced() {
     List<Server> restarted = restartActiveVoters();
     cluster.start(demoted.address, SEEDS, new InMemoryDisk());
+    cluster.runSeconds(90);
+    // The voters see the same as if the demoted node had evicted them and moved.
+    KnownIssue.expectFailure(
+        () -> assertThat(restarted).allMatch(server -> server.node.isRecovered()));
+
+    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, false));
     cluster.waitUntilRecovered(restarted);
   }
 
@@ -91,7 +143,7 @@ final class DemotedVoterTest {
   }
 
   private void runRecovery(Server coordinator, RecoverRequest request) {
-    cluster.await(() -> cluster.call(coordinator.address, request));
+    cluster.startRecovery(coordinator.address, request);
     cluster.runSeconds(40);
     var reply = (RecoverReply) cluster.await(() -> cluster.call(coordinator.address, request));
     assertThat(reply.report().state()).isEqualTo(State.SUCCEEDED);

@@ -149,7 +149,7 @@ final class EvictionTest {
 
   private void runRecovery(Server coordinator) {
     var request = new RecoverRequest(++runCount, false, false, true);
-    cluster.await(() -> cluster.call(coordinator.address, request));
+    cluster.startRecovery(coordinator.address, request);
     cluster.runSeconds(40);
     var reply = (RecoverReply) cluster.await(() -> cluster.call(coordinator.address, request));
     assertThat(reply.report().state()).isEqualTo(State.SUCCEEDED);

@@ -59,8 +59,10 @@ final class KnownWaitTest {
     simulation.faults.addRule((_, _, _) -> 0, SECONDS.toNanos(600));
     simulation.events.runFor(SECONDS.toNanos(5));
 
-    requestRecovery(coordinator);
-    simulation.events.runFor(SECONDS.toNanos(60));
+    for (int second = 0; second < 60; second++) {
+      requestRecovery(coordinator);
+      simulation.events.runFor(SECONDS.toNanos(1));
+    }
     RecoveryReport report = requestRecovery(coordinator);
 
     assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);

@@ -276,7 +276,7 @@ final class LiveMajorityTest {
     larger.runSeconds(30);
 
     var request = new RecoverRequest(1, false, false, false);
-    larger.await(() -> larger.call(addresses.getFirst(), request));
+    larger.startRecovery(addresses.getFirst(), request);
     larger.runSeconds(60);
     RecoveryReport report =
         ((RecoverReply) larger.await(() -> larger.call(addresses.getFirst(), request))).report();
@@ -331,7 +331,7 @@ final class LiveMajorityTest {
     assertThat(original.node.getReplicas()).allMatch(Replica::isRecovering);
 
     var request = new RecoverRequest(2, false, false, /* acceptsDataLoss= */ true);
-    cluster.await(() -> cluster.call(original.address, request));
+    cluster.startRecovery(original.address, request);
     cluster.runSeconds(180);
     ClientCore client = cluster.connect(List.of(original.address));
     assertThat(cluster.await(() -> client.get(2))).isEmpty();
@@ -379,7 +379,7 @@ final class LiveMajorityTest {
   @Test
   void leaseExpiresBeforeTheEviction() {
     List.of(first, second).forEach(Server::kill);
-    var _ = cluster.call(third.address, new RecoverRequest(1, false, false, true));
+    cluster.startRecovery(third.address, new RecoverRequest(1, false, false, true));
     cluster.waitUntil(() -> third.node.getContext().map().getNode(first.getNodeId()).isEvicted());
     third.kill();
     List<Server> evicted = Stream.of(first, second).map(this::restartServer).toList();
@@ -393,7 +393,7 @@ final class LiveMajorityTest {
   @Test
   void recoveryEvictsNoNodeThatReturnsDuringItsLease() {
     List.of(first, second).forEach(Server::kill);
-    var _ = cluster.call(third.address, new RecoverRequest(1, false, false, true));
+    cluster.startRecovery(third.address, new RecoverRequest(1, false, false, true));
     cluster.runSeconds(15);
     List<Server> returned = Stream.of(first, second).map(this::restartServer).toList();
     cluster.runSeconds(60);
@@ -455,7 +455,7 @@ final class LiveMajorityTest {
 
   private RecoveryReport runRecovery(Server coordinator, boolean acceptsDataLoss) {
     var request = new RecoverRequest(1, false, false, acceptsDataLoss);
-    cluster.await(() -> cluster.call(coordinator.address, request));
+    cluster.startRecovery(coordinator.address, request);
     cluster.runSeconds(40);
     return ((RecoverReply) cluster.await(() -> cluster.call(coordinator.address, request)))
         .report();

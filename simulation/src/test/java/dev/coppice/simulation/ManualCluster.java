@@ -1,15 +1,20 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.WriteCaller;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
+import dev.coppice.protocol.message.ClientMessage.RecoverReply;
+import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.server.Node;
 import dev.coppice.server.NodeConfig;
 import dev.coppice.server.balancer.PlannerOptions;
@@ -175,6 +180,25 @@ final class ManualCluster {
   /** Sends {@code request} to one node, without retries. */
   CompletableFuture<Message> call(String address, Message request) {
     return call(createClientRpc(), address, request);
+  }
+
+  /** Starts a run on one node, and polls it as the client does until its planning has ended. */
+  void startRecovery(String address, RecoverRequest request) {
+    pollRecovery(createClientRpc(), address, request, request.runId());
+  }
+
+  private void pollRecovery(Rpc rpc, String address, Message request, long runId) {
+    var _ =
+        call(rpc, address, request)
+            .thenAccept(
+                reply -> {
+                  if (reply instanceof RecoverReply(RecoveryReport report)
+                      && report.state() == RecoveryReport.State.PLANNING) {
+                    events.schedule(
+                        MILLISECONDS.toNanos(100),
+                        () -> pollRecovery(rpc, address, new RecoverPoll(runId), runId));
+                  }
+                });
   }
 
   Rpc createClientRpc() {

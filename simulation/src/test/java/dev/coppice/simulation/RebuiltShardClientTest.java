@@ -84,7 +84,7 @@ final class RebuiltShardClientTest {
     var halt = new RecoveryRequest(0, 0, new UpdateNode(new long[] {SHARD}, List.of()));
     servers.forEach(server -> cluster.await(() -> cluster.call(server.address, halt)));
     var request = new RecoverRequest(1, false, false, false);
-    cluster.await(() -> cluster.call(ADDRESSES.getFirst(), request));
+    cluster.startRecovery(ADDRESSES.getFirst(), request);
     cluster.runSeconds(20);
     return ((RecoverReply) cluster.await(() -> cluster.call(ADDRESSES.getFirst(), request)))
         .report();

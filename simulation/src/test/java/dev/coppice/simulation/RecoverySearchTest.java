@@ -86,7 +86,7 @@ final class RecoverySearchTest {
   private void interruptRecovery(long runId) {
     Server coordinator = servers.getFirst();
     long oldVersion = getShardVersion();
-    var _ = cluster.call(coordinator.address, new RecoverRequest(runId, false, false, true));
+    cluster.startRecovery(coordinator.address, new RecoverRequest(runId, false, false, true));
     cluster.waitUntil(() -> getShardVersion() > oldVersion);
     coordinator.kill();
     servers.set(0, cluster.start(coordinator.address, ADDRESSES, coordinator.disk));

@@ -307,8 +307,7 @@ final class RecoverySourceTest {
     haltGroup(SHARD);
     Server coordinator = others.getFirst();
     long oldVersion = getPlacementVersion(coordinator, SHARD);
-    cluster.await(
-        () -> cluster.call(coordinator.address, new RecoverRequest(-1, false, false, false)));
+    cluster.startRecovery(coordinator.address, new RecoverRequest(-1, false, false, false));
     cluster.waitUntil(() -> getPlacementVersion(cellVoters.getFirst(), SHARD) > oldVersion);
     Server restarted = restartServer(coordinator);
     cluster.runSeconds(30);
@@ -334,7 +333,7 @@ final class RecoverySourceTest {
     haltGroup(SHARD);
     Server survivor = others.getFirst();
     long oldVersion = getPlacementVersion(survivor, SHARD);
-    var _ = cluster.call(survivor.address, new RecoverRequest(-1, false, false, false));
+    cluster.startRecovery(survivor.address, new RecoverRequest(-1, false, false, false));
     cluster.waitUntil(() -> getPlacementVersion(survivor, SHARD) > oldVersion);
     killAllExcept(survivor);
     cluster.runSeconds(30);

@@ -64,7 +64,7 @@ final class SoleVoterTest {
     List<Server> servers = cluster.foundCluster(ADDRESSES, 3);
     Server first = servers.getFirst();
     servers.stream().skip(1).forEach(Server::kill);
-    cluster.await(() -> cluster.call(FIRST_ADDRESS, new RecoverRequest(1, false, false, true)));
+    cluster.startRecovery(FIRST_ADDRESS, new RecoverRequest(1, false, false, true));
     cluster.runSeconds(180);
     InMemoryDisk copy = first.disk.copy();
     grow(first, ADDRESSES);

@@ -36,7 +36,7 @@ final class UndetectableFaultTest {
     isolateFromNodes(minority, 100);
     cluster.runSeconds(10);
     var request = new RecoverRequest(1, false, true, true);
-    cluster.await(() -> cluster.call(minority.address, request));
+    cluster.startRecovery(minority.address, request);
     cluster.runSeconds(40);
     var reply = (RecoverReply) cluster.await(() -> cluster.call(minority.address, request));
     assertThat(reply.report().state()).isEqualTo(State.SUCCEEDED);

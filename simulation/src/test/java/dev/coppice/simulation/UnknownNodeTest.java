@@ -188,7 +188,7 @@ final class UnknownNodeTest {
 
   private RecoveryReport runRecovery(Server coordinator) {
     var request = new RecoverRequest(1, false, false, true);
-    cluster.await(() -> cluster.call(coordinator.address, request));
+    cluster.startRecovery(coordinator.address, request);
     cluster.runSeconds(40);
     return ((RecoverReply) cluster.await(() -> cluster.call(coordinator.address, request)))
         .report();

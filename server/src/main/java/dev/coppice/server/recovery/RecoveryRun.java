@@ -1,5 +1,7 @@
 package dev.coppice.server.recovery;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -7,6 +9,7 @@ import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
 import dev.coppice.server.message.RecoveryCall.TrustDisks;
 import dev.coppice.server.runtime.NodeContext;
@@ -23,6 +26,7 @@ final class RecoveryRun {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryRun.class);
 
   private static final int MAX_LEASE_WAIT_COUNT = 3;
+  private static final int POLL_TIMEOUT_SECONDS = 5;
 
   private final RecoveryCaller caller;
   private final AbsenceMonitor absences;
@@ -32,6 +36,7 @@ final class RecoveryRun {
   private @Nullable Survey plan;
   private String error = "";
   private int leaseWaitCount;
+  private CompletableFuture<Void> nextPoll = Futures.createCompleted();
 
   RecoveryRun(NodeContext context, RecoverRequest request) {
     caller = new RecoveryCaller(context);
@@ -44,7 +49,73 @@ final class RecoveryRun {
   }
 
   private CompletableFuture<Void> planAndExecute() {
-    return Survey.takeSurvey(caller, absences).thenCompose(this::executeSteps);
+    return Survey.takeSurvey(caller, absences)
+        .thenCompose(this::confirmPlan)
+        .thenCompose(this::executeSteps);
+  }
+
+  /** Call it after each report that was sent to the client. */
+  void recordPoll() {
+    nextPoll.complete(null);
+  }
+
+  /** Completes once the client has polled the plan, so that an abandoned run changes nothing. */
+  private CompletableFuture<Survey> confirmPlan(Survey survey) {
+    String extension = plan == null ? null : findPlanExtension(plan, survey);
+    if (extension != null) {
+      throw RecoveryCaller.createFailure(
+          "the plan has changed: it now %s; review it without --yes. Nothing was changed"
+              .formatted(extension));
+    }
+    plan = survey;
+    if (request.isDryRun()) {
+      return CompletableFuture.completedFuture(survey);
+    }
+    var poll = new CompletableFuture<Void>();
+    nextPoll = poll;
+    caller.scheduler.schedule(
+        SECONDS.toNanos(POLL_TIMEOUT_SECONDS),
+        () ->
+            poll.completeExceptionally(
+                RecoveryCaller.createFailure(
+                    "the client has not polled the plan for %d s. Nothing was changed"
+                        .formatted(POLL_TIMEOUT_SECONDS))));
+    return poll.thenApply(_ -> survey);
+  }
+
+  /** Describes an eviction, action or risk of {@code next} that {@code previous} lacks, if any. */
+  private static @Nullable String findPlanExtension(Survey previous, Survey next) {
+    long[] rebuiltIds = next.getGroupIds(Action.REBUILD);
+    for (NodeRecord node : next.getAbsentNodes()) {
+      if (rebuiltIds.length > 0
+          && previous.getAbsentNodes().stream().noneMatch(old -> old.nodeId() == node.nodeId())) {
+        return "evicts " + node.address();
+      }
+    }
+    for (UnavailableGroup group : next.getGroups()) {
+      if ((group.action() != Action.WAIT || group.isWaiting())
+          && previous.getGroups().stream().noneMatch(old -> coversAction(old, group))) {
+        return "has another action for " + Ids.formatGroup(group.groupId());
+      }
+    }
+    if (!next.isDataAtRisk()) {
+      return null;
+    }
+    for (long groupId : rebuiltIds) {
+      if (previous.getCompleteGroupIds().contains(groupId)
+          && !next.getCompleteGroupIds().contains(groupId)) {
+        return "risks the data of " + Ids.formatGroup(groupId);
+      }
+    }
+    return previous.isDataAtRisk() ? null : "risks data";
+  }
+
+  /** Consent to rebuild or release a group covers resuming it. */
+  private static boolean coversAction(UnavailableGroup previous, UnavailableGroup next) {
+    return previous.groupId() == next.groupId()
+        && (next.action() == Action.WAIT
+            ? previous.action() != Action.WAIT || previous.isWaiting()
+            : previous.action() == next.action());
   }
 
   RecoveryReport getReport() {
@@ -65,7 +136,6 @@ final class RecoveryRun {
   }
 
   private CompletableFuture<Void> executeSteps(Survey survey) {
-    plan = survey;
     if (request.isDryRun()) {
       return Futures.createCompleted();
     }

@@ -171,6 +171,7 @@ public final class RecoveryService {
       request.replyError(ErrorCode.NOT_FOUND, "the coordinating node has restarted");
     } else {
       request.reply(new RecoverReply(run.getReport()));
+      run.recordPoll();
     }
   }
 }
