@@ -14,7 +14,7 @@ ones first. Those served old points, and acknowledged a write that was lost when
 2. A rebuild first probes the absent nodes for 27 s without a gap, and then plans again (`AbsenceMonitor`). That covers the lease, 5% of clock drift, and 3 s
    at either end in which the probes may miss a running node.
 3. If all voters of a quorum have restarted, the candidate needs the lease, or the map of any node that has one, or the maps of all absent and demoted
-   voters (`DemotedVoterCheck`). A successor at a voter's address answers in its place, and [`recover`](recover-demands-trust-in-intact-disks.md) ends the wait.
+   voters (`DemotedVoterCheck`). [No other node](evicted-voter-answered-for-absent-one.md) answers for a voter, but [`recover`](recover-demands-trust-in-intact-disks.md) ends the wait.
 
 The Raft models have no eviction and no time, so this rule is tested, but not model-checked.
 

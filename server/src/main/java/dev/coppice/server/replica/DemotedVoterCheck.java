@@ -6,10 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.protocol.message.ClientMessage.MapCursor;
 import dev.coppice.protocol.message.ClientMessage.MapDelta;
-import dev.coppice.protocol.message.ClientMessage.SyncReply;
-import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.message.NodeMessage.RecoveryReply;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
@@ -86,7 +83,7 @@ final class DemotedVoterCheck {
     return node == null || node.state() == NodeState.REPLACED;
   }
 
-  /** A successor at the node's address answers in its place. */
+  /** Another node at the address proves nothing, because {@code nodeId} may have moved. */
   private void fetchMap(long nodeId) {
     String address = context.map().getAddress(nodeId);
     if (address == null || !pendingNodeIds.add(nodeId)) {
@@ -96,12 +93,14 @@ final class DemotedVoterCheck {
         .rpc()
         .call(
             address,
-            new SyncRequest(context.map().getVersion(), MapCursor.NONE),
+            createInspectionRequest(),
             TIMEOUT_NANOS,
             FAILURE_COUNT,
             reply -> {
               pendingNodeIds.remove(nodeId);
-              if (reply instanceof SyncReply sync && mergeMap(sync.delta())) {
+              if (reply instanceof RecoveryReply(NodeInspection inspection)
+                  && mergeMap(inspection.map())
+                  && inspection.node().nodeId() == nodeId) {
                 answeredNodeIds.add(nodeId);
               }
             });
@@ -115,11 +114,14 @@ final class DemotedVoterCheck {
     var nodes = new ArrayList<>(context.map().getNodes());
     nodes.removeIf(node -> node.nodeId() == context.nodeId() || isReplaced(node.nodeId()));
     Collections.shuffle(nodes, context.scheduler().getRandom());
-    var request =
-        new RecoveryRequest(0, 0, new InspectNode(context.map().getVersion(), new long[0]));
+    RecoveryRequest request = createInspectionRequest();
     for (NodeRecord node : nodes.subList(0, Math.min(LEASE_SEARCH_NODE_COUNT, nodes.size()))) {
       context.rpc().call(node.address(), request, TIMEOUT_NANOS, FAILURE_COUNT, this::checkLease);
     }
+  }
+
+  private RecoveryRequest createInspectionRequest() {
+    return new RecoveryRequest(0, 0, new InspectNode(context.map().getVersion(), new long[0]));
   }
 
   private void checkLease(Message reply) {
