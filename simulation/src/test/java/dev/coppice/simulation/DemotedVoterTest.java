@@ -114,6 +114,21 @@ final class DemotedVoterTest {
   }
 
   @Test
+  void waitNamesAnActiveVoterThatHasSinceLostItsDisk() {
+    List<Server> restarted = restartActiveVoters();
+    Server lost = restarted.getLast();
+    long lostNodeId = lost.getNodeId();
+    lost.kill();
+    cluster.start(lost.address, SEEDS, new InMemoryDisk());
+    restartServer(demoted);
+    cluster.runSeconds(30);
+
+    assertThat(restarted.getFirst().node.getReplicas())
+        .isNotEmpty()
+        .allSatisfy(replica -> assertThat(replica.getAwaitedNodeIds()).containsExactly(lostNodeId));
+  }
+
+  @Test
   void restartedVotersServeOnceTheirDisksAreTrusted() {
     List<Server> restarted = restartActiveVoters();
     runRecovery(restarted.getFirst(), new RecoverRequest(1, false, true, false));

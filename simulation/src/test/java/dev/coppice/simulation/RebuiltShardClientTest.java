@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.PurgeRequest;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.ClientMessage.WriteReply;
@@ -37,6 +38,27 @@ final class RebuiltShardClientTest {
     assertThat(report.steps()).anyMatch(step -> step.contains("30 minutes"));
     assertThat(requireNonNull(servers.getFirst().node.getClusterHealth()).problems())
         .anyMatch(problem -> problem.message().contains("30 minutes"));
+  }
+
+  @Test
+  void refusalSurvivesARestartFromCheckpoints() {
+    servers = cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    assertThat(upsertPoint().refusedIds()).isEmpty();
+    rebuildShard();
+    cluster.runSeconds(130);
+    // A purge replaces the log, with its refill entries, by checkpoints.
+    servers.forEach(
+        server -> cluster.await(() -> cluster.call(server.address, new PurgeRequest(1))));
+    cluster.runSeconds(90);
+
+    servers.forEach(Server::kill);
+    servers =
+        servers.stream()
+            .map(server -> cluster.start(server.address, ADDRESSES, server.disk))
+            .toList();
+    cluster.runSeconds(15);
+
+    assertThat(upsertPoint().reason()).contains("lost its sequences");
   }
 
   @Test

@@ -163,7 +163,12 @@ public final class Replica {
    * Returns whether the replica has the votes to lead, and waits for a {@link DemotedVoterCheck}.
    */
   public boolean awaitsDemotedVoters() {
-    return awaitsDemotedVoters && isRecovering() && !isHalted() && raft.getLeaderId() == 0;
+    return awaitsDemotedVoters
+        && isRecovering()
+        && !isHalted()
+        && raft.getLeaderId() == 0
+        // A voter of that quorum may have lost its data since.
+        && raft.getAwaitedVoters().length == 0;
   }
 
   /** Skips the {@link DemotedVoterCheck}. Only an operator can rule out an earlier recovery. */
