@@ -75,6 +75,7 @@ import dev.coppice.server.query.ScanService;
 import dev.coppice.server.recovery.RecoveryService;
 import dev.coppice.server.replica.GroupFactory;
 import dev.coppice.server.replica.LeaderRole;
+import dev.coppice.server.replica.MembershipLease;
 import dev.coppice.server.replica.Purger;
 import dev.coppice.server.replica.RecoveryMonitor;
 import dev.coppice.server.replica.Replica;
@@ -322,9 +323,11 @@ final class NodeServices implements GroupFactory {
     snapshotServer.expireSessions();
     shardReader.expireCursors();
     recoveryMonitor.tick(reporter.hasReported());
-    replicas
-        .getMembershipLease()
-        .tick(recoveryMonitor.isRecovered(), reporter.getLastReportMachineNanos());
+    MembershipLease lease = replicas.getMembershipLease();
+    lease.tick(recoveryMonitor.isRecovered(), reporter.getLastReportMachineNanos());
+    if (!lease.isHeld()) {
+      reporter.confirmDirectoryQuorum(lease.getPauseEndNanos());
+    }
     health.tick();
     reporter.scheduleReport();
   }

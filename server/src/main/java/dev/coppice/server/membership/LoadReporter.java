@@ -43,6 +43,7 @@ public final class LoadReporter {
   private final LoadSampler sampler;
   private final ReportFilter filter;
   private final HealthMonitor health;
+  private final DirectoryProbe directoryProbe;
   private boolean isScheduled;
   private boolean isInFlight;
   private boolean hasReported;
@@ -64,6 +65,7 @@ public final class LoadReporter {
       double cpuCapacity) {
     this.health = health;
     this.context = context;
+    directoryProbe = new DirectoryProbe(context);
     this.store = store;
     this.self = self;
     sampler = new LoadSampler(context, store, replicas, coordinator, cpuCapacity);
@@ -75,7 +77,15 @@ public final class LoadReporter {
     return hasReported;
   }
 
-  /** Returns when the last report that another node answered was sent, on the machine's clock. */
+  /** See {@link DirectoryProbe#confirmQuorum}. */
+  public void confirmDirectoryQuorum(long minMachineNanos) {
+    directoryProbe.confirmQuorum(minMachineNanos);
+  }
+
+  /**
+   * Returns a time on the machine's clock after which the directory had a quorum, and then answered
+   * a report.
+   */
   public long getLastReportMachineNanos() {
     return lastReportMachineNanos;
   }
@@ -153,7 +163,7 @@ public final class LoadReporter {
             store.getDurableFeatureLevel());
     isInFlight = true;
     sampler.onReportSent();
-    long sendMachineNanos = context.scheduler().getMachineNanos();
+    long confirmedMachineNanos = directoryProbe.getConfirmedMachineNanos();
     context
         .caller()
         .callLeader(
@@ -171,10 +181,7 @@ public final class LoadReporter {
                   map.merge(reply.delta());
                   isMapCurrent = true;
                   hasReported = true;
-                  // A deposed leader of the directory still answers its own reports.
-                  if (!self.address().equals(outcome.address())) {
-                    lastReportMachineNanos = sendMachineNanos;
-                  }
+                  lastReportMachineNanos = confirmedMachineNanos;
                 }
                 if (reply.health() != null) {
                   health.updateClusterHealth(reply.health());

@@ -51,9 +51,9 @@ public final class MembershipLease {
 
   /**
    * Renews the lease. A node without one acquires it once {@code isNodeRecovered}, and the
-   * directory has answered a report that it sent after its last pause.
+   * directory has had a quorum and answered a report after the node's last pause.
    *
-   * @param lastReportNanos when the last answered report was sent, on the machine's clock
+   * @param lastReportNanos a time on the machine's clock that precedes both
    */
   public void tick(boolean isNodeRecovered, long lastReportNanos) {
     long nowNanos = scheduler.getMachineNanos();
@@ -63,6 +63,11 @@ public final class MembershipLease {
     if (isHeld && nowNanos >= firstRenewalNanos) {
       positions.storeLeaseExpiry(nowNanos + DURATION_NANOS);
     }
+  }
+
+  /** Returns the end of the last pause on the machine's clock, or {@code Long.MIN_VALUE}. */
+  public long getPauseEndNanos() {
+    return pauseEndNanos;
   }
 
   /** Returns whether the node's map has the evictions of every recovery that could reach it. */
