@@ -13,6 +13,7 @@ import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
+import dev.coppice.server.replica.MembershipLease;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -399,6 +400,26 @@ final class LiveMajorityTest {
     cluster.runSeconds(60);
 
     assertThat(returned).allMatch(server -> !server.isEvicted && server.node.isRecovered());
+  }
+
+  @Test
+  void recoveryWaitsForTheLeaseOfARunAtAnotherAddress() {
+    List.of(first, second).forEach(Server::kill);
+    cluster.startRecovery(third.address, new RecoverRequest(1, false, false, true));
+    cluster.runSeconds(15);
+    List<Server> moved =
+        Stream.of(first, second)
+            .map(server -> cluster.start("new-" + server.address, SEEDS, server.disk))
+            .toList();
+    cluster.runSeconds(15);
+    long movedNodeId = moved.getFirst().getNodeId();
+    moved.forEach(Server::kill);
+    long stopNanos = cluster.events.getNowNanos();
+
+    cluster.waitUntil(() -> third.node.getContext().map().getNode(movedNodeId).isEvicted());
+
+    assertThat(cluster.events.getNowNanos() - stopNanos)
+        .isGreaterThanOrEqualTo(MembershipLease.EVICTION_DELAY_NANOS);
   }
 
   private List<Server> restartEvictedMajority() {

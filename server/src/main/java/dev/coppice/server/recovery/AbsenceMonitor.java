@@ -29,9 +29,14 @@ final class AbsenceMonitor {
       boolean isProbed =
           node.state() != NodeState.REPLACED
               && presentNodes.stream().noneMatch(other -> other.address().equals(node.address()));
-      var absence = new Absence(node.address(), caller.context.nanoTime(), isProbed);
-      if (absencesByNodeId.putIfAbsent(node.nodeId(), absence) == null && isProbed) {
-        probeNode(node);
+      Absence known = absencesByNodeId.get(node.nodeId());
+      // A node with another address has run since, unseen by the probes.
+      if (known == null || !known.address().equals(node.address())) {
+        absencesByNodeId.put(
+            node.nodeId(), new Absence(node.address(), caller.context.nanoTime(), isProbed));
+        if (isProbed) {
+          probeNode(node);
+        }
       }
     }
   }
