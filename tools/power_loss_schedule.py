@@ -56,6 +56,7 @@ class Machine:
         self.core_count = CORE_COUNTS[index]
         self.mount_point = output_directory / self.name
         self.image_file = self.mount_point.with_suffix(".img")
+        self.boot_id: uuid.UUID | None = None
         self.process: subprocess.Popen[bytes] | None = None
 
     def create_disk(self) -> None:
@@ -63,6 +64,7 @@ class Machine:
         run_program("mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", self.image_file, "2G")
 
     def power_on(self) -> None:
+        self.boot_id = uuid.uuid4()
         run_program("mount", "-o", "loop", self.image_file, self.mount_point)
         run_program("ip", "netns", "add", self.name)
         peer = ("peer", "name", "eth0", "address", self.mac_address, "netns", self.name)
@@ -70,14 +72,18 @@ class Machine:
         commands = f"address add {self.host}/24 dev eth0\nlink set eth0 up\nlink set lo up\n"
         run_program("ip", "-n", self.name, "-batch", "-", input_text=commands)
 
-    def start_node(self, options: list[str]) -> None:
+    def build_command(self, *arguments: str) -> list[str]:
+        """Returns the command line that runs `coppice` on this machine and its data directory."""
         # `ip netns exec` creates a mount namespace, so both mounts end with the process.
         script = (
-            f"mount -t tmpfs tmpfs /dev/shm && echo {uuid.uuid4()} >/dev/shm/boot_id"
+            f"mount -t tmpfs tmpfs /dev/shm && echo {self.boot_id} >/dev/shm/boot_id"
             ' && mount --bind /dev/shm/boot_id /proc/sys/kernel/random/boot_id && exec "$@"'
         )
-        command = ["ip", "netns", "exec", self.name, "sh", "-c", script, "sh", str(LAUNCHER), "node", *options]
-        command += [f"--data-dir={self.mount_point}/data", f"--listen={self.host}:{PORT}"]
+        command = ["ip", "netns", "exec", self.name, "sh", "-c", script, "sh", str(LAUNCHER), *arguments]
+        return [*command, f"--data-dir={self.mount_point}/data"]
+
+    def start_node(self, options: list[str]) -> None:
+        command = self.build_command("node", *options, f"--listen={self.host}:{PORT}")
         java_options = f"-XX:ActiveProcessorCount={self.core_count} {os.environ.get('COPPICE_JAVA_OPTIONS', '')}"
         with self.mount_point.with_suffix(".log").open("a") as log:
             environment = {**os.environ, "COPPICE_JAVA_OPTIONS": java_options}
@@ -161,7 +167,7 @@ def run_schedule(arguments: argparse.Namespace, cleanup: ExitStack) -> list[Path
         cleanup.callback(machine.image_file.unlink)
         machine.power_on()
         cleanup.callback(machine.power_off)
-    run_program(LAUNCHER, "init", "--data-dir", machines[0].mount_point / "data")
+    run_program(*machines[0].build_command("init"))
     for machine in machines:
         machine.start_node(node_options)
     wait_until_ready(machines, credentials / "ca.pem")
