@@ -4,7 +4,7 @@
 
 **Cause.** A killed export's cursors occupy up to all 64 of a node's for 60 s, which outlasts a part's four attempts.
 
-**Fix.** A part retries `OVERLOADED` for 75 s, and says so. An export to a single file still fails with that error.
+**Fix.** An export [retries](export-wait-uses-up-retries.md) `OVERLOADED` for 75 s, and says so.
 
 **Test.** `AbandonedExportIT`.
 

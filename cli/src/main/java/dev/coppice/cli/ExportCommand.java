@@ -74,7 +74,8 @@ final class ExportCommand implements Callable<Integer> {
     }
     Report report;
     try (CoppiceClient client = connection.connect()) {
-      report = isFile ? exportFile(client) : exportParts(client);
+      report =
+          isFile ? new OverloadRetry().runAttempts(() -> exportFile(client)) : exportParts(client);
     }
     spec.commandLine()
         .getOut()
@@ -105,7 +106,7 @@ final class ExportCommand implements Callable<Integer> {
         ProgressBar progress = startProgress(client)) {
       int keptPartCount = client.getSettings().shardCount() - writer.findMissingParts().size();
       progress.stepTo(writer.getPointCount());
-      new PartExporter(client, writer, progress::stepBy).exportParts(threadCount);
+      new PartExporter(client::exportShard, writer, progress::stepBy).exportParts(threadCount);
       progress.maxHint(progress.getCurrent());
       return new Report(
           writer.getPointCount(), List.of(output.toString()), writer.getStartTime(), keptPartCount);

@@ -2,6 +2,7 @@ package dev.coppice.cli;
 
 import dev.coppice.cli.format.PartWriter;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.client.PointBatch;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.io.IOException;
@@ -13,34 +14,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Exports the missing parts in parallel. A part whose node fails is written again. */
 final class PartExporter {
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-
-  /** Exceeds the 60 s for which a node keeps the cursors of a killed export. */
-  private static final Duration OVERLOAD_TIMEOUT = Duration.ofSeconds(75);
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(PartExporter.class);
   private static final Set<ErrorCode> PERMANENT_ERRORS =
       Set.of(ErrorCode.UNAUTHENTICATED, ErrorCode.PERMISSION_DENIED, ErrorCode.INVALID_ARGUMENT);
 
-  private final CoppiceClient client;
+  /** See {@link CoppiceClient#exportShard}. */
+  interface ShardSource {
+    void exportShard(int shardIndex, Consumer<PointBatch> consumer);
+  }
+
+  private final ShardSource source;
   private final PartWriter writer;
   private final LongConsumer addProgress;
   private final Queue<Integer> pendingParts;
-  private final AtomicBoolean isOverloadLogged = new AtomicBoolean();
+  private final OverloadRetry overloadRetry = new OverloadRetry();
 
-  PartExporter(CoppiceClient client, PartWriter writer, LongConsumer addProgress) {
-    this.client = client;
+  PartExporter(ShardSource source, PartWriter writer, LongConsumer addProgress) {
+    this.source = source;
     this.writer = writer;
     this.addProgress = addProgress;
     pendingParts = new ConcurrentLinkedQueue<>(writer.findMissingParts());
@@ -70,39 +69,41 @@ final class PartExporter {
   }
 
   private void exportPart(int index) throws IOException {
-    long startNanos = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
-      var rowCount = new AtomicLong();
       try {
-        writer.writePart(
-            index,
-            sink ->
-                client.exportShard(
-                    index,
-                    batch -> {
-                      sink.accept(batch);
-                      rowCount.addAndGet(batch.ids().length);
-                      addProgress.accept(batch.ids().length);
-                    }));
+        overloadRetry.runAttempts(() -> writePart(index));
         return;
       } catch (CoppiceException e) {
-        if (e.getCode() == ErrorCode.OVERLOADED
-            && System.nanoTime() - startNanos < OVERLOAD_TIMEOUT.toNanos()) {
-          if (!isOverloadLogged.getAndSet(true)) {
-            LOGGER.warn(
-                "Part {} waits up to {} s: {}",
-                index,
-                OVERLOAD_TIMEOUT.toSeconds(),
-                e.getMessage());
-          }
-        } else if (attempt >= MAX_ATTEMPT_COUNT || PERMANENT_ERRORS.contains(e.getCode())) {
+        if (attempt == MAX_ATTEMPT_COUNT
+            || e.getCode() == ErrorCode.OVERLOADED
+            || PERMANENT_ERRORS.contains(e.getCode())) {
           throw new CoppiceException(
               e.getCode(),
               "part %d: %s; --resume continues the export".formatted(index, e.getMessage()));
         }
-        addProgress.accept(-rowCount.get());
         LockSupport.parkNanos(RETRY_DELAY.toNanos() * attempt);
       }
+    }
+  }
+
+  /** Returns the row count. */
+  private long writePart(int index) throws IOException {
+    var rowCount = new AtomicLong();
+    try {
+      writer.writePart(
+          index,
+          sink ->
+              source.exportShard(
+                  index,
+                  batch -> {
+                    sink.accept(batch);
+                    rowCount.addAndGet(batch.ids().length);
+                    addProgress.accept(batch.ids().length);
+                  }));
+      return rowCount.get();
+    } catch (CoppiceException e) {
+      addProgress.accept(-rowCount.get());
+      throw e;
     }
   }
 }

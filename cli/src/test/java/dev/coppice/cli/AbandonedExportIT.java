@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.coppice.client.CoppiceClient;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,7 +19,7 @@ final class AbandonedExportIT {
   private static final int MAX_CURSOR_COUNT = 64;
 
   @Test
-  void directoryExportWaitsForAbandonedCursors(@TempDir Path directory) throws Exception {
+  void exportsWaitForAbandonedCursors(@TempDir Path directory) throws Exception {
     var cluster = new TestCluster(directory);
     cluster.create(1, "--dimension", DIMENSION, "--id-shards", 1);
     try (CoppiceClient client = cluster.connect()) {
@@ -34,8 +35,11 @@ final class AbandonedExportIT {
             .isInstanceOf(CancellationException.class);
       }
 
+      var fileExport = new FutureTask<>(() -> cluster.run("export", directory.resolve("all.npy")));
+      Thread.startVirtualThread(fileExport);
       assertThat(cluster.run("export", directory.resolve("parts")).checkSuccess())
           .contains("Exported 2,000 points");
+      assertThat(fileExport.get().checkSuccess()).contains("Exported 2,000 points");
     } finally {
       cluster.destroy();
     }
