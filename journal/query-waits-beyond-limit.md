@@ -34,5 +34,6 @@ when it restarted the query, and after a cell's replicas had reported the outage
 
 **Open.** A wait for an election in one round does not shorten the next round's wait for another cell. A client that has no reply does not
 know of an outage: it waits half its timeout for a credit, and up to all of it if no node answers. Neither can tell an outage from a slow
-query, so a shorter wait would fail searches of healthy cells; that was not tried. The Python client waits at two nodes for a partial result.
-`PartitionedRequestTest` has two expected failures, `searchEndsWithinThreeSeconds*`.
+query, so a shorter wait would fail searches of healthy cells; that was not tried. The Python client waits at two nodes for a partial result,
+since the HTTP API has no field that shortens the second wait. Expected failures: `PartitionedRequestTest.searchEndsWithinThreeSeconds*` and
+`test_partial_result_waits_only_once_for_a_lost_cell`.

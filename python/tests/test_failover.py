@@ -33,6 +33,7 @@ class FakeNode(ThreadingHTTPServer):
         self.read_delay_s = 0.0
         self.write_count = 0
         self.is_isolated = False
+        self.cell_timeout_s = 0.0
         self.other_server_status: int | None = None
         self.is_running = threading.Event()
         self.is_running.set()
@@ -49,6 +50,8 @@ class FakeHandler(BaseHTTPRequestHandler):
         """Answers a search by id, or a binary batch of one search."""
         self.rfile.read(int(self.headers["Content-Length"]))
         partial = {"missing_cells": ["7"], "exact_within_distance": 0} if self.server.is_isolated else {}
+        if partial:
+            time.sleep(self.server.cell_timeout_s)
         if self.path == "/v1/search":
             self.send_reply({"neighbors": [], **partial})
             return
@@ -194,6 +197,17 @@ def test_partial_result_of_an_isolated_node_is_replaced(start_node: NodeFactory,
     for node in nodes:
         node.is_isolated = True
     assert is_partial()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/query-waits-beyond-limit.md")
+def test_partial_result_waits_only_once_for_a_lost_cell(start_node: NodeFactory) -> None:
+    nodes = [start_node(OWN_ID) for _ in range(2)]
+    for node in nodes:
+        node.cell_timeout_s = 3
+    client = coppice.Client([node.url for node in nodes])
+    start_time = time.monotonic()
+    client.search(np.zeros(1024), allow_partial=True)
+    assert time.monotonic() - start_time < 5
 
 
 def test_sending_may_take_longer_than_connecting(start_node: NodeFactory, monkeypatch: pytest.MonkeyPatch) -> None:
