@@ -203,6 +203,7 @@ def test_partial_result_of_an_isolated_node_is_replaced(start_node: NodeFactory,
 def test_partial_result_waits_only_once_for_a_lost_cell(start_node: NodeFactory) -> None:
     nodes = [start_node(OWN_ID) for _ in range(2)]
     for node in nodes:
+        node.is_isolated = True
         node.cell_timeout_s = 3
     client = coppice.Client([node.url for node in nodes])
     start_time = time.monotonic()
