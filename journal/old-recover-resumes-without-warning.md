@@ -1,7 +1,14 @@
-# The `recover` command of 0.5.0 resumes groups that its plan says it waits for (open)
+# The `recover` command of 0.5.0 resumed groups that its plan said it waited for
 
 **Found** by a model tester, against upgraded nodes that an absent one had evicted. Their new writes were later set aside.
 
 **Cause.** Resuming is encoded as `Action.WAIT` with `isWaiting`, which the old command ignores, so it omits the warning.
 
-**Not tried.** A component of `RecoverRequest` by which only the new command consents. The bug has no test.
+**Fix.** `RecoverRequest.resumesGroups`, which the old command lacks. Without it, such a plan fails before any change, whatever the flags.
+
+**Test.** `LiveMajorityTest.commandOfAnEarlierReleaseResumesNoGroup`.
+
+**Cost.** An added component. The old command cannot resume groups that nobody has evicted either.
+
+**Limit.** The current command warns, and resumes with `--yes` alone. The present nodes cannot tell whether they were evicted, so a flag
+would be [demanded of every intact majority](recover-demands-trust-in-intact-disks.md).

@@ -5,8 +5,8 @@ third, and `recover --yes` refused to go on without `--trust-disks`.
 
 **Cause.** The plan did not distinguish a group without a quorum from one that waits only to [rule out its eviction](evicted-nodes-acknowledge-lost-writes.md).
 
-**Fix.** A replica reports which wait it is in. For the second kind, `recover` sends `SkipDemotedVoterCheck`, once all present nodes are
-upgraded from 0.5.0. It trusts no disk and evicts no node, so Raft's quorum rule still decides.
+**Fix.** A replica reports which wait it is in. For the second kind, `recover` sends `SkipDemotedVoterCheck`, unless a node of 0.5.0 has a
+replica of the group. It trusts no disk and evicts no node, so Raft's quorum rule still decides.
 
 **Rejected.** A rebuild: it takes 30 s, evicts the absent node, and makes the ID shards refuse writes for two minutes.
 

@@ -15,6 +15,7 @@ import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.concurrent.Callable;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class RecoverCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the final report as JSON.")
   private boolean isJson;
 
-  private boolean isPlanPrinted;
+  private String printedPlan = "";
   private int printedStepCount;
 
   @Override
@@ -94,11 +95,17 @@ final class RecoverCommand implements Callable<Integer> {
                 report.isDataAtRisk() ? " --accept-data-loss" : "");
   }
 
-  private void printProgress(RecoveryReport report) {
+  void printProgress(RecoveryReport report) {
     PrintWriter out = requireNonNull(spec).commandLine().getOut();
-    if (!isPlanPrinted && !report.groups().isEmpty()) {
-      isPlanPrinted = true;
-      printPlan(report, out);
+    var plan = new StringWriter();
+    printPlan(report, new PrintWriter(plan));
+    if (!report.groups().isEmpty() && !plan.toString().equals(printedPlan)) {
+      if (!printedPlan.isEmpty()) {
+        out.println("The plan has changed:");
+      }
+      printedPlan = plan.toString();
+      out.print(printedPlan);
+      out.flush();
     }
     report.steps().stream().skip(printedStepCount).forEach(step -> out.println(step + "."));
     printedStepCount = report.steps().size();
@@ -146,7 +153,6 @@ final class RecoverCommand implements Callable<Integer> {
       out.println(
           "DATA AT RISK: where a halted ID shard differs from the cells, the cells' points stay.");
     }
-    out.flush();
   }
 
   private static String describeAction(UnavailableGroup group) {

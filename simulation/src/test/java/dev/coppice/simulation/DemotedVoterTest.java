@@ -3,9 +3,17 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.message.NodeMessage.RecoveryReply;
+import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.RecoveryCall.InspectNode;
+import dev.coppice.server.message.RecoveryResult.NodeInspection;
 import dev.coppice.server.replica.MembershipLease;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
@@ -114,6 +122,29 @@ final class DemotedVoterTest {
   }
 
   @Test
+  void recoveryResumesVotersBesideAnEmptyNodeOfAnEarlierRelease() {
+    List<Server> restarted = restartActiveVoters();
+    var oldNode =
+        new NodeRecord(1, 1, demoted.address, "", "", NodeState.UP, "", /* featureLevel= */ 2);
+    var inspection =
+        new NodeInspection(
+            oldNode, demoted.node.getContext().map().createDelta(0), List.of(), false);
+    var transport =
+        cluster.network.createTransport(demoted.address, cluster.clientProcess, Role.NODE);
+    new Rpc(cluster.clientProcess, transport, demoted.address)
+        .setRequestHandler(
+            request -> {
+              if (request.getMessage() instanceof RecoveryRequest(_, _, InspectNode _)) {
+                request.reply(new RecoveryReply(inspection));
+              }
+            });
+
+    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, false));
+
+    cluster.waitUntilRecovered(restarted);
+  }
+
+  @Test
   void waitNamesAnActiveVoterThatHasSinceLostItsDisk() {
     List<Server> restarted = restartActiveVoters();
     Server lost = restarted.getLast();
@@ -161,7 +192,7 @@ final class DemotedVoterTest {
     cluster.startRecovery(coordinator.address, request);
     cluster.runSeconds(40);
     var reply = (RecoverReply) cluster.await(() -> cluster.call(coordinator.address, request));
-    assertThat(reply.report().state()).isEqualTo(State.SUCCEEDED);
+    assertThat(reply.report().state()).as(reply.report().error()).isEqualTo(State.SUCCEEDED);
   }
 
   private static List<Replica> getReplicas(List<Server> servers) {

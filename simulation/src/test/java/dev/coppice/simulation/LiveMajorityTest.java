@@ -1,11 +1,13 @@
 package dev.coppice.simulation;
 
 import static dev.coppice.simulation.KnownIssue.expectFailure;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
 import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
@@ -193,6 +195,9 @@ final class LiveMajorityTest {
 
     assertThat(report.isDataAtRisk()).isTrue();
     assertThat(report.state()).isEqualTo(State.FAILED);
+    assertThat(report.error()).contains("--accept-data-loss", "Nothing was changed");
+    assertThat(report.steps()).isEmpty();
+    assertThat(returned.node.getContext().map().getRecovery().version()).isZero();
   }
 
   @Test
@@ -206,12 +211,18 @@ final class LiveMajorityTest {
 
   @Test
   void evictedMajorityKeepsItsData() {
+    cluster.network.addRule(
+        (_, destination, type) ->
+            destination.equals(third.address) && type.equals("RaftBatch") ? Rule.DROP : 0,
+        SECONDS.toNanos(10));
+    upsertPoint(first, 2);
     List<Server> evicted = restartEvictedMajority();
 
-    restartServer(third);
+    Server recovered = restartServer(third);
 
     cluster.waitUntil(() -> evicted.stream().allMatch(server -> server.isEvicted));
     assertThat(evicted).allMatch(server -> server.node.mayHaveDivergedWrites());
+    checkDivergedPoint(recovered, evicted, 2);
   }
 
   /** The two see the same as in {@link #restartEvictedMajority}. */
@@ -254,27 +265,7 @@ final class LiveMajorityTest {
   @Test
   void recoveryRebuildsALostCellFromAResumedShard() {
     var larger = new ManualCluster(1);
-    List<Server> all = larger.foundCluster(List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1"), 3);
-    ClientCore writer = larger.connect(SEEDS);
-    larger.await(() -> writer.upsert(new long[] {1}, new float[] {1}, null));
-    larger.runSeconds(120);
-    ClusterMap map = all.getFirst().node.getContext().map();
-    var cell = map.getPlacement(Ids.FIRST_LABEL);
-    var shard = map.getPlacement(Ids.getShardGroupId(0));
-    List<Server> absent =
-        all.stream()
-            .filter(server -> cell.hasNode(server.getNodeId()))
-            .sorted(Comparator.comparing(server -> shard.hasNode(server.getNodeId())))
-            .limit(2)
-            .toList();
-    all.forEach(Server::kill);
-    larger.runSeconds(60);
-    List<String> addresses =
-        all.stream()
-            .filter(server -> !absent.contains(server))
-            .map(old -> larger.start(old.address, SEEDS, old.disk).address)
-            .toList();
-    larger.runSeconds(30);
+    List<String> addresses = restartWithoutCellMajority(larger).presentAddresses();
 
     var request = new RecoverRequest(1, false, false, false);
     larger.startRecovery(addresses.getFirst(), request);
@@ -339,6 +330,25 @@ final class LiveMajorityTest {
     checkService(original);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandOfAnEarlierReleaseResumesNoGroup(boolean hasFlags) {
+    List<Server> evicted = restartEvictedMajority();
+    String address = evicted.getFirst().address;
+
+    cluster.startRecovery(
+        address, new RecoverRequest(1, false, hasFlags, hasFlags, /* resumesGroups= */ false));
+    cluster.runSeconds(40);
+
+    RecoveryReport report = pollRecovery(cluster, address);
+    assertThat(report.state()).isEqualTo(State.FAILED);
+    assertThat(report.error()).contains("upgrade the command", "Nothing was changed");
+    assertThat(evicted)
+        .flatMap(server -> server.node.getReplicas())
+        .isNotEmpty()
+        .allMatch(Replica::isRecovering);
+  }
+
   /** The operator must not recover both sides, which neither side can detect. */
   @Test
   void evictedMajorityKeepsItsDataAfterASecondRecovery() {
@@ -346,10 +356,11 @@ final class LiveMajorityTest {
     runRecovery(evicted.getFirst(), /* acceptsDataLoss= */ false);
     upsertPoint(evicted.getFirst(), 2);
 
-    restartServer(third);
+    Server recovered = restartServer(third);
 
     cluster.waitUntil(() -> evicted.stream().allMatch(server -> server.isEvicted));
     assertThat(evicted).allMatch(server -> server.node.mayHaveDivergedWrites());
+    checkDivergedPoint(recovered, evicted, 2);
   }
 
   @Test
@@ -396,10 +407,16 @@ final class LiveMajorityTest {
     List.of(first, second).forEach(Server::kill);
     cluster.startRecovery(third.address, new RecoverRequest(1, false, false, true));
     cluster.runSeconds(15);
+    RecoveryReport plan = pollRecovery(cluster, third.address);
+    assertThat(plan.state()).isEqualTo(State.PLANNING);
+    assertThat(plan.groups()).extracting(UnavailableGroup::action).containsOnly(Action.REBUILD);
     List<Server> returned = Stream.of(first, second).map(this::restartServer).toList();
     cluster.runSeconds(60);
 
     assertThat(returned).allMatch(server -> !server.isEvicted && server.node.isRecovered());
+    RecoveryReport report = pollRecovery(cluster, third.address);
+    assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);
+    assertThat(report.groups()).isEmpty();
   }
 
   @Test
@@ -420,6 +437,107 @@ final class LiveMajorityTest {
 
     assertThat(cluster.events.getNowNanos() - stopNanos)
         .isGreaterThanOrEqualTo(MembershipLease.EVICTION_DELAY_NANOS);
+  }
+
+  @Test
+  void recoveryWaitsForTheLeaseOfARunDuringTheCoordinatorsPause() {
+    List.of(first, second).forEach(Server::kill);
+    var request = new RecoverRequest(1, false, false, true);
+    cluster.startRecovery(third.address, request);
+    cluster.runSeconds(12);
+    third.process.pause(SECONDS.toNanos(15));
+    cluster.runSeconds(2);
+    List<Server> returned = Stream.of(first, second).map(this::restartServer).toList();
+    cluster.runSeconds(8);
+    assertThat(returned).allMatch(server -> server.node.isRecovered());
+    returned.forEach(Server::kill);
+    long stopNanos = cluster.events.getNowNanos();
+    cluster.runSeconds(6);
+    cluster.startRecovery(third.address, request); // Polls the same run again.
+
+    cluster.waitUntil(() -> third.node.getContext().map().getNode(first.getNodeId()).isEvicted());
+
+    assertThat(cluster.events.getNowNanos() - stopNanos)
+        .isGreaterThanOrEqualTo(MembershipLease.EVICTION_DELAY_NANOS);
+  }
+
+  @Test
+  void recoveryEvictsNoNodeThatReturnsWhileItResumesGroups() {
+    var larger = new ManualCluster(1);
+    PartialRestart restart = restartWithoutCellMajority(larger);
+    String address = restart.presentAddresses().getFirst();
+    larger.startRecovery(address, new RecoverRequest(1, false, false, false));
+    larger.runSeconds(25);
+    while (pollRecovery(larger, address).state() == State.PLANNING) {
+      larger.events.runFor(MILLISECONDS.toNanos(5));
+    }
+    larger.network.addRule(
+        (_, _, type) -> type.equals("RaftBatch") ? Rule.DROP : 0, SECONDS.toNanos(8));
+
+    List<Server> returned =
+        restart.absentServers().stream()
+            .map(old -> larger.start(old.address, SEEDS, old.disk))
+            .toList();
+    larger.runSeconds(60);
+
+    assertThat(returned).allMatch(server -> !server.isEvicted && server.node.isRecovered());
+    RecoveryReport report = pollRecovery(larger, address);
+    assertThat(report.state()).isEqualTo(State.FAILED);
+    assertThat(report.error()).contains("no node was evicted");
+  }
+
+  /** {@code RecoverCommand} must print the second plan too, since only that has a warning. */
+  @Test
+  void planChangesFromRebuildToResumeIfAVoterReturns() {
+    servers.forEach(Server::kill);
+    cluster.runSeconds(60);
+    restartServer(first);
+    cluster.startRecovery(first.address, new RecoverRequest(1, false, false, true));
+    cluster.runSeconds(15);
+    assertThat(pollRecovery(cluster, first.address).groups())
+        .extracting(UnavailableGroup::action)
+        .containsOnly(Action.REBUILD);
+
+    restartServer(second);
+    cluster.runSeconds(40);
+
+    RecoveryReport report = pollRecovery(cluster, first.address);
+    assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);
+    assertThat(report.groups())
+        .isNotEmpty()
+        .allMatch(group -> group.action() == Action.WAIT && group.isWaiting());
+  }
+
+  private record PartialRestart(List<String> presentAddresses, List<Server> absentServers) {}
+
+  /** Stops five nodes, and starts the majority of the ID shard but not that of the cell. */
+  private static PartialRestart restartWithoutCellMajority(ManualCluster larger) {
+    List<Server> all = larger.foundCluster(List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1"), 3);
+    ClientCore writer = larger.connect(SEEDS);
+    larger.await(() -> writer.upsert(new long[] {1}, new float[] {1}, null));
+    larger.runSeconds(120);
+    ClusterMap map = all.getFirst().node.getContext().map();
+    var cell = map.getPlacement(Ids.FIRST_LABEL);
+    var shard = map.getPlacement(Ids.getShardGroupId(0));
+    List<Server> absent =
+        all.stream()
+            .filter(server -> cell.hasNode(server.getNodeId()))
+            .sorted(Comparator.comparing(server -> shard.hasNode(server.getNodeId())))
+            .limit(2)
+            .toList();
+    all.forEach(Server::kill);
+    larger.runSeconds(60);
+    List<String> addresses =
+        all.stream()
+            .filter(server -> !absent.contains(server))
+            .map(old -> larger.start(old.address, SEEDS, old.disk).address)
+            .toList();
+    larger.runSeconds(30);
+    return new PartialRestart(addresses, absent);
+  }
+
+  private static RecoveryReport pollRecovery(ManualCluster cluster, String address) {
+    return ((RecoverReply) cluster.await(() -> cluster.call(address, new RecoverPoll(1)))).report();
   }
 
   private List<Server> restartEvictedMajority() {
@@ -453,6 +571,17 @@ final class LiveMajorityTest {
     ClientCore client = cluster.connect(List.of(third.address));
     var point = cluster.await(() -> client.get(id).exceptionally(_ -> null));
     expectFailure(() -> assertThat(point).isNotEqualTo(Optional.empty()));
+  }
+
+  /** Reads an id that {@code recovered} lacks from the evicted stores, as an operator does. */
+  private void checkDivergedPoint(Server recovered, List<Server> evicted, long id) {
+    ClientCore client = cluster.connect(List.of(recovered.address));
+    assertThat(cluster.await(() -> client.get(id))).isEmpty();
+    recovered.kill();
+    Server isolated = evicted.stream().map(this::restartServer).toList().getFirst();
+    assertThat(runRecovery(isolated, /* acceptsDataLoss= */ false).error()).isEmpty();
+    ClientCore reader = cluster.connect(List.of(isolated.address));
+    assertThat(cluster.await(() -> reader.get(id))).isPresent();
   }
 
   private void checkService(Server restarted) {

@@ -332,9 +332,21 @@ public sealed interface ClientMessage extends Message {
    * Makes the receiver coordinate a recovery. A repeated {@code runId} only asks for its report.
    *
    * @param isDryRun whether to stop after the plan
+   * @param resumesGroups the client knows that a plan can resume waiting groups; that of 0.5.0
+   *     prints such a plan as a mere wait
    */
-  record RecoverRequest(long runId, boolean isDryRun, boolean trustsDisks, boolean acceptsDataLoss)
-      implements ClientMessage {}
+  record RecoverRequest(
+      long runId,
+      boolean isDryRun,
+      boolean trustsDisks,
+      boolean acceptsDataLoss,
+      @Added boolean resumesGroups)
+      implements ClientMessage {
+    public RecoverRequest(
+        long runId, boolean isDryRun, boolean trustsDisks, boolean acceptsDataLoss) {
+      this(runId, isDryRun, trustsDisks, acceptsDataLoss, /* resumesGroups= */ true);
+    }
+  }
 
   /** Asks the coordinator of a recovery for its report. */
   record RecoverPoll(long runId) implements ClientMessage {}

@@ -13,7 +13,17 @@ import java.util.concurrent.CompletableFuture;
 
 /** Probes the absent nodes throughout a run, to learn when each {@link MembershipLease} ends. */
 final class AbsenceMonitor {
-  private record Absence(String address, long startNanos, boolean isProbed) {}
+  /** {@code lastProbeNanos} is the start of the last probe that has ended. */
+  private record Absence(String address, long startNanos, boolean isProbed, long lastProbeNanos) {
+    Absence withLastProbe(long probeNanos) {
+      return new Absence(address, startNanos, isProbed, probeNanos);
+    }
+
+    /** Returns whether a pause of the coordinator may have hidden a run that renewed the lease. */
+    boolean hasProbeGap(long nowNanos) {
+      return isProbed && nowNanos - lastProbeNanos > MembershipLease.MIN_UPTIME_NANOS;
+    }
+  }
 
   private final RecoveryCaller caller;
   private final Map<Long, Absence> absencesByNodeId = new HashMap<>();
@@ -32,8 +42,9 @@ final class AbsenceMonitor {
       Absence known = absencesByNodeId.get(node.nodeId());
       // A node with another address has run since, unseen by the probes.
       if (known == null || !known.address().equals(node.address())) {
+        long nowNanos = caller.context.nanoTime();
         absencesByNodeId.put(
-            node.nodeId(), new Absence(node.address(), caller.context.nanoTime(), isProbed));
+            node.nodeId(), new Absence(node.address(), nowNanos, isProbed, nowNanos));
         if (isProbed) {
           probeNode(node);
         }
@@ -48,10 +59,15 @@ final class AbsenceMonitor {
   }
 
   boolean areLeasesExpired(List<NodeRecord> nodes) {
-    long maxStartNanos = caller.context.nanoTime() - MembershipLease.EVICTION_DELAY_NANOS;
+    long nowNanos = caller.context.nanoTime();
+    long maxStartNanos = nowNanos - MembershipLease.EVICTION_DELAY_NANOS;
     return nodes.stream()
         .map(node -> absencesByNodeId.get(node.nodeId()))
-        .allMatch(absence -> absence != null && absence.startNanos() <= maxStartNanos);
+        .allMatch(
+            absence ->
+                absence != null
+                    && absence.startNanos() <= maxStartNanos
+                    && !absence.hasProbeGap(nowNanos));
   }
 
   /** Completes once the leases of all {@code nodes} have expired, or one of them has answered. */
@@ -80,14 +96,19 @@ final class AbsenceMonitor {
     if (isClosed) {
       return;
     }
+    long probeNanos = caller.context.nanoTime();
     var _ =
-        NodeFinder.findNode(caller, node.address(), caller.context.nanoTime())
+        NodeFinder.findNode(caller, node.address(), probeNanos)
             .whenComplete(
                 (found, failure) -> {
-                  if (failure != null
+                  Absence absence = absencesByNodeId.get(node.nodeId());
+                  if (absence == null
+                      || failure != null
+                      || absence.hasProbeGap(caller.context.nanoTime())
                       || found.filter(other -> other.nodeId() == node.nodeId()).isPresent()) {
                     absencesByNodeId.remove(node.nodeId());
                   } else {
+                    absencesByNodeId.put(node.nodeId(), absence.withLastProbe(probeNanos));
                     caller.scheduler.schedule(
                         RecoveryCaller.RETRY_DELAY_NANOS, () -> probeNode(node));
                   }

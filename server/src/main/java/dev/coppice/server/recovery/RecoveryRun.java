@@ -139,6 +139,12 @@ final class RecoveryRun {
     if (request.isDryRun()) {
       return Futures.createCompleted();
     }
+    if (survey.getResumableGroupIds().length > 0 && !request.resumesGroups()) {
+      throw RecoveryCaller.createFailure(
+          "the plan resumes groups that a recovery on an absent node may have evicted, which this"
+              + " command does not show; start the absent nodes, or upgrade the command. Nothing"
+              + " was changed");
+    }
     long[] waitingIds = survey.getGroupIds(Action.TRUST_DISKS);
     if (waitingIds.length > 0 && !request.trustsDisks()) {
       throw RecoveryCaller.createFailure(
@@ -175,11 +181,19 @@ final class RecoveryRun {
             _ ->
                 caller.forEach(
                     LongArrayList.wrap(survey.getGroupIds(Action.WAIT)), caller::waitForQuorum))
-        .thenCompose(
-            _ ->
-                survey.getGroupIds(Action.REBUILD).length == 0
-                    ? Futures.createCompleted()
-                    : new Rebuild(caller, survey, this::recordStep).run());
+        .thenCompose(_ -> rebuildGroups(survey));
+  }
+
+  private CompletableFuture<Void> rebuildGroups(Survey survey) {
+    if (survey.getGroupIds(Action.REBUILD).length == 0) {
+      return Futures.createCompleted();
+    }
+    // The earlier steps wait for quorums, during which an absent node can return.
+    if (!absences.areLeasesExpired(survey.getAbsentNodes())) {
+      throw RecoveryCaller.createFailure(
+          "an absent node may have returned, so no node was evicted and no group was rebuilt");
+    }
+    return new Rebuild(caller, survey, this::recordStep).run();
   }
 
   private CompletableFuture<Void> resumeGroups(Survey survey) {
@@ -188,7 +202,7 @@ final class RecoveryRun {
       return Futures.createCompleted();
     }
     return caller
-        .applyOnNodes(survey.getPresentNodes(), new SkipDemotedVoterCheck(groupIds))
+        .applyOnNodes(survey.getUpgradedNodes(), new SkipDemotedVoterCheck(groupIds))
         .thenCompose(_ -> caller.forEach(LongArrayList.wrap(groupIds), caller::waitForQuorum))
         .thenRun(() -> recordStep("Waiting groups resumed: " + groupIds.length));
   }

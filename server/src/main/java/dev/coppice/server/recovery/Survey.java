@@ -111,6 +111,14 @@ final class Survey {
     return presentNodesById.values();
   }
 
+  List<NodeRecord> getUpgradedNodes() {
+    return getPresentNodes().stream().filter(node -> !isOutdated(node)).toList();
+  }
+
+  private static boolean isOutdated(NodeRecord node) {
+    return node.featureLevel() < SURVIVOR_FEATURE_LEVEL;
+  }
+
   /** Returns the nodes that are neither present nor evicted. */
   List<NodeRecord> getAbsentNodes() {
     return absentNodes;
@@ -170,7 +178,7 @@ final class Survey {
         && !recovery.isRebuilding(groupId)
         && !isHalted(groupId)
         && countVoters(getPlacement(groupId)).hasMajority()
-        && findOutdatedAddresses().isEmpty();
+        && getHolders(groupId).stream().map(Holder::node).noneMatch(Survey::isOutdated);
   }
 
   private boolean mayLackWrites(LongPredicate isOfKind) {
@@ -214,10 +222,7 @@ final class Survey {
 
   /** Returns the addresses of the present nodes whose halted replicas cannot be merged. */
   List<String> findOutdatedAddresses() {
-    return getPresentNodes().stream()
-        .filter(node -> node.featureLevel() < SURVIVOR_FEATURE_LEVEL)
-        .map(NodeRecord::address)
-        .toList();
+    return getPresentNodes().stream().filter(Survey::isOutdated).map(NodeRecord::address).toList();
   }
 
   /**

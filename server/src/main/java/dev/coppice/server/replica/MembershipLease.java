@@ -16,7 +16,7 @@ public final class MembershipLease {
   private static final long DURATION_NANOS = SECONDS.toNanos(20);
 
   /** The probes of a recovery may miss a shorter run, so that does not renew the lease. */
-  private static final long MIN_UPTIME_NANOS = SECONDS.toNanos(3);
+  public static final long MIN_UPTIME_NANOS = SECONDS.toNanos(3);
 
   /** Covers the lease, and the uptime before and after it that the probes may miss. */
   public static final long EVICTION_DELAY_NANOS =
