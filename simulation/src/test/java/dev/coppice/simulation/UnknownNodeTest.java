@@ -51,17 +51,43 @@ final class UnknownNodeTest {
     assertThat(report.groups()).isEmpty();
   }
 
+  /** The search for nodes takes 5 s, and the probes of the groups follow it. */
+  @Test
+  void recoveryDropsItsPlanIfUnknownVotersAppearDuringItsFirstSurvey() {
+    isPartitioned = true;
+    Server returned = replaceSeeds();
+    cluster.events.schedule(SECONDS.toNanos(6), () -> isPartitioned = false);
+
+    RecoveryReport report = runRecoveryWithoutRebuild(returned);
+
+    assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);
+    assertThat(report.groups()).isEmpty();
+  }
+
+  /** The partition ends during the probes that follow the wait for the leases, which all fail. */
   @Test
   void recoveryStopsIfUnknownVotersAppearAfterItsSearchForNodes() {
     isPartitioned = true;
     Server returned = replaceSeeds();
-    // The search for nodes takes 5 s, and the probes of the groups follow it.
-    cluster.events.schedule(SECONDS.toNanos(6), () -> isPartitioned = false);
-    runRecovery(returned);
+    cluster.events.schedule(SECONDS.toNanos(35), () -> isPartitioned = false);
+    cluster.network.addRule(
+        (source, _, type) ->
+            source.equals(ABSENT_ADDRESS) && type.equals("QuorumProbe") ? Rule.DROP : 0,
+        SECONDS.toNanos(40));
+
+    RecoveryReport report = runRecoveryWithoutRebuild(returned);
+
+    assertThat(report.state()).as("%s", report).isEqualTo(State.FAILED);
+    assertThat(report.error()).contains("did not know the voters");
+  }
+
+  private RecoveryReport runRecoveryWithoutRebuild(Server returned) {
+    RecoveryReport report = runRecovery(returned);
     cluster.runSeconds(10);
 
     assertThat(returned.node.getContext().map().getRecovery().version()).isZero();
     assertThat(returned.node.isRecovered()).isTrue();
+    return report;
   }
 
   @ParameterizedTest
