@@ -22,5 +22,8 @@ The machine also records a used marker beside its [commit positions](two-old-dis
 **After a reboot** that record is gone, so a marker also names its boot, and founds nothing in another
 (`KnownIssuesTest.restoredInitMarkerFoundsNoClusterWhileTheMembersAreDown`). A reboot between `init` and the first start needs a second `init`.
 
-**Limit.** If no member runs, a copy in a new container of the same boot looks like a first start, as does a marker of 0.5.0. The new cluster has another id, so the two never
+**A new container** lacks the record too, so a marker is void for a node that starts over 10 minutes after `init`, by the boot clock
+(`KnownIssuesTest.expiredInitMarkerFoundsNoClusterInANewContainerUntilInitIsRepeated`). A later first start needs a second `init`; waiting for other seeds does not.
+
+**Limit.** If no member runs, a copy in a new container within those 10 minutes looks like a first start, as does a marker of 0.5.0. The new cluster has another id, so the two never
 mix, and neither loses data. Binding the marker to the container would break an `init` that runs in its own.

@@ -11,9 +11,9 @@ import picocli.CommandLine.Spec;
     name = "init",
     description = {
       "Let the first seed create a new cluster.",
-      "Run it once, as the node's user, before or after the node starts. Never run it for a"
-          + " replaced disk, or from a start script. It has no effect if any seed has a cluster,"
-          + " or a member with the same seeds is running."
+      "Run it once, as the node's user, while the node runs or up to 10 minutes before it starts."
+          + " Never run it for a replaced disk, or from a start script. It has no effect if any"
+          + " seed has a cluster, or a member with the same seeds is running."
     },
     footer = "  coppice init --data-dir /var/lib/coppice")
 final class InitCommand implements Runnable {

@@ -118,10 +118,24 @@ final class IdentityTest {
     cluster.runSeconds(30);
     assertThat(restored.node.isReady()).isFalse();
 
-    image.create(ClusterJoiner.createFoundingMarkerName(new SplittableRandom(2), "")).close();
+    image
+        .create(
+            ClusterJoiner.createFoundingMarkerName(
+                new SplittableRandom(2), "", cluster.events.getNowNanos()))
+        .close();
     cluster.waitUntil(restored.node::isReady);
     assertThat(restored.node.getClusterId() >>> Integer.SIZE)
         .isNotEqualTo(founder.node.getClusterId() >>> Integer.SIZE);
+  }
+
+  @Test
+  void initMarkerDoesNotExpireWhileItsNodeWaitsForASeed() {
+    List<String> seeds = createAddresses("a", 2);
+    Server founder = cluster.start(seeds.getFirst(), seeds, createInitializedDisk());
+    cluster.runSeconds(900);
+
+    cluster.waitUntilRecovered(
+        List.of(founder, cluster.start(seeds.getLast(), seeds, new InMemoryDisk())));
   }
 
   @Test
@@ -331,7 +345,10 @@ final class IdentityTest {
 
   private InMemoryDisk createInitializedDisk() {
     var disk = new InMemoryDisk();
-    disk.create(ClusterJoiner.createFoundingMarkerName(cluster.events.getRandom(), "")).close();
+    disk.create(
+            ClusterJoiner.createFoundingMarkerName(
+                cluster.events.getRandom(), "", cluster.events.getNowNanos()))
+        .close();
     return disk;
   }
 

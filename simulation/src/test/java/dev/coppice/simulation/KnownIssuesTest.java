@@ -69,24 +69,41 @@ final class KnownIssuesTest {
 
   @Test
   void restoredInitMarkerFoundsNoClusterWhileTheMembersAreDown() {
-    assertThat(startRestoredMarker("second-boot").node.isReady()).isFalse();
+    assertThat(startRestoredMarker("second-boot", /* downtimeSeconds= */ 0).node.isReady())
+        .isFalse();
   }
 
   @Test
   void restoredInitMarkerFoundsNoClusterInANewContainer() {
-    Server restored = startRestoredMarker("first-boot");
+    Server restored = startRestoredMarker("first-boot", /* downtimeSeconds= */ 0);
     expectFailure(() -> assertThat(restored.node.isReady()).isFalse());
   }
 
-  /** The copy has no commit positions, and its cluster is down. */
-  private Server startRestoredMarker(String machineId) {
-    var disk = new InMemoryDisk();
-    disk.create(ClusterJoiner.createFoundingMarkerName(cluster.events.getRandom(), "first-boot"))
+  @Test
+  void expiredInitMarkerFoundsNoClusterInANewContainerUntilInitIsRepeated() {
+    Server restored = startRestoredMarker("first-boot", /* downtimeSeconds= */ 600);
+    assertThat(restored.node.isReady()).isFalse();
+
+    createInitMarker(restored.disk);
+    cluster.waitUntilRecovered(List.of(restored));
+  }
+
+  private void createInitMarker(InMemoryDisk disk) {
+    disk.create(
+            ClusterJoiner.createFoundingMarkerName(
+                cluster.events.getRandom(), "first-boot", cluster.events.getNowNanos()))
         .close();
+  }
+
+  /** The copy has no commit positions, and its cluster is down. */
+  private Server startRestoredMarker(String machineId, int downtimeSeconds) {
+    var disk = new InMemoryDisk();
+    createInitMarker(disk);
     InMemoryDisk copy = disk.copy();
     Server founder = cluster.start(FIRST_SEED.getFirst(), FIRST_SEED, disk, "first-boot");
     cluster.waitUntilRecovered(List.of(founder));
     founder.kill();
+    cluster.runSeconds(downtimeSeconds);
     Server restored = cluster.start(founder.address, FIRST_SEED, copy, machineId);
     cluster.runSeconds(30);
     return restored;

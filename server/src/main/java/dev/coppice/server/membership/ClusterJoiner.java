@@ -3,6 +3,7 @@ package dev.coppice.server.membership;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
@@ -17,6 +18,7 @@ import dev.coppice.protocol.rpc.SeedVote;
 import dev.coppice.server.message.NodeMessage.Announcement;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
+import dev.coppice.server.runtime.Linux;
 import dev.coppice.server.runtime.MachineId;
 import dev.coppice.server.storage.Disk;
 import java.util.HashMap;
@@ -41,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * may be a replaced one. The marker may be from a restored disk, so every seed must have answered
  * that it has no cluster, and no member with the same seeds, or of the marker's own cluster, may
  * have announced itself. The machine remembers the used markers until a reboot, which voids all
- * markers.
+ * markers. A new container lacks that record, so a marker also expires.
  */
 public final class ClusterJoiner {
   /** Starts the name of the file by which an operator asks for a new cluster. */
@@ -59,6 +61,9 @@ public final class ClusterJoiner {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
+  /** The time after {@code init} within which the node must start. */
+  private static final int FOUNDING_MARKER_MINUTES = 10;
+
   private final Rpc rpc;
   private final Disk disk;
   private final NodeRecord self;
@@ -66,6 +71,7 @@ public final class ClusterJoiner {
   private final ClusterSettings foundingSettings;
   private final Consumer<ClusterMap> onJoined;
   private final long startNanos;
+  private final long startMachineNanos;
   private final Map<String, NodeRecord> emptySeeds = new HashMap<>();
   private final Map<String, String> lastReasons = new HashMap<>();
 
@@ -98,6 +104,7 @@ public final class ClusterJoiner {
     this.foundingSettings = foundingSettings;
     this.onJoined = onJoined;
     startNanos = rpc.getScheduler().nanoTime();
+    startMachineNanos = rpc.getScheduler().getMachineNanos();
     formerClusterId = findMarkerIds(REJOIN_MARKER_PREFIX).findFirst().orElse(0);
     minRecoveryVersion = findMarkerIds(RECOVERY_MARKER_PREFIX).findFirst().orElse(0);
   }
@@ -108,15 +115,19 @@ public final class ClusterJoiner {
    * founding, so that two clusters from one image differ.
    *
    * @param machineId identifies the only boot during which the marker founds a cluster
+   * @param machineNanos the current time on that boot's clock
    */
-  public static String createFoundingMarkerName(RandomGenerator random, String machineId) {
+  public static String createFoundingMarkerName(
+      RandomGenerator random, String machineId, long machineNanos) {
     return getFoundingMarkerPrefix(machineId)
-        + HexFormat.of().toHexDigits(random.nextInt(1, Integer.MAX_VALUE));
+        + HexFormat.of().toHexDigits(random.nextInt(1, Integer.MAX_VALUE))
+        + "-"
+        + HexFormat.of().toHexDigits(machineNanos + MINUTES.toNanos(FOUNDING_MARKER_MINUTES));
   }
 
   /** Returns the name of a marker for the current boot. */
   public static String createFoundingMarkerName(RandomGenerator random) {
-    return createFoundingMarkerName(random, MachineId.read());
+    return createFoundingMarkerName(random, MachineId.read(), Linux.readBootTimeNanos());
   }
 
   private static String getFoundingMarkerPrefix(String machineId) {
@@ -241,7 +252,9 @@ public final class ClusterJoiner {
       logWaiting(
           "a member",
           "this data directory may be a copy from before its node had a cluster, because its `init`"
-              + " marker was used or is from another boot. Start a member of that cluster, or run"
+              + " marker was used, is from another boot, or precedes this start by over "
+              + FOUNDING_MARKER_MINUTES
+              + " minutes. Start a member of that cluster, or run"
               + " `coppice init --data-dir DIR` again for a new one.");
     } else if (!isAskingMember
         && rpc.getScheduler().nanoTime() - startNanos >= NodeAnnouncer.LISTEN_NANOS) {
@@ -287,7 +300,10 @@ public final class ClusterJoiner {
   }
 
   private LongStream findUnusedMarkerIds() {
-    return findMarkerIds(getFoundingMarkerPrefix(self.machineId()))
+    String prefix = getFoundingMarkerPrefix(self.machineId());
+    return disk.list().stream()
+        .filter(name -> name.startsWith(prefix) && startMachineNanos < parseExpiryNanos(name))
+        .mapToLong(name -> parseMarkerId(name, prefix))
         .filter(markerId -> !disk.getCommitPositions().isMarkerUsed((int) markerId));
   }
 
@@ -298,7 +314,15 @@ public final class ClusterJoiner {
   private static LongStream findMarkerIds(Disk disk, String prefix) {
     return disk.list().stream()
         .filter(name -> name.startsWith(prefix))
-        .mapToLong(name -> HexFormat.fromHexDigitsToLong(name.substring(prefix.length())));
+        .mapToLong(name -> parseMarkerId(name, prefix));
+  }
+
+  private static long parseMarkerId(String name, String prefix) {
+    return HexFormat.fromHexDigitsToLong(name.substring(prefix.length()).split("-", 2)[0]);
+  }
+
+  private static long parseExpiryNanos(String name) {
+    return HexFormat.fromHexDigitsToLong(name.substring(name.lastIndexOf('-') + 1));
   }
 
   private void retryJoin(String seed, String reason) {
