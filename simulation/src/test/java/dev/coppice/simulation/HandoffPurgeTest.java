@@ -67,6 +67,26 @@ final class HandoffPurgeTest {
     assertThat(servers).as("after the merge").noneMatch(HandoffPurgeTest::hasOverwrittenVector);
   }
 
+  @Test
+  void nodeThatHasMissedAPurgeRunsItWithinAnHourOfItsStart() {
+    cluster.settings = new ClusterSettings(2, 1, 250, /* isBalancerEnabled= */ false, true);
+    Server server = cluster.foundCluster(List.of("a"), 1).getFirst();
+    purgeNodes(List.of(server));
+    ClientCore client = cluster.connect(List.of("a"));
+    upsertPoint(client, 0, createVector(0));
+    upsertPoint(client, 0, createVector(1));
+    server.kill();
+    long purgeTimeMillis = server.disk.findPurgeTimeMillis().orElseThrow();
+    server.disk.storePurgeTime(purgeTimeMillis - TimeUnit.HOURS.toMillis(23));
+
+    Server restarted = cluster.start("a", List.of("a"), server.disk);
+    cluster.waitUntilRecovered(List.of(restarted));
+    assertThat(hasOverwrittenVector(restarted)).isTrue();
+    cluster.runSeconds(3600);
+
+    assertThat(hasOverwrittenVector(restarted)).isFalse();
+  }
+
   private void upsertPoint(ClientCore client, long id, float[] vector) {
     cluster.await(() -> client.upsert(new long[] {id}, vector, null));
   }

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,6 @@ public final class Purger {
   private static final long INTERVAL_NANOS = HOURS.toNanos(23);
 
   private static final long MIN_UPTIME_NANOS = HOURS.toNanos(1);
-
-  /** A purge that was due this recently may have been missed or interrupted by the restart. */
-  private static final long RESTART_WINDOW_NANOS = HOURS.toNanos(1);
 
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(1000);
@@ -57,14 +55,20 @@ public final class Purger {
   private boolean isRunning;
   private long retryNanos;
   private int purgeCount;
+  private long purgeTimeMillis;
   private String pendingStep = "";
 
   public Purger(ReplicaSet replicas) {
     this.replicas = replicas;
     context = replicas.context;
-    long delayNanos =
-        computeFirstDelayNanos(context.nodeId(), context.scheduler().currentTimeMillis());
-    context.scheduler().schedule(delayNanos, this::purgePeriodically);
+    long nodeId = context.nodeId();
+    long nowMillis = context.scheduler().currentTimeMillis();
+    context
+        .scheduler()
+        .schedule(computeFirstDelayNanos(nodeId, nowMillis), this::purgePeriodically);
+    long lastPurgeMillis = replicas.store.getSegments().findPurgeTimeMillis().orElse(nowMillis);
+    findOverdueDelayNanos(nodeId, nowMillis, lastPurgeMillis)
+        .ifPresent(delayNanos -> context.scheduler().schedule(delayNanos, this::beginPurge));
   }
 
   /** Begins a purge if {@code purgeId} is new, and returns the progress. */
@@ -86,11 +90,27 @@ public final class Purger {
    * the nodes take turns.
    */
   static long computeFirstDelayNanos(long nodeId, long startTimeMillis) {
-    long phaseNanos = Math.floorMod(HashCommon.mix(nodeId), INTERVAL_NANOS);
-    long windowStartNanos = MILLISECONDS.toNanos(startTimeMillis) - RESTART_WINDOW_NANOS;
-    long delayNanos =
-        Math.floorMod(phaseNanos - windowStartNanos, INTERVAL_NANOS) - RESTART_WINDOW_NANOS;
-    return Math.max(MIN_UPTIME_NANOS, delayNanos);
+    long elapsedNanos =
+        Math.floorMod(computeScheduleNanos(nodeId, startTimeMillis), INTERVAL_NANOS);
+    return Math.max(MIN_UPTIME_NANOS, INTERVAL_NANOS - elapsedNanos);
+  }
+
+  /**
+   * Returns the delay of an extra purge, if one has been due since {@code lastPurgeMillis}. It
+   * differs between nodes and between starts, so that it also falls into some of many short runs.
+   */
+  static OptionalLong findOverdueDelayNanos(
+      long nodeId, long startTimeMillis, long lastPurgeMillis) {
+    return Math.floorDiv(computeScheduleNanos(nodeId, startTimeMillis), INTERVAL_NANOS)
+            == Math.floorDiv(computeScheduleNanos(nodeId, lastPurgeMillis), INTERVAL_NANOS)
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            Math.floorMod(HashCommon.murmurHash3(nodeId + startTimeMillis), MIN_UPTIME_NANOS));
+  }
+
+  /** Returns a time that is a multiple of {@link #INTERVAL_NANOS} whenever a purge is due. */
+  private static long computeScheduleNanos(long nodeId, long timeMillis) {
+    return MILLISECONDS.toNanos(timeMillis) - Math.floorMod(HashCommon.mix(nodeId), INTERVAL_NANOS);
   }
 
   private void purgePeriodically() {
@@ -100,6 +120,7 @@ public final class Purger {
 
   private void beginPurge() {
     purgeCount++;
+    purgeTimeMillis = context.scheduler().currentTimeMillis();
     purgedMachines.clear();
     replicaPurge = null;
     logBoundary = 0;
@@ -183,6 +204,7 @@ public final class Purger {
   /** The {@code LOG} lane is ordered, so this task follows the deletion of the log files. */
   private void finishPurge() {
     int finishedPurgeCount = purgeCount;
+    long finishedPurgeMillis = purgeTimeMillis;
     boolean isQuarantineDeleted = deletesQuarantine;
     deletesQuarantine = false;
     context
@@ -191,6 +213,7 @@ public final class Purger {
             Workers.Lane.LOG,
             () -> {
               replicas.store.getSegments().completeDeletions(isQuarantineDeleted);
+              replicas.store.getSegments().storePurgeTime(finishedPurgeMillis);
               return true;
             },
             _ -> {

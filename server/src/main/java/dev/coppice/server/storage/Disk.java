@@ -3,6 +3,7 @@ package dev.coppice.server.storage;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A flat directory of append-only files. Thread-safe; a failure is an {@link
@@ -105,10 +106,16 @@ public interface Disk {
   /** Deletes the files that {@link #quarantine} has moved aside. */
   void deleteQuarantine();
 
-  /** Marks the quarantined files as unneeded, until the process ends or they are replaced. */
+  /** Marks the quarantined files as unneeded, until they are replaced. */
   default void markQuarantineObsolete() {}
 
   default boolean isQuarantineObsolete() {
     return false;
   }
+
+  /** Returns when the last completed purge began, or else the node's first start, if known. */
+  OptionalLong findPurgeTimeMillis();
+
+  /** Never fails, because a lost time only causes an earlier purge. */
+  void storePurgeTime(long timeMillis);
 }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,6 +100,15 @@ public final class DiskSegmentStorage implements SegmentStorage {
       disk.deleteQuarantine();
     }
     disk.syncDirectory();
+  }
+
+  /** See {@link Disk#findPurgeTimeMillis}. */
+  public OptionalLong findPurgeTimeMillis() {
+    return disk.findPurgeTimeMillis();
+  }
+
+  public void storePurgeTime(long timeMillis) {
+    disk.storePurgeTime(timeMillis);
   }
 
   public long getPageFaultCount() {

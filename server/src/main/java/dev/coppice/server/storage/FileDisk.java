@@ -16,8 +16,11 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,9 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(512 << 10);
 
+  private static final String OBSOLETE_MARKER = "obsolete";
+  private static final String PURGE_MARKER = "last-purge";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
   private interface IoFunction<T> {
@@ -49,7 +55,6 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private final Path dataDirectory;
   private final Path storeDirectory;
-  private volatile boolean isQuarantineObsolete;
   private final FileChannel lockFile;
   private final CommitPositionFile commitPositionFile;
 
@@ -216,26 +221,52 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void quarantine() {
     deleteQuarantine();
+    delete(OBSOLETE_MARKER); // An operator may have moved an obsolete store back.
+    syncDirectory();
     renamePath(storeDirectory, getQuarantineDirectory());
     createDirectoryDurably(storeDirectory);
   }
 
   @Override
   public void markQuarantineObsolete() {
-    isQuarantineObsolete = true;
+    Path marker = getQuarantineDirectory().resolve(OBSOLETE_MARKER);
+    run("create", marker, () -> Files.write(marker, new byte[0]));
+    syncPath(getQuarantineDirectory());
+    storePurgeTime(System.currentTimeMillis()); // An overdue purge could delete it at once.
   }
 
   @Override
   public boolean isQuarantineObsolete() {
-    return isQuarantineObsolete;
+    return Files.exists(getQuarantineDirectory().resolve(OBSOLETE_MARKER));
   }
 
   @Override
   public void deleteQuarantine() {
-    isQuarantineObsolete = false;
     if (Files.exists(getQuarantineDirectory())) {
-      listDirectory(getQuarantineDirectory()).forEach(FileDisk::deletePath);
+      // The marker goes last, so that the next purge finishes an interrupted deletion.
+      listDirectory(getQuarantineDirectory()).stream()
+          .sorted(Comparator.comparing(path -> path.endsWith(OBSOLETE_MARKER)))
+          .forEach(FileDisk::deletePath);
       deletePath(getQuarantineDirectory());
+    }
+  }
+
+  /** Nothing modifies the lock file after the first start has created it. */
+  @Override
+  public OptionalLong findPurgeTimeMillis() {
+    return Stream.of(PURGE_MARKER, "lock")
+        .mapToLong(name -> dataDirectory.resolve(name).toFile().lastModified())
+        .filter(timeMillis -> timeMillis != 0)
+        .findFirst();
+  }
+
+  @Override
+  public void storePurgeTime(long timeMillis) {
+    Path marker = dataDirectory.resolve(PURGE_MARKER);
+    try {
+      Files.setLastModifiedTime(Files.write(marker, new byte[0]), FileTime.fromMillis(timeMillis));
+    } catch (IOException failure) {
+      LOGGER.warn("Cannot update {}: {}", marker, failure.toString());
     }
   }
 

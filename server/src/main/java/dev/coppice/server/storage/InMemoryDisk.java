@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -73,6 +74,7 @@ public final class InMemoryDisk implements Disk {
 
   private final SortedMap<String, File> files = new TreeMap<>();
   private final SortedMap<String, File> syncedFiles = new TreeMap<>();
+  private OptionalLong purgeTimeMillis = OptionalLong.empty();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private long pageFaultCount;
   private long capacityBytes = Long.MAX_VALUE;
@@ -249,6 +251,16 @@ public final class InMemoryDisk implements Disk {
 
   @Override
   public void deleteQuarantine() {}
+
+  @Override
+  public synchronized OptionalLong findPurgeTimeMillis() {
+    return purgeTimeMillis;
+  }
+
+  @Override
+  public synchronized void storePurgeTime(long timeMillis) {
+    purgeTimeMillis = OptionalLong.of(timeMillis);
+  }
 
   @Override
   public synchronized void quarantine() {

@@ -3,9 +3,9 @@ package dev.coppice.server.replica;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,14 +19,16 @@ final class PurgerTest {
     assertEveryNodePurges(60 * periodHours - 5, 60 * periodHours);
   }
 
-  /** The time of the last purge is not stored; see journal/periodic-purge-gaps.md. */
   @ParameterizedTest
-  @CsvSource({"30, 31", "480, 1440"})
+  @CsvSource({"5, 6", "30, 31", "480, 1440"})
   void nodeWithShortRunsOrLongDowntimesPurges(int uptimeMinutes, int periodMinutes) {
-    assertThatThrownBy(
-            () -> assertEveryNodePurges(uptimeMinutes, periodMinutes),
-            "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
+    assertEveryNodePurges(uptimeMinutes, periodMinutes);
+  }
+
+  @Test
+  void restartRightAfterAPurgeAddsNone() {
+    assertThat(Purger.findOverdueDelayNanos(1, START_TIME_MILLIS + 1000, START_TIME_MILLIS))
+        .isEmpty();
   }
 
   private static void assertEveryNodePurges(int uptimeMinutes, int periodMinutes) {
@@ -41,7 +43,12 @@ final class PurgerTest {
   private static boolean hasPurge(long nodeId, int uptimeMinutes, int periodMinutes) {
     return LongStream.range(0, HOURS.toMinutes(48) / uptimeMinutes)
         .map(runIndex -> START_TIME_MILLIS + MINUTES.toMillis(runIndex * periodMinutes))
-        .map(startTimeMillis -> Purger.computeFirstDelayNanos(nodeId, startTimeMillis))
+        .map(
+            startTimeMillis ->
+                Math.min(
+                    Purger.computeFirstDelayNanos(nodeId, startTimeMillis),
+                    Purger.findOverdueDelayNanos(nodeId, startTimeMillis, START_TIME_MILLIS)
+                        .orElse(Long.MAX_VALUE)))
         .anyMatch(delayNanos -> delayNanos < MINUTES.toNanos(uptimeMinutes));
   }
 }

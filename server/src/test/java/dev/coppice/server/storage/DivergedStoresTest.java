@@ -1,7 +1,6 @@
 package dev.coppice.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ final class DivergedStoresTest {
       new DiskSegmentStorage(disk).completeDeletions(false);
       assertThat(directory.resolve("store.quarantined")).doesNotExist();
 
+      disk.quarantine();
       disk.markQuarantineObsolete();
       disk.quarantine();
       new DiskSegmentStorage(disk).completeDeletions(false);
@@ -35,10 +35,36 @@ final class DivergedStoresTest {
       new DiskSegmentStorage(disk).completeDeletions(false);
     }
 
-    assertThatThrownBy(
-            () -> assertThat(directory.resolve("store.quarantined")).doesNotExist(),
-            "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
+    assertThat(directory.resolve("store.quarantined")).doesNotExist();
+  }
+
+  @Test
+  void periodicPurgeKeepsADamagedStoreThatWasOnceEvicted(@TempDir Path directory)
+      throws IOException {
+    try (var disk = new FileDisk(directory)) {
+      disk.quarantine();
+      disk.markQuarantineObsolete();
+      Files.delete(directory.resolve("store"));
+      Files.move(directory.resolve("store.quarantined"), directory.resolve("store"));
+      disk.quarantine();
+      new DiskSegmentStorage(disk).completeDeletions(false);
+    }
+
+    assertThat(directory.resolve("store.quarantined")).exists();
+  }
+
+  @Test
+  void purgeTimeOutlastsARestartButNoEviction(@TempDir Path directory) {
+    try (var disk = new FileDisk(directory)) {
+      assertThat(disk.findPurgeTimeMillis()).isPresent();
+      disk.storePurgeTime(1_000_000);
+    }
+    try (var disk = new FileDisk(directory)) {
+      assertThat(disk.findPurgeTimeMillis()).hasValue(1_000_000);
+      disk.quarantine();
+      disk.markQuarantineObsolete();
+      assertThat(disk.findPurgeTimeMillis().orElseThrow()).isGreaterThan(1_000_000);
+    }
   }
 
   @Test
