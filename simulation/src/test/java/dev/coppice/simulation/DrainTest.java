@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.StatusReply;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.StatusReplies;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.simulation.ManualCluster.Server;
@@ -46,6 +48,23 @@ final class DrainTest {
                 .filter(placement -> placement.hasNode(nodeId))
                 .count())
         .isZero();
+  }
+
+  @Test
+  void drainOfAStoppedNodeCanBeRepeatedUntilItsLastGroupHasRemovedIt() {
+    var cluster = new ManualCluster(1);
+    cluster.settings = new ClusterSettings(1, 128, 1000, true, true);
+    List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d", "e", "f"), 1);
+    ClusterMap map = servers.getFirst().node.getContext().map();
+    long nodeId = servers.getLast().getNodeId();
+    servers.getLast().kill();
+    cluster.runSeconds(15);
+    var request = new DrainRequest("f", true);
+    cluster.await(() -> cluster.call("a", request));
+    cluster.waitUntil(() -> map.getNode(nodeId).state() == NodeState.REPLACED);
+    assertThat(map.getActivePlacements()).anyMatch(placement -> placement.hasNode(nodeId));
+
+    assertThat(cluster.await(() -> cluster.call("a", request))).isInstanceOf(OkReply.class);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.StatusRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
@@ -270,6 +271,10 @@ public final class DirectoryLeader implements LeaderRole {
 
   private void drainNode(DrainRequest drain, Request request) {
     Optional<NodeRecord> node = findNodes(drain.address()).stream().findFirst();
+    if (node.isEmpty() && drain.isDraining() && hasReplicaAt(drain.address())) {
+      request.reply(new OkReply()); // The node is replaced, so its groups are removing it.
+      return;
+    }
     if (node.isEmpty()) {
       request.replyError(ErrorCode.NOT_FOUND, "no node has address=" + drain.address());
       return;
@@ -295,6 +300,15 @@ public final class DirectoryLeader implements LeaderRole {
         DirectoryUpdate.CODEC.encode(
             new DirectoryUpdate(List.of(), List.of(), 0, drainingNodeIds.toLongArray())),
         request::reply);
+  }
+
+  private boolean hasReplicaAt(String address) {
+    return nodes.values().stream()
+        .filter(node -> node.address().equals(address))
+        .anyMatch(
+            node ->
+                directory.map.getActivePlacements().stream()
+                    .anyMatch(placement -> placement.hasNode(node.nodeId())));
   }
 
   private void runPlanner() {
