@@ -52,14 +52,16 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     Arguments.checkRange("--limit", rowLimit, 0, Integer.MAX_VALUE);
     ClusterStatus status;
+    List<String> upgradeBlockers;
     try (CoppiceClient client = connection.connect()) {
       status = client.getStatus();
+      upgradeBlockers = client.findUpgradeBlockers();
     }
     PrintWriter output = spec.commandLine().getOut();
     if (isJson) {
       output.println(ClusterStatusJson.format(status));
     } else {
-      printTables(status, output);
+      printTables(status, upgradeBlockers, output);
     }
     return switch (status.health().getLevel()) {
       case HEALTHY -> 0;
@@ -68,10 +70,15 @@ final class StatusCommand implements Callable<Integer> {
     };
   }
 
-  private void printTables(ClusterStatus status, PrintWriter output) {
+  private void printTables(ClusterStatus status, List<String> upgradeBlockers, PrintWriter output) {
     output.printf("The cluster is %s.%n", status.health().getLevel());
     for (Problem problem : status.health().problems()) {
       output.printf("  %s: %s.%n", problem.kind(), problem.message());
+    }
+    if (!upgradeBlockers.isEmpty()) {
+      output.printf(
+          "An upgrade waits for nodes that are down or run an earlier release: %s.%n",
+          String.join(", ", upgradeBlockers));
     }
     printSummary(status, output);
     output.printf("%nNodes%n%s", formatNodes(status));

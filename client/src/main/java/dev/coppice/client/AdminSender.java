@@ -96,6 +96,10 @@ final class AdminSender {
     return future.thenApplyAsync(StatusReplies::decode);
   }
 
+  CompletableFuture<List<String>> findUpgradeBlockers() {
+    return CompletableFuture.completedFuture(map.findUpgradeBlockers());
+  }
+
   CompletableFuture<NodeStats> getNodeStats(String address) {
     var future = new CompletableFuture<NodeStats>();
     rpc.call(

@@ -283,6 +283,11 @@ public final class CoppiceClient implements AutoCloseable {
     return submitAdmin(admin -> admin.getStatus(true));
   }
 
+  /** Returns the addresses of the nodes that an unfinished upgrade waits for, by the cached map. */
+  public List<String> findUpgradeBlockers() {
+    return callBlocking(() -> submitAdmin(AdminSender::findUpgradeBlockers));
+  }
+
   public CompletableFuture<NodeStats> getNodeStatsAsync(String address) {
     return submitAdmin(admin -> admin.getNodeStats(address));
   }

@@ -69,6 +69,7 @@ final class LateDowngradeTest {
     List<String> addresses = List.of("a0:1", "a1:1", "a2:1");
     List<Server> servers = new OldNodeStub(cluster).foundCluster(addresses);
     List<ClusterMap> maps = servers.stream().map(server -> server.node.getContext().map()).toList();
+    assertThat(maps.getFirst().findUpgradeBlockers()).containsExactly(OldNodeStub.ADDRESS);
     NodeRecord upgraded = createNode(OldNodeStub.RECORD.nodeId(), 1L << 40, OldNodeStub.ADDRESS, 3);
 
     servers.getFirst().process.execute(() -> maps.getFirst().learnFacts(List.of(upgraded)));
@@ -76,12 +77,14 @@ final class LateDowngradeTest {
 
     assertThat(maps).extracting(ClusterMap::getCommittedFeatureLevel).containsOnly(3);
     assertThat(maps).extracting(ClusterMap::getFeatureLevel).containsOnly(2);
+    assertThat(maps.getFirst().findUpgradeBlockers()).containsExactly(OldNodeStub.ADDRESS);
 
     var drain = new DrainRequest(OldNodeStub.ADDRESS, /* isDraining= */ true);
     cluster.await(() -> cluster.call(addresses.getFirst(), drain));
     cluster.runSeconds(10);
 
     assertThat(maps).extracting(ClusterMap::getFeatureLevel).containsOnly(3);
+    assertThat(maps.getFirst().findUpgradeBlockers()).isEmpty();
 
     servers.forEach(Server::kill);
     Server restarted = cluster.start(addresses.getFirst(), addresses, servers.getFirst().disk);

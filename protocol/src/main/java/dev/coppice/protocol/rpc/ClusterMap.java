@@ -273,6 +273,24 @@ public final class ClusterMap {
         : Math.min(FeatureLevel.getClusterLevel(nodes.values()), FeatureLevel.MAX_UNCOMMITTED);
   }
 
+  /**
+   * Returns the addresses of the nodes that an unfinished upgrade waits for: those of an earlier
+   * release, and those that are down and so may not have stored the new level.
+   */
+  public List<String> findUpgradeBlockers() {
+    List<NodeRecord> members =
+        nodes.values().stream().filter(node -> node.state() != NodeState.REPLACED).toList();
+    int maxLevel = members.stream().mapToInt(NodeRecord::featureLevel).max().orElse(0);
+    if (getFeatureLevel() >= maxLevel) {
+      return List.of();
+    }
+    return members.stream()
+        .filter(node -> node.featureLevel() < maxLevel || node.state() == NodeState.DOWN)
+        .map(NodeRecord::address)
+        .sorted()
+        .toList();
+  }
+
   /** Returns whether {@code fact} is newer than the record that the map holds for its key. */
   public boolean isNewer(Fact fact) {
     Fact current = getFact(getKey(fact));
