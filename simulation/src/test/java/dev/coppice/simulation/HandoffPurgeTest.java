@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class HandoffPurgeTest {
@@ -87,23 +88,52 @@ final class HandoffPurgeTest {
     assertThat(hasOverwrittenVector(restarted)).isFalse();
   }
 
+  /** See journal/purge-waits-for-splits.md. */
+  @Test
+  void purgeEndsWhileCellsKeepSplitting() {
+    cluster.settings = new ClusterSettings(1, 1, 100, true, true);
+    List<Server> servers = cluster.foundCluster(List.of("a", "b", "c", "d"), 1);
+    ClientCore client = cluster.connect(List.of("a"));
+
+    int doneCount = 0;
+    for (long pollIndex = 0; pollIndex < 240 && doneCount < 2; pollIndex++) {
+      long[] ids = LongStream.range(100 * pollIndex, 100 * (pollIndex + 1)).toArray();
+      float[] vectors = new float[ids.length];
+      for (int row = 0; row < ids.length; row++) {
+        vectors[row] = cluster.events.getRandom().nextFloat();
+      }
+      cluster.await(() -> client.upsert(ids, vectors, null));
+      if (pollIndex < 40) {
+        cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(250)); // The splits begin.
+      } else {
+        doneCount = pollPurge(servers, /* waitMillis= */ 250) ? doneCount + 1 : 0;
+      }
+    }
+
+    boolean hasEnded = doneCount == 2;
+    KnownIssue.expectFailure(() -> assertThat(hasEnded).isTrue());
+    purgeNodes(servers);
+  }
+
   private void upsertPoint(ClientCore client, long id, float[] vector) {
     cluster.await(() -> client.upsert(new long[] {id}, vector, null));
   }
 
   private void purgeNodes(List<Server> servers) {
     for (int pollCount = 0; pollCount < 900; pollCount++) {
-      var calls =
-          servers.stream()
-              .map(server -> cluster.call(server.address, new PurgeRequest(1)))
-              .toList();
-      cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(100));
-      if (calls.stream()
-          .allMatch(call -> call.getNow(null) instanceof PurgeReply reply && reply.isDone())) {
+      if (pollPurge(servers, /* waitMillis= */ 100)) {
         return;
       }
     }
     throw new AssertionError("the purge has not ended after 90 s");
+  }
+
+  private boolean pollPurge(List<Server> servers, int waitMillis) {
+    var calls =
+        servers.stream().map(server -> cluster.call(server.address, new PurgeRequest(1))).toList();
+    cluster.events.runFor(TimeUnit.MILLISECONDS.toNanos(waitMillis));
+    return calls.stream()
+        .allMatch(call -> call.getNow(null) instanceof PurgeReply reply && reply.isDone());
   }
 
   private static boolean hasOverwrittenVector(Server server) {
