@@ -3,6 +3,7 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.replica.Replica;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -109,7 +110,7 @@ final class DiskLosses {
         if (machine.hasRebootedSinceRecovery()) {
           return KnownWait.REBOOT_BESIDE_LOST_VOTER;
         }
-        if (!machine.hasCommittedBeforeCrash(groupId)) {
+        if (Ids.isCell(groupId) && !machine.hasCommittedBeforeCrash(groupId)) {
           return KnownWait.RESTART_BEFORE_FIRST_COMMIT;
         }
       }
