@@ -17,9 +17,12 @@ import org.apache.commons.lang3.math.NumberUtils;
 record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean isIdColumnInferred) {
   private static final Predicate<String> IS_NUMERIC =
       Pattern.compile("(?is)[-+\u2212]?([.,]?\\d.*|nan|inf(inity)?)|\\[.*").asMatchPredicate();
-  private static final Predicate<String> IS_INTEGER = Pattern.compile("-?\\d+").asMatchPredicate();
+  static final Predicate<String> IS_INTEGER = Pattern.compile("-?\\d+").asMatchPredicate();
   private static final Predicate<String> IS_COLUMN_NUMBER =
       Pattern.compile("\\d{1,9}").asMatchPredicate();
+  private static final Predicate<String> IS_MISSING_VALUE =
+      Pattern.compile("(?i)na|<na>|#?n/a|null|none|nil|missing|\\\\N|#.+[!?]|[-.?]")
+          .asMatchPredicate();
 
   /** One in 20,160 random rows of this length is monotonic. */
   private static final int MIN_AXIS_VALUE_COUNT = 8;
@@ -32,6 +35,12 @@ record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean is
       return options.hasHeader();
     }
     if (!hasNumber(firstRow)) {
+      if (firstRow.stream().allMatch(IS_MISSING_VALUE)
+          || (firstRow.size() > 1 && firstRow.stream().distinct().count() == 1)) {
+        throw new IllegalArgumentException(
+            "the row %s could be a header or a missing vector; pass --header, or remove or fill it"
+                .formatted(Columns.quoteNames(firstRow)));
+      }
       return true;
     }
     // Data frames name their columns 0, 1, 2, ... by default.

@@ -16,6 +16,7 @@ final class CsvParser {
   private final RowSpool spool;
   private final CsvRows rows;
   private final CsvNumbers numbers;
+  private final EmptyColumnCheck emptyColumnCheck = new EmptyColumnCheck();
   private long lineNumber;
   private boolean couldLastColumnBeIds = true;
 
@@ -66,6 +67,7 @@ final class CsvParser {
       checkRowIndex(layout, followsEmptyRecord);
       checkFieldCount(layout, firstRow.size());
       parseDataRow(layout, firstRow);
+      emptyColumnCheck.addRow(layout, firstRow, firstRecordSize);
     }
     for (; !row.isEmpty(); row = rows.readRow()) {
       lineNumber = rows.getLineNumber();
@@ -75,7 +77,9 @@ final class CsvParser {
       checkFieldCount(
           layout, rows.getRecordSize() > firstRecordSize ? rows.getRecordSize() : row.size());
       parseDataRow(layout, row);
+      emptyColumnCheck.addRow(layout, row, rows.getRecordSize());
     }
+    emptyColumnCheck.checkRows();
     if (layout.isIdColumnInferred() && couldLastColumnBeIds) {
       lineNumber = firstLineNumber;
       throw new IllegalArgumentException(
@@ -87,8 +91,8 @@ final class CsvParser {
   private void checkRowIndex(CsvLayout layout, boolean followsEmptyRecord) {
     if (followsEmptyRecord && (layout.idColumn() == Columns.NONE || options.ignoresIds())) {
       throw new IllegalArgumentException(
-          "an earlier row has only empty fields, so the row index is ambiguous; remove or fill that"
-              + " row");
+          "an earlier row has only empty fields or is an empty line, so the row index is ambiguous;"
+              + " remove or fill that row");
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.coppice.cli.format;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
@@ -25,6 +27,8 @@ final class CsvRows {
   private final char delimiter;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
+  private final LongSet commentLineNumbers = new LongOpenHashSet();
+  private boolean hasLeadingBlankLine;
   private String leadingComment = "";
   private boolean hasSkippedRecord;
   private int lastFieldCount;
@@ -56,17 +60,15 @@ final class CsvRows {
                 .orElse(',');
     hasSkippedRecord =
         delimiter != ' ' && blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
+    hasLeadingBlankLine = !blankLines.isEmpty();
     parser =
         CSVFormat.DEFAULT
             .builder()
             .setDelimiter(delimiter)
             .setIgnoreSurroundingSpaces(delimiter != ' ')
+            .setIgnoreEmptyLines(false)
             .get()
-            .parse(
-                new LineFilter(
-                    "\n".repeat(leadingLineCount) + firstLine + "\n",
-                    input,
-                    hasCommentsBetweenRows));
+            .parse(new LineFilter(leadingLineCount, firstLine, input, hasCommentsBetweenRows));
     records = parser.iterator();
   }
 
@@ -114,9 +116,14 @@ final class CsvRows {
       while (!fields.isEmpty() && fields.getLast().isEmpty()) {
         fields.removeLast();
       }
-      // In a file with several columns, one empty field is a line of spaces.
-      hasSkippedRecord |= fields.isEmpty() && (record.size() > 1 || lastFieldCount == 1);
+      // In a file with several columns, one empty field is a blank line.
+      hasSkippedRecord |=
+          fields.isEmpty()
+              && !commentLineNumbers.remove(getLineNumber())
+              && (record.size() > 1 || lastFieldCount == 1);
     }
+    hasSkippedRecord |= hasLeadingBlankLine && fields.size() == 1;
+    hasLeadingBlankLine = false;
     lastFieldCount = fields.size();
     return fields;
   }
@@ -148,15 +155,18 @@ final class CsvRows {
     return text.startsWith(COMMENT_PREFIX) || text.equals("#");
   }
 
-  /** Yields a prefix and then the remaining lines, with a blank line in place of each comment. */
-  private static final class LineFilter extends Reader {
+  /** Yields the lines of the file, with a blank line in place of each comment. */
+  private final class LineFilter extends Reader {
     private final BufferedReader input;
     private final boolean removesComments;
     private String text;
     private int position;
+    private long lineNumber;
 
-    LineFilter(String prefix, BufferedReader input, boolean removesComments) {
-      this.text = prefix;
+    LineFilter(
+        int leadingLineCount, String firstLine, BufferedReader input, boolean removesComments) {
+      text = "\n".repeat(leadingLineCount) + firstLine + "\n";
+      lineNumber = leadingLineCount + 1L;
       this.input = input;
       this.removesComments = removesComments;
     }
@@ -168,7 +178,12 @@ final class CsvRows {
         if (line == null) {
           return -1;
         }
-        text = removesComments && isComment(line) ? "\n" : line + "\n";
+        lineNumber++;
+        if (removesComments && isComment(line)) {
+          commentLineNumbers.add(lineNumber);
+          line = "";
+        }
+        text = line + "\n";
         position = 0;
       }
       int count = Math.min(length, text.length() - position);

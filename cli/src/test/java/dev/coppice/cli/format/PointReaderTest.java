@@ -133,6 +133,31 @@ class PointReaderTest {
     assertThat(read(quoted, options).ids()).containsExactly(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NA,NA,NA", "\\N,\\N,\\N", "#N/A,#DIV/0!,#N/A", "k.A.;k.A.;k.A.", "NULL"})
+  void missingFirstVectorIsNoHeader(String firstRow) throws IOException {
+    assertRejected(writeText("a.csv", firstRow + "\n\"[1,2,3]\"\n"), DEFAULTS, "a missing vector");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v\n\"[1,2,3]\"\n\n", "v\n\n", "\n"})
+  void emptyLineInASingleColumnIsAMissingVector(String firstLines) throws IOException {
+    assertRejected(
+        writeText("a.csv", firstLines + "\"[4,5,6]\"\n"), DEFAULTS, "the row index is ambiguous");
+  }
+
+  @Test
+  void singleColumnMayHaveCommentsAndFinalEmptyLines() throws IOException {
+    Path path = writeText("a.csv", "\n# a\nv\n# b\n\"[1,2,3]\"\n# c\n\"[4,5,6]\"\n\n\n");
+    assertThat(read(path, DEFAULTS).ids()).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"700,0.5,-1,\n701,2,3,\n", "id,x,y,z\n1,700,0.5,-1,\n2,701,2,3,\n"})
+  void emptyLastColumnDoesNotTurnIdsIntoComponents(String text) throws IOException {
+    assertRejected(writeText("a.csv", text), DEFAULTS, "every row ends with an empty field");
+  }
+
   @Test
   void rejectsRowNamesWithoutAHeaderField() throws IOException {
     assertRejected(
