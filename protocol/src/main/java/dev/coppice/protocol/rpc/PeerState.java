@@ -56,6 +56,9 @@ public final class PeerState {
   private long scanReplyNanos;
   long lastReceiveNanos;
 
+  /** Until this time, failed reads show that an overload of this peer is a lasting one. */
+  long sheddingEndNanos;
+
   /** When an incomplete frame to or from the peer last made progress. */
   long lastTransferNanos;
 

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>They are served in order, which is best after a stall and for a fixed number of callers. An
  * overloaded node gets only the newest reads instead, so that answers stay fast. The <em>late</em>
  * ones follow, with the credits that new reads leave, once the demand falls or the group has more
- * replicas. A read that has waited for half of its timeout shows a lasting overload, during which
- * reads fail as soon as they are late (journal/overload-control.md).
+ * replicas. A read that has waited for half of its timeout shows a lasting overload of its nodes,
+ * during which their reads fail as soon as they are late (journal/overload-control.md).
  */
 final class ReadQueue {
   /** The age from which a read is late, and the interval of {@link #checkWaiters}. */
@@ -243,8 +243,10 @@ final class ReadQueue {
                 || window.isCongested(nowNanos)
                 || hasRecentAnswer(nowNanos);
     // The group whose reads have expired needs no further evidence, which new replicas cannot give.
+    // Its evidence extends only to groups on the same nodes; any other overload may be brief.
     boolean isSheddingEarly =
-        isOverloaded || (nowNanos < sheddingEndNanos && backlog.isIncreasing(nowNanos));
+        (isOverloaded && caller.selector.areAllVotersShedding(groupId, nowNanos))
+            || (nowNanos < sheddingEndNanos && backlog.isIncreasing(nowNanos));
     // An overload says nothing about a read that may wait much longer than those that failed.
     long shedWaitNanos = isSheddingEarly ? getShedWaitNanos(nowNanos) : 0;
     boolean lacksProxyCredit = !proxyWindow.hasCredit(nowNanos);
@@ -275,6 +277,9 @@ final class ReadQueue {
         addWaiter(call, /* isNewest= */ true);
         nextExpiryNanos = Math.min(nextExpiryNanos, call.getExpiryNanos());
       }
+    }
+    if (isCongested && !failedCalls.isEmpty()) {
+      caller.selector.markShedding(groupId, nowNanos + backlog.getShedWaitNanos(nowNanos));
     }
     // Only now, because sending a read or ending one can change the queue.
     misroutedCalls.forEach(call -> call.sendOrWait(nowNanos));

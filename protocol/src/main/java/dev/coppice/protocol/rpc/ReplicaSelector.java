@@ -170,6 +170,40 @@ public final class ReplicaSelector {
     return affine;
   }
 
+  /** Extends {@link PeerState#sheddingEndNanos} of the group's replicas to {@code endNanos}. */
+  void markShedding(long groupId, long endNanos) {
+    Placement placement = map.getPlacement(groupId);
+    if (placement == null) {
+      return;
+    }
+    for (long[] nodeIds : List.of(placement.voterNodeIds(), placement.learnerNodeIds())) {
+      for (long nodeId : nodeIds) {
+        String address = map.getAddress(nodeId);
+        if (address != null) {
+          PeerState peer = rpc.getPeer(address);
+          peer.sheddingEndNanos = Math.max(peer.sheddingEndNanos, endNanos);
+        }
+      }
+    }
+  }
+
+  boolean areAllVotersShedding(long groupId, long nowNanos) {
+    Placement placement = map.getPlacement(groupId);
+    if (placement == null) {
+      return false;
+    }
+    for (long nodeId : placement.voterNodeIds()) {
+      String address = map.getAddress(nodeId);
+      if (address != null) {
+        PeerState peer = rpc.getPeer(address);
+        if (nowNanos >= peer.sheddingEndNanos && !peer.isUnresponsive(nowNanos)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   boolean hasReadReplicas(long groupId) {
     Placement placement = map.getPlacement(groupId);
     return placement != null && placement.learnerNodeIds().length > 0;

@@ -127,6 +127,21 @@ class QueryRoutingTest {
   }
 
   @Test
+  void failsNoQueryInAShortOverloadWhileOtherNodesHaveALastingOne() {
+    var cluster = new ScriptedCluster(2);
+    cluster.searchRepeatedly(1, 100);
+    cluster.nodes.subList(0, 3).forEach(node -> node.isOverloaded = true);
+    assertThat(cluster.searchRepeatedly(0, 6000).getFirst()).isCompletedExceptionally();
+
+    List<ScriptedNode> otherNodes = cluster.nodes.subList(3, 6);
+    otherNodes.forEach(node -> node.isOverloaded = true);
+    var results = cluster.searchRepeatedly(1, 300);
+    otherNodes.forEach(node -> node.isOverloaded = false);
+    cluster.scheduler.advanceMillis(1000);
+    assertThat(results).allMatch(result -> result.state() == CompletableFuture.State.SUCCESS);
+  }
+
+  @Test
   void sendsNoWaitingQueryToAFormerReplica() {
     var cluster = new ScriptedCluster(2);
     cluster.map.publishFacts(List.of(new Placement(1, 2, new long[] {1, 2, 3}, new long[] {4})));
