@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +60,14 @@ final class ShardWrite {
 
   private final Context context;
   private final int shardIndex;
+  private final long startNanos;
   private final Function<WriteFence, WriteRequest> createRequest;
 
   /** The ids that no reply has acknowledged. */
   private long[] pendingIds;
+
+  /** The ids that a deferral has reported as unknown, which no later reply can refuse. */
+  private long[] uncertainIds = NO_IDS;
 
   private WriteToken timelyToken = WriteToken.NONE;
   private boolean hasUnansweredAttempt;
@@ -77,6 +82,7 @@ final class ShardWrite {
     this.shardIndex = shardIndex;
     this.createRequest = createRequest;
     pendingIds = ids;
+    startNanos = context.scheduler().nanoTime();
   }
 
   void start() {
@@ -107,6 +113,7 @@ final class ShardWrite {
         .callLeader(
             Ids.getShardGroupId(shardIndex),
             () -> createRequest.apply(fence),
+            startNanos,
             context.deadlineNanos(),
             context.caller()::isAbandoned,
             outcome -> handleOutcome(fence, outcome));
@@ -126,10 +133,10 @@ final class ShardWrite {
       var received = new ReceivedToken(token, context.scheduler().nanoTime());
       context.tokens()[shardIndex] = received;
       boolean provesMore = !fence.isFinal() || token.clockId() != fence.latestToken().clockId();
-      if ((reply.isDeferred() || (reply.isStale() && provesMore))
-          && unknownIds.length == 0
+      if ((reply.isDeferred() || (reply.isStale() && provesMore && unknownIds.length == 0))
           && received.receivedNanos() < context.deadlineNanos()) {
-        pendingIds = refusedIds;
+        pendingIds = concatenateIds(refusedIds, unknownIds);
+        uncertainIds = concatenateIds(uncertainIds, unknownIds);
         sendRequest(received, /* isRenewed= */ true);
         return;
       }
@@ -141,6 +148,10 @@ final class ShardWrite {
             reply.isConflict() ? ErrorCode.INVALID_ARGUMENT : ErrorCode.UNAVAILABLE,
             reply.reason()),
         reply.isStale());
+  }
+
+  private static long[] concatenateIds(long[] firstIds, long[] secondIds) {
+    return LongStream.concat(Arrays.stream(firstIds), Arrays.stream(secondIds)).toArray();
   }
 
   private long[] retainPendingIds(long[] ids) {
@@ -155,10 +166,17 @@ final class ShardWrite {
       result = new Result(NO_IDS, NO_IDS, null, /* isStale= */ false, hasShardReply);
     } else if (hasUnansweredAttempt) {
       // A delayed earlier attempt may still apply what this one refused.
-      long[] ids = LongStream.concat(Arrays.stream(deniedIds), Arrays.stream(unknownIds)).toArray();
-      result = new Result(NO_IDS, ids, error, isStale, hasShardReply);
+      result =
+          new Result(NO_IDS, concatenateIds(deniedIds, unknownIds), error, isStale, hasShardReply);
     } else {
-      result = new Result(deniedIds, unknownIds, error, isStale, hasShardReply);
+      LongPredicate isUncertain = new LongOpenHashSet(uncertainIds)::contains;
+      result =
+          new Result(
+              Arrays.stream(deniedIds).filter(isUncertain.negate()).toArray(),
+              concatenateIds(Arrays.stream(deniedIds).filter(isUncertain).toArray(), unknownIds),
+              error,
+              isStale,
+              hasShardReply);
     }
     context.onDone().accept(result);
   }

@@ -141,6 +141,25 @@ final class WriteSenderTest implements Transport, Connection {
   }
 
   @Test
+  void retryAcknowledgesAnIdThatADeferralLeftUnknown() throws InterruptedException {
+    var result = upsert(null, FIRST_ID);
+    answerRequest(requests.take(), createUnknownDeferral());
+    answerRequest(requests.take(), ACKNOWLEDGED);
+
+    assertThat(result.join()).isNull();
+  }
+
+  @Test
+  void retryCannotRefuseAnIdThatADeferralLeftUnknown() throws InterruptedException {
+    var result = upsert(null, FIRST_ID);
+    answerRequest(requests.take(), createUnknownDeferral());
+    answerRequest(requests.take(), createRefusal(FIRST_ID));
+
+    assertThat(getFailure(result).getRefusedIds()).isEmpty();
+    assertThat(getFailure(result).getUnknownIds()).containsExactly(FIRST_ID);
+  }
+
+  @Test
   void tokenThatArrivesAfterATimedOutGetProvesNoLaterWait() throws InterruptedException {
     var result = upsert(null, FIRST_ID);
     Envelope first = requests.take();
@@ -237,6 +256,11 @@ final class WriteSenderTest implements Transport, Connection {
   private static WriteReply createStaleReply(long nanos) {
     return new WriteReply(
         new long[] {FIRST_ID}, NO_IDS, "stale", createToken(nanos), true, false, false);
+  }
+
+  private static WriteReply createUnknownDeferral() {
+    return new WriteReply(
+        NO_IDS, new long[] {FIRST_ID}, "slow", createToken(1), false, true, false);
   }
 
   private static WriteToken createToken(long nanos) {

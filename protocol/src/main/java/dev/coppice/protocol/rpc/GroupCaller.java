@@ -76,17 +76,23 @@ public final class GroupCaller {
    */
   public void callLeader(
       long groupId, Supplier<Message> createRequest, long deadlineNanos, Consumer<Outcome> onDone) {
-    callLeader(groupId, createRequest, deadlineNanos, () -> false, onDone);
+    callLeader(groupId, createRequest, scheduler.nanoTime(), deadlineNanos, () -> false, onDone);
   }
 
-  /** Like the other form, but starts no attempt once {@code isAbandoned} is true. */
+  /**
+   * Like the other form, but continues a request that began at {@code startNanos}, and starts no
+   * attempt once {@code isAbandoned} is true.
+   */
   public void callLeader(
       long groupId,
       Supplier<Message> createRequest,
+      long startNanos,
       long deadlineNanos,
       BooleanSupplier isAbandoned,
       Consumer<Outcome> onDone) {
-    var call = new LeaderCall(this, groupId, createRequest, deadlineNanos, 0, isAbandoned, onDone);
+    var call =
+        new LeaderCall(
+            this, groupId, createRequest, startNanos, deadlineNanos, 0, isAbandoned, onDone);
     scheduler.defer(call::startAttempt);
   }
 
@@ -102,7 +108,14 @@ public final class GroupCaller {
       Consumer<Outcome> onDone) {
     var call =
         new LeaderCall(
-            this, groupId, () -> request, deadlineNanos, transferGraceNanos, () -> false, onDone);
+            this,
+            groupId,
+            () -> request,
+            scheduler.nanoTime(),
+            deadlineNanos,
+            transferGraceNanos,
+            () -> false,
+            onDone);
     scheduler.defer(call::startAttempt);
   }
 

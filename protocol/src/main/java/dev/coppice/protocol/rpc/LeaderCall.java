@@ -67,6 +67,7 @@ final class LeaderCall {
       GroupCaller caller,
       long groupId,
       Supplier<Message> createRequest,
+      long startNanos,
       long deadlineNanos,
       long transferGraceNanos,
       BooleanSupplier isAbandoned,
@@ -77,8 +78,7 @@ final class LeaderCall {
     this.deadlineNanos = deadlineNanos;
     this.transferGraceNanos = transferGraceNanos;
     this.isAbandoned = isAbandoned;
-    minOverloadRetryNanos =
-        Math.min(MAX_ATTEMPT_NANOS, (deadlineNanos - caller.scheduler.nanoTime()) / 4);
+    minOverloadRetryNanos = Math.min(MAX_ATTEMPT_NANOS, (deadlineNanos - startNanos) / 4);
     this.onDone = onDone;
   }
 

@@ -95,10 +95,10 @@ final class AdmissionRound {
 
   /** Admits or refuses rows of {@code write}. Returns false if some must wait for a later round. */
   boolean offerWrite(PendingWrite write) {
-    boolean isProbing = write.pollProbes();
+    boolean isWaiting = write.pollProbes() || write.pollBacklog();
     boolean isPartialAdmissionDue = write.pollPartialAdmission();
     WriteRequest message = write.message;
-    if ((isProbing && !isPartialAdmissionDue)
+    if ((isWaiting && !isPartialAdmissionDue)
         || !requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
       return false;
     }
@@ -106,6 +106,13 @@ final class AdmissionRound {
         || write.refuseUnknownClient()
         || write.refuseSessionGrowth()
         || admitRows(write, isPartialAdmissionDue);
+  }
+
+  /** Ends the wait of a write for which the round has no room, if it is overdue. */
+  boolean refuseIfOverdue(PendingWrite write) {
+    return write.isOverdue()
+        && requestKeys.add(new RequestKey(write.message.clientId(), write.message.sequence()))
+        && (write.resolveEarlierAttempts() || write.refuseIfOverdue());
   }
 
   private boolean admitRows(PendingWrite write, boolean isPartialAdmissionDue) {
@@ -144,6 +151,10 @@ final class AdmissionRound {
     // The rows that would wait come again with the stale ones.
     mustWait &= !write.needsNewToken();
     if (mustWait) {
+      boolean isSliceFull = !rows.isEmpty() && rows.size() >= maxRowCount;
+      if (!isSliceFull && write.refuseIfOverdue()) {
+        return true;
+      }
       if (rows.isEmpty() || (!isPartialAdmissionDue && rows.size() < maxRowCount)) {
         return rows.isEmpty() && areAllWaitsBlocked && write.refuseIfBlocking();
       }
@@ -188,6 +199,9 @@ final class AdmissionRound {
       if (write.checkFullDisks(leaf)) {
         return Health.UNAVAILABLE;
       }
+      if (write.checkBacklog(leaf)) {
+        return Health.UNDECIDED;
+      }
     }
     Row old = view.getShard().getRows().find(id);
     if (write.checkDroppedWrite(row, old)) {
@@ -196,9 +210,12 @@ final class AdmissionRound {
     if (old == null) {
       return Health.AVAILABLE;
     }
-    return write.checkConflict(row, old.vector())
-        ? Health.UNAVAILABLE
-        : write.requireLeaf(context.map().getTree().findLeaf(old.vector()));
+    if (write.checkConflict(row, old.vector())) {
+      return Health.UNAVAILABLE;
+    }
+    TreeNode oldLeaf = context.map().getTree().findLeaf(old.vector());
+    Health health = write.requireLeaf(oldLeaf);
+    return health == Health.AVAILABLE && write.checkBacklog(oldLeaf) ? Health.UNDECIDED : health;
   }
 
   /** A row waits for the id's open intent, however slow, unless that one needs a lost cell. */

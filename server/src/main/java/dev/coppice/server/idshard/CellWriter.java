@@ -64,6 +64,7 @@ public final class CellWriter {
   private final RejectedLeaves rejectedLeaves;
   private final ReadOnlyLeaves readOnlyLeaves;
   private final IntentBacklog backlog;
+  private final CellWindows windows;
   private final int maxChangeCount;
   private final Long2ObjectMap<Destination> destinations = new Long2ObjectOpenHashMap<>();
 
@@ -76,6 +77,7 @@ public final class CellWriter {
     rejectedLeaves = new RejectedLeaves(context.scheduler());
     readOnlyLeaves = new ReadOnlyLeaves(context.scheduler(), this::pollCell);
     backlog = new IntentBacklog(context.scheduler());
+    windows = new CellWindows(context.scheduler(), AdmissionRound.getMaxRowCount(context));
     maxChangeCount =
         PointChanges.getMaxCount(context.tuning().chunkBytes(), context.getSettings().dimension());
   }
@@ -95,6 +97,10 @@ public final class CellWriter {
     return backlog;
   }
 
+  CellWindows getWindows() {
+    return windows;
+  }
+
   /** Queues the task's current step. */
   void submitTask(IntentTask task) {
     if (task.owner.isClosed()) {
@@ -102,6 +108,7 @@ public final class CellWriter {
     }
     long label = task.routeSteps(context.map().getTree());
     backlog.recordStep(task);
+    windows.addStep(task, label);
     boolean hasOnlyRemovals = !task.isInsertionDue && monitor.refusesUpserts(label);
     Destination destination =
         getDestinations(hasOnlyRemovals)
@@ -177,6 +184,7 @@ public final class CellWriter {
       var unownedLeafIds = new LongOpenHashSet(reply.unownedLeafIds());
       var fencedIds = new LongOpenHashSet(reply.fencedIds());
       for (IntentTask task : tasks) {
+        windows.recordAnswer(task);
         TreeNode leaf = requireNonNull(task.leaf);
         if (unownedLeafIds.contains(leaf.id())) {
           failedTasksByDelay

@@ -46,6 +46,9 @@ final class IntentTask {
   /** The leaf that took the new vector, once the insertion is done. */
   long newLeafId;
 
+  /** The cell in whose window the last step was counted; see {@link CellWindows}. */
+  long stepLabel;
+
   boolean isInsertionDue;
 
   /** Whether the current step is the insertion and the removal together. */

@@ -39,13 +39,26 @@ final class PendingWrite {
   private static final long PARTIAL_ADMISSION_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
   /**
-   * A write that waits for a cell for this long is handed back to its client, which would otherwise
-   * time out the attempt after 4 s and have to report a later refusal as an unknown outcome.
+   * A write that waits for this long is handed back to its client, which would otherwise time out
+   * the attempt after 4 s and have to report a later refusal as an unknown outcome.
    */
   private static final long DEFERRAL_NANOS = MILLISECONDS.toNanos(3300);
 
   /** The least time that a deferral leaves for the next attempt. */
   private static final long MIN_ATTEMPT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The longest wait behind other writes, including that in the node's queue. */
+  private static final long MAX_QUEUE_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** A row needs this multiple of its cell's delay: for a commit, two steps and the reply. */
+  private static final int CELL_DELAY_FACTOR = 4;
+
+  /** Requests up to this size may fill a cell's window twice, so that they pass a bulk load. */
+  private static final int MAX_SMALL_ROW_COUNT = 8;
+
+  private static final String OVERLOAD_REASON =
+      "writes arrive faster than the ID shard or a cell applies them, or contend for the same ids;"
+          + " retry later";
 
   /** The sessions that only their sequences keep may take this fraction of the write memory. */
   private static final int SESSION_MEMORY_DIVISOR = 4;
@@ -78,6 +91,9 @@ final class PendingWrite {
   /** The last leaf for which a row has waited although its cell answers. */
   private @Nullable TreeNode awaitedLeaf;
 
+  /** A leaf whose cell's backlog delays a row. It suspends the examination like a probe. */
+  private @Nullable TreeNode backloggedLeaf;
+
   /** The leader has started to rule out that it is the one that is cut off. */
   private boolean isConfirmingOutage;
 
@@ -102,6 +118,8 @@ final class PendingWrite {
   private final ShardView view;
   private final Request request;
   private final long arrivalNanos;
+  private final long expiryNanos;
+  private final long queueDeadlineNanos;
   private Scheduler.Timer timer;
   private long treeChangeCount;
   private long partialAdmissionNanos;
@@ -110,6 +128,7 @@ final class PendingWrite {
   private boolean hasStaleRow;
   private boolean hasConflict;
   private boolean isDeferred;
+  private boolean isOverloaded;
 
   /** A cell that a row needs has not answered, or memory was full, when the rows were last due. */
   private boolean isWaitingForCell;
@@ -142,9 +161,11 @@ final class PendingWrite {
     contentHash = WriteContent.computeHash(message);
     newLeaves = new @Nullable TreeNode[message.ids().length];
     partialAdmissionNanos = context.nanoTime() + PARTIAL_ADMISSION_DELAY_NANOS;
-    long expiryNanos =
-        context.nanoTime()
-            + (long) (REPLY_TIME_SHARE * MILLISECONDS.toNanos(message.timeoutMillis()));
+    long nowNanos = context.nanoTime();
+    long remainingNanos = MILLISECONDS.toNanos(message.timeoutMillis());
+    expiryNanos = nowNanos + (long) (REPLY_TIME_SHARE * remainingNanos);
+    queueDeadlineNanos =
+        arrivalNanos + Math.min(MAX_QUEUE_NANOS, (nowNanos - arrivalNanos + remainingNanos) / 2);
     boolean mayDefer =
         fence != null && arrivalNanos + DEFERRAL_NANOS + MIN_ATTEMPT_NANOS < expiryNanos;
     long firstCheckNanos = mayDefer ? arrivalNanos + DEFERRAL_NANOS : expiryNanos;
@@ -152,8 +173,7 @@ final class PendingWrite {
         context
             .scheduler()
             .schedule(
-                firstCheckNanos - context.nanoTime(),
-                () -> handleTimer(mayDefer, expiryNanos, getProposedIds));
+                firstCheckNanos - context.nanoTime(), () -> handleTimer(mayDefer, getProposedIds));
   }
 
   boolean isAnswered() {
@@ -189,15 +209,52 @@ final class PendingWrite {
     if (tryMarkBlocked() || hasAdmittedRows()) {
       return false;
     }
-    for (long id : message.ids()) {
-      view.getReservations().releaseId(id, this);
-    }
+    releaseReservations();
     sendReply(
         new ErrorReply(
             ErrorCode.OVERLOADED,
             "too many writes wait for a cell that does not answer, or for earlier writes of the"
                 + " same ids"));
     return true;
+  }
+
+  /** Returns whether the write has waited too long, and only behind other writes. */
+  boolean isOverdue() {
+    return !isWaitingForCell && context.nanoTime() > queueDeadlineNanos;
+  }
+
+  /**
+   * Refuses the remaining rows of an overdue write, and returns true. Earlier attempts must be
+   * resolved, and no attempt's rows may be in a batch that is not applied yet.
+   */
+  boolean refuseIfOverdue() {
+    // A client without fences would not repeat a partly admitted request.
+    if (!isOverdue() || (hasAdmittedRows() && message.fence() == null)) {
+      return false;
+    }
+    if (!hasAdmittedRows()) {
+      releaseReservations();
+      sendReply(new ErrorReply(ErrorCode.OVERLOADED, OVERLOAD_REASON));
+      return true;
+    }
+    isOverloaded = true;
+    if (refusalReason.isEmpty()) {
+      refusalReason = OVERLOAD_REASON;
+    }
+    finishAdmission();
+    return true;
+  }
+
+  /** Like a client after {@code OVERLOADED}, a deferral needs a quarter of the whole timeout. */
+  private boolean hasTimeForRetry() {
+    return expiryNanos - context.nanoTime()
+        > Math.min(2 * MAX_QUEUE_NANOS, (expiryNanos - startNanos) / 4);
+  }
+
+  private void releaseReservations() {
+    for (long id : message.ids()) {
+      view.getReservations().releaseId(id, this);
+    }
   }
 
   private boolean tryMarkBlocked() {
@@ -304,11 +361,21 @@ final class PendingWrite {
       treeChangeCount = context.map().getTreeChangeCount();
       Arrays.fill(newLeaves, null);
       probedLabels.clear();
+      backloggedLeaf = null;
     }
     isWaitingForCell = false;
     probedLabels.removeIf((long label) -> checkCellOnce(label) != Health.UNDECIDED);
     isRowBlocked = false;
     return !probedLabels.isEmpty();
+  }
+
+  /** Returns whether the backlog that has delayed a row still does, and the write may wait. */
+  boolean pollBacklog() {
+    TreeNode leaf = backloggedLeaf;
+    backloggedLeaf = null;
+    boolean isDelayed = leaf != null && !isOverdue() && checkBacklog(leaf);
+    isRowBlocked = false;
+    return isDelayed;
   }
 
   TreeNode findNewLeaf(int row) {
@@ -331,6 +398,20 @@ final class PendingWrite {
       probedLabels.add(leaf.owner());
     }
     return health == Health.AVAILABLE ? checkLeaf(leaf) : health;
+  }
+
+  /** Returns whether a row must wait, because the leaf's cell is behind with admitted ones. */
+  boolean checkBacklog(TreeNode leaf) {
+    boolean hasBacklog =
+        view.checkCellBacklog(
+            leaf.owner(),
+            message.ids().length <= MAX_SMALL_ROW_COUNT ? 2 : 1,
+            (expiryNanos - context.nanoTime()) / CELL_DELAY_FACTOR);
+    if (hasBacklog) {
+      backloggedLeaf = leaf;
+      isRowBlocked |= context.nanoTime() - arrivalNanos > CellMonitor.AVAILABLE_NANOS;
+    }
+    return hasBacklog;
   }
 
   /** Returns whether a vector for {@code leaf} must be refused, because too many disks are full. */
@@ -384,6 +465,7 @@ final class PendingWrite {
   /** Records that some rows go ahead alone, so that the others check their cells again. */
   void startPartialAdmission() {
     availableLabels.clear();
+    backloggedLeaf = null;
   }
 
   /**
@@ -530,13 +612,13 @@ final class PendingWrite {
     }
   }
 
-  private void handleTimer(
-      boolean mayDefer, long expiryNanos, Function<WriteRequest, long[]> getProposedIds) {
+  private void handleTimer(boolean mayDefer, Function<WriteRequest, long[]> getProposedIds) {
     long[] proposedIds = getProposedIds.apply(message);
-    // Rows that another attempt has admitted may be open, which rules out a deferral.
-    boolean isWaiting =
-        mayDefer && isWaitingForCell && !isAdmissionFinished && !resolveEarlierAttempts();
-    isDeferred = isWaiting && openIds.isEmpty() && proposedIds.length == 0;
+    boolean isWaiting = mayDefer && !isAdmissionFinished && !resolveEarlierAttempts();
+    // Only rows that may still be refused need a deferral.
+    isDeferred =
+        (isWaiting || (mayDefer && isOverloaded))
+            && admittedRows.cardinality() + proposedIds.length < message.ids().length;
     if (isDeferred || !mayDefer) {
       expire(proposedIds);
     } else if (!isAnswered) {
@@ -547,7 +629,7 @@ final class PendingWrite {
               .scheduler()
               .schedule(
                   expiryNanos - context.nanoTime(),
-                  () -> handleTimer(/* mayDefer= */ false, expiryNanos, getProposedIds));
+                  () -> handleTimer(/* mayDefer= */ false, getProposedIds));
     }
   }
 
@@ -589,7 +671,7 @@ final class PendingWrite {
         isStale && refusalReason.isEmpty() ? STALE_REASON : reason,
         view.getShard().getOrder().createToken(startNanos),
         isStale,
-        isDeferred && refusedIds.length > 0,
+        (isDeferred || (isOverloaded && hasTimeForRetry())) && refusedIds.length > 0,
         hasConflict && refusedIds.length > 0);
   }
 

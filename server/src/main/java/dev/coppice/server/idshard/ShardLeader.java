@@ -130,6 +130,7 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     isClosed = true;
     shard.setIntentListener(_ -> {});
     openTasks.values().forEach(cellWriter.getBacklog()::removeTask);
+    openTasks.values().forEach(cellWriter.getWindows()::removeStep);
     var unknown = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the ID shard's leader changed");
     admittedWrites.forEach(write -> write.sendReply(unknown));
     for (PendingWrite write : waitingWrites) {
@@ -181,6 +182,20 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
   @Override
   public boolean refusesUpserts(long label) {
     return refusesUpserts || cellWriter.getMonitor().refusesUpserts(label);
+  }
+
+  @Override
+  public boolean checkCellBacklog(long label, double maxUtilization, long maxDelayNanos) {
+    CellWindows windows = cellWriter.getWindows();
+    boolean hasBacklog =
+        (windows.getUtilization(label) > maxUtilization
+                || windows.getDelayNanos(label) > maxDelayNanos)
+            // Deletes bypass the insertions that wait for disk space.
+            && !cellWriter.getMonitor().refusesUpserts(label);
+    if (hasBacklog) {
+      windows.addListener(label, admissionTrigger);
+    }
+    return hasBacklog;
   }
 
   @Override
@@ -314,7 +329,8 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
     for (int count = waitingWrites.size(); count > 0; count--) {
       // The write stays queued during the offer, so that close() answers it after an exception.
       PendingWrite write = waitingWrites.element();
-      if (write.isAnswered() || (!round.isFull() && round.offerWrite(write))) {
+      if (write.isAnswered()
+          || (round.isFull() ? round.refuseIfOverdue(write) : round.offerWrite(write))) {
         admittedWrites.add(waitingWrites.remove());
       } else {
         waitingWrites.add(waitingWrites.remove());

@@ -34,6 +34,14 @@ interface ShardView {
     return false;
   }
 
+  /**
+   * Returns whether the steps that the cell has not answered exceed {@code maxUtilization} or
+   * {@code maxDelayNanos}; see {@link CellWindows}. If so, a new round follows its next answer.
+   */
+  default boolean checkCellBacklog(long label, double maxUtilization, long maxDelayNanos) {
+    return false;
+  }
+
   /** See {@link CellMonitor#isStalled}. */
   boolean isCellStalled(long label);
 }
