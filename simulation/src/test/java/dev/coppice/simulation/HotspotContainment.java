@@ -9,12 +9,15 @@ import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +27,8 @@ import java.util.stream.LongStream;
 /**
  * A hotspot of queries and writes that starts and ends beside a uniform load, and what it does to
  * the rest of the cluster. {@code main SERVERS CLIENTS CLUSTERS COST_FACTOR HOT_QUERIES_PER_CLIENT
- * HOT_SECONDS SEED} prints one line per second.
+ * HOT_SECONDS SEED} prints one line per second. After the hotspot it kills 1% of the nodes, and
+ * isolates 0.7%.
  */
 final class HotspotContainment {
   private static final int HOT_CLUSTER = 0;
@@ -49,6 +53,7 @@ final class HotspotContainment {
 
   final List<Failure> failures = new ArrayList<>();
   final Set<Long> downNodeIds = new HashSet<>();
+  final Set<Long> impairedNodeIds = new HashSet<>();
   final Map<Target, Integer> requestCounts = new EnumMap<>(Target.class);
 
   private final MeteredCluster cluster;
@@ -96,9 +101,13 @@ final class HotspotContainment {
             values[4],
             /* isBalancerEnabled= */ true,
             values[6]);
-    for (int second = 0; second < values[5] + 15; second++) {
+    for (int second = 0; second < values[5] + 55; second++) {
       if (second == values[5]) {
         simulation.endHotspot();
+      } else if (second == values[5] + 15) {
+        simulation.killNodes(Math.ceilDiv(10 * values[0], 1000));
+      } else if (second == values[5] + 35) {
+        simulation.isolateNodes(Math.ceilDiv(7 * values[0], 1000), /* seconds= */ 10);
       }
       int failureCount = simulation.failures.size();
       simulation.runSeconds(1);
@@ -106,8 +115,52 @@ final class HotspotContainment {
     }
   }
 
+  /** Moves the hot queries to the mean of three data clusters, where each needs several cells. */
+  void widenHotQueries() {
+    float[] center = centers[HOT_CLUSTER];
+    for (int index = 0; index < center.length; index++) {
+      center[index] = (center[index] + centers[1][index] + centers[2][index]) / 3;
+    }
+  }
+
   void endHotspot() {
     isHot = false;
+  }
+
+  void killNodes(int count) {
+    chooseImpairedHosts(count).forEach(host -> host.process.kill());
+  }
+
+  void isolateNodes(int count, int seconds) {
+    chooseImpairedHosts(count).forEach(host -> host.isolateFor(SECONDS.toNanos(seconds)));
+  }
+
+  /** Chooses nodes with replicas, but no two voters of one group, and not the observed node. */
+  private List<MeteredHost> chooseImpairedHosts(int count) {
+    var hosts = new ArrayList<MeteredHost>();
+    List<Node> nodes = new ArrayList<>(cluster.getNodes().subList(1, cluster.getNodes().size()));
+    Collections.shuffle(nodes, cluster.events.getRandom());
+    for (Node node : nodes) {
+      long nodeId = node.getContext().nodeId();
+      if (hosts.size() < count
+          && !node.getReplicas().isEmpty()
+          && !sharesGroupWithImpairedVoter(node)
+          && impairedNodeIds.add(nodeId)) {
+        hosts.add(cluster.getHost(getMap().getAddress(nodeId)));
+      }
+    }
+    return hosts;
+  }
+
+  private boolean sharesGroupWithImpairedVoter(Node node) {
+    long nodeId = node.getContext().nodeId();
+    return node.getReplicas().stream()
+        .map(replica -> getMap().getPlacement(replica.getGroupId()))
+        .filter(Objects::nonNull)
+        .map(Placement::voterNodeIds)
+        .filter(voterIds -> Arrays.stream(voterIds).anyMatch(voterId -> voterId == nodeId))
+        .flatMapToLong(Arrays::stream)
+        .anyMatch(impairedNodeIds::contains);
   }
 
   void runSeconds(int count) {
@@ -152,7 +205,7 @@ final class HotspotContainment {
   }
 
   private void search(int dataCluster) {
-    var query = Query.create(cluster.drawNearVector(dataCluster, QUERY_DEVIATION), 20);
+    var query = Query.create(cluster.drawVector(centers[dataCluster], QUERY_DEVIATION), 20);
     sendRequest(dataCluster, /* isWrite= */ false, core -> core.search(query));
   }
 

@@ -53,6 +53,44 @@ class HotspotContainmentTest {
     KnownIssue.expectFailure(() -> assertThat(simulation.failures.size()).isZero());
   }
 
+  @Test
+  void faultsAfterAHotspotFailNoRequest() {
+    HotspotContainment simulation = createSmallCluster();
+    runHotspot(simulation);
+    simulation.failures.clear();
+
+    simulation.killNodes(2);
+    simulation.runSeconds(20);
+    simulation.isolateNodes(2, /* seconds= */ 10);
+    simulation.runSeconds(22);
+
+    assertThat(simulation.impairedNodeIds).hasSize(4).containsAll(simulation.downNodeIds);
+    assertThat(simulation.failures).isEmpty();
+  }
+
+  @Test
+  void hotspotOfSeveralCellsMarksNoNodeAsDownAndItsFailuresEnd() {
+    HotspotContainment simulation = createSmallCluster();
+    simulation.widenHotQueries();
+
+    runHotspot(simulation);
+
+    assertThat(simulation.downNodeIds).isEmpty();
+    assertThat(simulation.failures).allMatch(failure -> failure.second() < HOT_SECONDS + 5);
+    KnownIssue.expectFailure(() -> assertThat(simulation.failures.size()).isZero());
+  }
+
+  private static HotspotContainment createSmallCluster() {
+    return new HotspotContainment(
+        /* serverCount= */ 32,
+        /* clientCount= */ 50,
+        /* clusterCount= */ 16,
+        /* costFactor= */ 5,
+        /* hotQueriesPerClient= */ 30,
+        /* isBalancerEnabled= */ true,
+        /* seed= */ 1);
+  }
+
   private static void runHotspot(HotspotContainment simulation) {
     simulation.runSeconds(HOT_SECONDS);
     simulation.endHotspot();

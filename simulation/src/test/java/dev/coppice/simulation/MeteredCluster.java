@@ -125,6 +125,10 @@ final class MeteredCluster {
     return nodes;
   }
 
+  MeteredHost getHost(String address) {
+    return network.hostsByAddress.get(address);
+  }
+
   int chooseCluster() {
     return events.getRandom().nextInt(centers.length);
   }

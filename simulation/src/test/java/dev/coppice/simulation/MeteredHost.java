@@ -81,6 +81,7 @@ final class MeteredHost implements Transport, Workers {
   private long busyUntilNanos;
   private long cpuNanos;
   private long lastTurnNanos;
+  private long isolationEndNanos;
 
   MeteredHost(Environment environment, Network network, String address, Role role) {
     this(environment, network, new SimulatedProcess(environment), role);
@@ -107,6 +108,11 @@ final class MeteredHost implements Transport, Workers {
     List<QueryThread> queryThreads =
         cores.stream().map(core -> new QueryThread(core.process, core, core)).toList();
     return cores.isEmpty() ? null : new QueryLoops(process, this, queryThreads);
+  }
+
+  /** Holds back all messages from and to this host, as TCP does during a partition. */
+  void isolateFor(long durationNanos) {
+    isolationEndNanos = events.getNowNanos() + durationNanos;
   }
 
   private MeteredHost chooseReader() {
@@ -273,7 +279,9 @@ final class MeteredHost implements Transport, Workers {
       long nowNanos = events.getNowNanos();
       // A handshake adds two round trips.
       long delayNanos = getBusyNanos() + LATENCY_NANOS * (isFirst ? 5 : 1);
-      lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + delayNanos);
+      long departureNanos =
+          Math.max(nowNanos, Math.max(isolationEndNanos, peer.getHost().isolationEndNanos));
+      lastArrivalNanos = Math.max(lastArrivalNanos, departureNanos + delayNanos);
       events.schedule(lastArrivalNanos - nowNanos, () -> peer.receive(envelope, isFirst));
     }
 

@@ -75,6 +75,16 @@ final class QueryLoadTest {
   }
 
   @Test
+  void scalesOutHotspotOf250CellsThatShareANode() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 60, 5000);
+    cluster.demandCores = 24;
+    cluster.runFor(5);
+    cluster.setHotspotOnNode(30, 0.4);
+    assertThat(cluster.runFor(4)).isGreaterThan(2);
+    assertThat(cluster.runFor(10)).isLessThan(0.9);
+  }
+
+  @Test
   void keepsRepeatedWritesCheaperThanScans() {
     SimulatedCluster cluster = createServing(3, 80);
     SimulatedGroup cell = cluster.getCells().get(10);
