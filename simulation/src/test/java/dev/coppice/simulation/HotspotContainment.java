@@ -72,12 +72,21 @@ final class HotspotContainment {
       double hotQueriesPerClient,
       boolean isBalancerEnabled,
       long seed) {
-    cluster = new MeteredCluster(serverCount, clientCount, clusterCount, isBalancerEnabled, seed);
+    this(
+        new MeteredCluster(serverCount, clientCount, clusterCount, isBalancerEnabled, seed),
+        costFactor,
+        hotQueriesPerClient);
+  }
+
+  /** Starts a hotspot on data cluster 0. */
+  HotspotContainment(MeteredCluster cluster, int costFactor, double hotQueriesPerClient) {
+    this.cluster = cluster;
+    int clusterCount = cluster.getClusterCount();
     centers = new float[clusterCount][];
     Arrays.setAll(centers, index -> cluster.drawNearVector(index, 0));
     targets = new Target[clusterCount];
     examineMap();
-    cluster.events.maxEventCount += EVENTS_PER_CLIENT * clientCount;
+    cluster.events.maxEventCount += EVENTS_PER_CLIENT * cluster.getClientCount();
     cluster.setCostFactor(1);
     cluster.useProductionCellCosts();
     cluster.repeat(UNIFORM_QUERIES_PER_CLIENT, () -> search(cluster.chooseCluster()));
@@ -112,14 +121,6 @@ final class HotspotContainment {
       int failureCount = simulation.failures.size();
       simulation.runSeconds(1);
       System.out.println("second=" + second + " " + simulation.describeState(failureCount));
-    }
-  }
-
-  /** Moves the hot queries to the mean of three data clusters, where each needs several cells. */
-  void widenHotQueries() {
-    float[] center = centers[HOT_CLUSTER];
-    for (int index = 0; index < center.length; index++) {
-      center[index] = (center[index] + centers[1][index] + centers[2][index]) / 3;
     }
   }
 
@@ -205,7 +206,7 @@ final class HotspotContainment {
   }
 
   private void search(int dataCluster) {
-    var query = Query.create(cluster.drawVector(centers[dataCluster], QUERY_DEVIATION), 20);
+    var query = Query.create(cluster.drawNearVector(dataCluster, QUERY_DEVIATION), 20);
     sendRequest(dataCluster, /* isWrite= */ false, core -> core.search(query));
   }
 

@@ -55,7 +55,7 @@ class HotspotContainmentTest {
 
   @Test
   void faultsAfterAHotspotFailNoRequest() {
-    HotspotContainment simulation = createSmallCluster();
+    HotspotContainment simulation = startHotspot(createSmallCluster());
     runHotspot(simulation);
     simulation.failures.clear();
 
@@ -70,8 +70,9 @@ class HotspotContainmentTest {
 
   @Test
   void hotspotOfSeveralCellsMarksNoNodeAsDownAndItsFailuresEnd() {
-    HotspotContainment simulation = createSmallCluster();
-    simulation.widenHotQueries();
+    MeteredCluster cluster = createSmallCluster();
+    cluster.enlargeCluster(0);
+    HotspotContainment simulation = startHotspot(cluster);
 
     runHotspot(simulation);
 
@@ -80,15 +81,17 @@ class HotspotContainmentTest {
     KnownIssue.expectFailure(() -> assertThat(simulation.failures.size()).isZero());
   }
 
-  private static HotspotContainment createSmallCluster() {
-    return new HotspotContainment(
+  private static MeteredCluster createSmallCluster() {
+    return new MeteredCluster(
         /* serverCount= */ 32,
         /* clientCount= */ 50,
         /* clusterCount= */ 16,
-        /* costFactor= */ 5,
-        /* hotQueriesPerClient= */ 30,
         /* isBalancerEnabled= */ true,
         /* seed= */ 1);
+  }
+
+  private static HotspotContainment startHotspot(MeteredCluster cluster) {
+    return new HotspotContainment(cluster, /* costFactor= */ 5, /* hotQueriesPerClient= */ 30);
   }
 
   private static void runHotspot(HotspotContainment simulation) {

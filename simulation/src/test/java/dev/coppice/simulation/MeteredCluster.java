@@ -129,6 +129,20 @@ final class MeteredCluster {
     return network.hostsByAddress.get(address);
   }
 
+  int getClientCount() {
+    return clients.size();
+  }
+
+  int getClusterCount() {
+    return centers.length;
+  }
+
+  /** Grows a data cluster to three or four cells, which each of its queries then needs. */
+  void enlargeCluster(int cluster) {
+    upsertPoints(LongStream.range(CLUSTER_SIZE, CLUSTER_SIZE * 31 / 10).toArray(), cluster);
+    events.runFor(SECONDS.toNanos(20));
+  }
+
   int chooseCluster() {
     return events.getRandom().nextInt(centers.length);
   }

@@ -84,6 +84,19 @@ final class QueryLoadTest {
     assertThat(cluster.runFor(10)).isLessThan(0.9);
   }
 
+  /** An expected failure; see journal/hotspot-fails-requests.md. */
+  @Test
+  void relievesANodeWhose250CellsAreOffered32Cores() {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(1, 80, 6700);
+    cluster.demandCores = 40;
+    cluster.runFor(5);
+    cluster.setHotspotOnNode(30, 0.8);
+    cluster.runFor(8);
+    double maxUtilization = cluster.runFor(2);
+    assertThatThrownBy(() -> assertThat(maxUtilization).as("highest utilization").isLessThan(1))
+        .hasMessageContaining("highest utilization");
+  }
+
   @Test
   void keepsRepeatedWritesCheaperThanScans() {
     SimulatedCluster cluster = createServing(3, 80);
