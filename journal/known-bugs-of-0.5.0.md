@@ -23,7 +23,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | A14 | Row ids overwrite; headers and column order | Fixed for [ids](second-import-overwrites-first.md) (`RowIdImportIT`), [numbered columns and long headers](csv-rows-misread.md) (`PointReaderTest`). Open for a short numeric header: XFAIL `test_csv_header_of_decimal_numbers_is_not_stored`. |
 | A15 | Damage to the WAL's tail; a failed sync | [Fixed](wal-tail-damage-counts-as-torn.md): `WriteAheadLogTest.detectsLossOfTheLastBatchTogetherWithItsSyncMarker`, `WriteAheadLogTest.persistsRecordsOfAFailedSyncThatThePageCacheDoesNotEvict` |
 | A16 | Segment damage cancels in the checksum | [Fixed](segment-damage-hides-point.md): `CheckedChunksTest.noTwoFlippedBitsCancel` |
-| A17 | Directory copies are no backup; a restore deletes nothing | Not examined; documented as before |
+| A17 | Directory copies are no backup; a restore deletes nothing | Copies are old disks: A1. An import is promised to delete nothing, and restores exactly into an empty cluster: `ClusterIT.exportRestoresIntoASecuredClusterOfAnotherSize`. |
 
 ## B. Crash or hang
 
@@ -49,8 +49,8 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 
 | Item | Subject | Result |
 |---|---|---|
-| C1 | One certificate; any certificate of the CA is a node | Not examined; documented as before |
-| C2 | Without credentials, local processes have full access | Not examined; documented as before |
+| C1 | One certificate; any certificate of the CA is a node | No broken promise: `credentials` creates a CA per cluster and keeps no key, and other certificates are refused: `CredentialsTest.admitsOnlyTheClustersCredentials` |
+| C2 | Without credentials, local processes have full access | No broken promise: that is the documented loopback mode, whose limits `HttpSecurityTest` checks |
 | C3 | Replacing a token fails requests | Open: XFAIL `test_old_and_new_token_are_valid_during_a_replacement`. A second valid token would be a feature. |
 | C4 | No encryption; what `purge` misses | [One leak](split-rewrites-purged-vector.md) is fixed: `CellTest.handoffCarriesNoVectorThatAPurgeHasDropped`. The rest is documented as before; XFAIL `test_purge_erases_a_center_that_equals_a_deleted_vector`. |
 | C5 | Clients displace each other at the limits | Intended; [more limits](request-memory.md) now refuse instead of halting: `TransportBudgetsTest`. Fairness was not examined. |
@@ -66,7 +66,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | D5 | Hotspots of three cells; one slow recovery | Open, as D1. Those runs were not examined. |
 | D6 | Saturated nodes under ramps and Zipf load | Only speed: XFAIL `QueryLoadTest.balancesZipfLoadAt95Percent`, `QueryLoadTest.equalizesRampAtOtherUtilizations`. The hotspot of 250 cells was not examined. |
 | D7 | 17 write errors in an overload | Not examined |
-| D8 | Errors after a power loss of all nodes | [Open](power-loss-on-nine-nodes.md): rerun with the original window on 5 cores. Promises 1 to 4 held, and promise 5 did not. |
+| D8 | Errors after a power loss of all nodes | [Rerun](power-loss-on-nine-nodes.md) with the original window. Open if a node fails again before its groups have committed: XFAIL `LiveMajorityTest.servesAfterOneFailsAndAnotherReboots`. |
 | D9 | Overload fails requests to healthy cells | Confined to the overloaded nodes in `HotspotContainmentTest.overloadedCellAffectsOnlyItsNodesAndOnlyWhileItIsOverloaded`. Otherwise open, as D1. |
 | D10 | Cold nodes, or a hotspot during `purge`, shed queries | Only speed; not rerun |
 | D11 | A starting node delays queries | Only speed; not rerun |
@@ -74,7 +74,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | D13 | Queries of every cell at 2,000/s | Only speed; not rerun |
 | D14 | A query that outlasts the departure horizon fails | Open; no XFAIL. The horizon is now [shorter on small heaps](departure-log-heap.md). |
 | D15 | Healthy cells need other groups | [Open](lost-id-shard.md): XFAIL `HealthyCellTest`, `FrozenHandoffTest.writeToAFrozenLeafNeedsNoRecipient`, and `RecoveryIntentTest.getNeedsOnlyItsShard`, a case that worked in 0.5.0 |
-| D16 | Only a near node relays writes | [Fixed](relay-needs-near-node.md): `DistantRelayTest`. An HTTP request to an impaired node still fails; [the Python client moves on](python-paused-nodes.md). |
+| D16 | Only a near node relays writes | [Fixed](relay-needs-near-node.md): `DistantRelayTest`. A node that is stopped or cut off cannot answer its own HTTP callers; [the Python client moves on](python-paused-nodes.md). |
 | D17 | Unknown instead of refused | [Fixed](unknown-instead-of-refused.md): `LostCellWriteTest`. That a partial result lists the healthy cells that it has not read is intended: `QueryExecutionTest.boundsTheScansOfAPartialResultAndListsEveryUnreadCell`. |
 | D18 | Writes without `client_id` are refused after a pause | Intended, as such a write [may be late](delayed-plain-write.md). A token now suffices too. |
 | D19 | Refusals and evictions after a rebuild | Intended; the two minutes [no longer restart](restart-extends-read-only-period.md): `RecoveryFenceTest.restartDoesNotStartTheReadOnlyPeriodAgain`. [Open, and longer](delayed-write-after-shard-rebuild.md), without a token: XFAIL `RebuiltShardClientTest.callerWritesOnceTheReadOnlyPeriodHasEnded`. |
