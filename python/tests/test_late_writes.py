@@ -129,7 +129,6 @@ def test_clients_overwrite_each_others_point_although_their_tokens_are_stale(
             assert not is_stored(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/proxy-retry-reports-stored-id-as-refused.md")
 def test_repeated_put_does_not_list_a_stored_id_as_refused(cluster: LocalCluster, client: coppice.Client) -> None:
     """The caller sees only the second response, as behind a proxy that has lost the first."""
     token = send_request(cluster.get_url(), "GET", "/healthz", Message({}, b""))[1].headers[TOKEN_HEADER]

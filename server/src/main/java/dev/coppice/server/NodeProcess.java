@@ -277,6 +277,11 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     @Override
+    public String getAdvertisedHost() {
+      return HostAndPort.parse(options.advertiseAddress()).host();
+    }
+
+    @Override
     public boolean mayHaveDelayedInput() {
       return run.node().getPauseDetector().mayHaveDelayedInput();
     }

@@ -254,6 +254,10 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             context.alloc(),
             new MemoryReservation(budget, limits));
     request.setMayUseLease(mayUseLease);
+    request.setProxiedPut(
+        route == Route.UPSERT
+            && context.channel().localAddress() instanceof InetSocketAddress localAddress
+            && ProxyDetector.isProxied(newHead.headers(), localAddress, node.getAdvertisedHost()));
     setState(State.READING_BODY, limits.progressTimeout());
     bodyDeadlineNanos = System.nanoTime() + limits.transferTimeout().toNanos();
     if (HttpUtil.is100ContinueExpected(newHead)) {

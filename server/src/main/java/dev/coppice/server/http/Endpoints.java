@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What each route does. Nothing here blocks, and nothing heavy runs on the I/O thread. */
@@ -257,9 +258,15 @@ final class Endpoints {
     ApiError error = ApiError.fromFailure(failure);
     long[] refusedIds = {};
     long[] unknownIds = {};
+    boolean mayBeRepeated = request.isProxiedPut();
     if (CoppiceException.unwrapFailure(failure) instanceof WriteException exception) {
       refusedIds = exception.getRefusedIds();
       unknownIds = exception.getUnknownIds();
+      // An earlier copy makes the token stale, and so does the loss of the node that stored it.
+      mayBeRepeated |=
+          request.getRoute() == Route.UPSERT
+              && exception.isStale()
+              && request.getWriteToken() != null;
       if (exception.isStale()
           && request.getWriteToken() != null
           && node.canIssueWriteTokens()
@@ -277,8 +284,25 @@ final class Endpoints {
     } else {
       return Response.createError(error);
     }
+    if (mayBeRepeated && refusedIds.length > 0) {
+      unknownIds =
+          LongStream.concat(Arrays.stream(refusedIds), Arrays.stream(unknownIds)).toArray();
+      refusedIds = new long[0];
+      error = convertToUnknownOutcome(error);
+    }
     return Response.createError(
         error, JsonResponses.encodeWriteError(error, refusedIds, unknownIds));
+  }
+
+  /** Keeps a status that tells the caller to change the request or its token. */
+  private static ApiError convertToUnknownOutcome(ApiError refusal) {
+    String message =
+        "the outcome is unknown, because a proxy may have sent this PUT before (POST"
+            + " /v1/points/upsert avoids that); the result of this copy: "
+            + refusal.message();
+    return refusal.status() == 429 || refusal.status() == 503
+        ? ApiError.create(ErrorCode.OUTCOME_UNKNOWN, message)
+        : new ApiError(refusal.status(), refusal.code(), message);
   }
 
   private CompletableFuture<Response> getPoint(long id, Executor executor) {

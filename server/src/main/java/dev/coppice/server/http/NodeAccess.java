@@ -28,6 +28,9 @@ public interface NodeAccess {
   /** Returns the id of the node's cluster, or 0 if it has not joined one. */
   long getClusterId();
 
+  /** Returns the host by which other nodes and clients address this node. */
+  String getAdvertisedHost();
+
   /** See {@link PauseDetector#mayHaveDelayedInput}. */
   boolean mayHaveDelayedInput();
 

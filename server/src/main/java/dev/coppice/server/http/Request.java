@@ -30,6 +30,7 @@ final class Request {
   private final AtomicBoolean isBodyReleased = new AtomicBoolean();
   private volatile boolean isCancelled;
   private volatile boolean mayUseLease;
+  private volatile boolean isProxiedPut;
   private volatile boolean isDelayed;
   private volatile boolean isInputClosed;
   private volatile long readNanos;
@@ -66,6 +67,15 @@ final class Request {
 
   void setMayUseLease(boolean mayUseLease) {
     this.mayUseLease = mayUseLease;
+  }
+
+  /** Returns whether a proxy may have sent an earlier copy, of which the caller knows nothing. */
+  boolean isProxiedPut() {
+    return isProxiedPut;
+  }
+
+  void setProxiedPut(boolean isProxiedPut) {
+    this.isProxiedPut = isProxiedPut;
   }
 
   boolean isBinary() {

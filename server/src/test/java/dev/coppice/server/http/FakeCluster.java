@@ -87,6 +87,11 @@ final class FakeCluster implements Cluster, NodeAccess {
   }
 
   @Override
+  public String getAdvertisedHost() {
+    return "node.invalid";
+  }
+
+  @Override
   public boolean mayHaveDelayedInput() {
     return mayHaveDelayedInput;
   }

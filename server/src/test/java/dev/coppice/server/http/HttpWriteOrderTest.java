@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.WriteException;
 import dev.coppice.protocol.message.ClientMessage.ClockReply;
@@ -29,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HttpWriteOrderTest {
   private static final String DELETE = "POST /v1/points/delete";
   private static final String IDS = "{\"ids\":[1]}";
+  private static final String POINTS = "{\"points\":[{\"id\":1,\"vector\":[1,2,3]}]}";
+  private static final String REFUSED_ID = "\"refused_ids\":[\"1\"],\"unknown_ids\":[]";
+  private static final String UNKNOWN_ID = "\"refused_ids\":[],\"unknown_ids\":[\"1\"]";
   private static final long TOKEN_AGE_NANOS = HOURS.toNanos(1);
   private static final long STALL_MILLIS = 3000;
 
@@ -226,6 +230,67 @@ final class HttpWriteOrderTest {
     assertThat(deleteWithToken(WriteTokens.formatToken(reading)).status()).isEqualTo(200);
 
     assertThat(cluster.lastCaller.getNanosSinceWaiting()).isGreaterThan(TOKEN_AGE_NANOS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT /v1/points, 127.0.0.1:PORT, Accept, false",
+    "PUT /v1/points, localhost:PORT, Accept, false",
+    "PUT /v1/points, 127.0.0.1, Accept, true",
+    "PUT /v1/points, 127.0.0.1:1, Accept, true",
+    "PUT /v1/points, 127.0.0.2:PORT, Accept, true",
+    "PUT /v1/points, 127.0.0.1:PORT, Via, true",
+    "PUT /v1/points, 127.0.0.1:PORT, Forwarded, true",
+    "PUT /v1/points, 127.0.0.1:PORT, x-forwarded-for, true",
+    "POST /v1/points/upsert, 127.0.0.1, Via, false"
+  })
+  void refusalOfAProxiedPutIsAnUnknownOutcome(
+      String requestLine, String host, String headerName, boolean expectsUnknown)
+      throws IOException {
+    cluster.isReady = false;
+    String hostHeader = "Host: " + host.replace("PORT", String.valueOf(server.getPort()));
+
+    Reply reply = connection.call(requestLine, POINTS, hostHeader, headerName + ": value");
+
+    assertThat(reply.status()).isEqualTo(expectsUnknown ? 504 : 503);
+    assertThat(reply.getText()).contains(expectsUnknown ? UNKNOWN_ID : REFUSED_ID);
+  }
+
+  @Test
+  void proxiedPutDoesNotListAnAcknowledgedId() throws IOException {
+    var failure = new WriteException(ErrorCode.OUTCOME_UNKNOWN, "", new long[] {1}, new long[] {2});
+    cluster.writeHandler = _ -> CompletableFuture.failedFuture(failure);
+    String points =
+        "{'points':[{'id':1,'vector':[1,2,3]},{'id':2,'vector':[1,2,3]},{'id':3,'vector':[1,2,3]}]}";
+
+    Reply reply = connection.call("PUT /v1/points", points.replace('\'', '"'), "Via: 1.1 proxy");
+
+    assertThat(reply.getText()).contains("\"refused_ids\":[],\"unknown_ids\":[\"1\",\"2\"]");
+  }
+
+  /** The issuer of the token may have stored the first copy before it stopped. */
+  @Test
+  void putWithAStaleTokenHasAnUnknownOutcome() throws IOException {
+    String token = WriteTokens.formatToken(new ClockReply(123, 1, 1));
+
+    Reply reply = connection.call("PUT /v1/points", POINTS, WriteTokens.HEADER + ": " + token);
+
+    assertThat(reply.getErrorCode()).isEqualTo("STALE_WRITE_TOKEN");
+    assertThat(reply.getText()).contains(UNKNOWN_ID);
+  }
+
+  /** Expected to fail; see journal/proxy-retry-reports-stored-id-as-refused.md. */
+  @Test
+  void putThatAnUndetectableProxyRepeatsIsNotRefused() throws IOException {
+    String host = "Host: 127.0.0.1:" + server.getPort();
+    assertThat(connection.call("PUT /v1/points", POINTS, host).status()).isEqualTo(200);
+    cluster.isReady = false;
+
+    String error = connection.call("PUT /v1/points", POINTS, host).getText();
+
+    assertThatThrownBy(
+            () -> assertThat(error).doesNotContain(REFUSED_ID), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
