@@ -45,4 +45,9 @@ A model tester found three bugs in the first version:
 |---|---|---|
 | A sequential caller with a pool of connections got 503 for 10 of 10 deletes | The time since the accept counted as a stall, also on an open connection | It counts as idle time, and the test's case for it is inverted. A first request that is held whole, on a connection that stays open, can again replace a later write. |
 | A late `POST /v1/points/upsert` restored 6 of 20 deleted ids | Only `PUT` and deletes waited for the end of input | `Route.isWrite` |
-| A pipelined upsert that stalled in its body restored 5 of 5 deleted ids | The previous response made the connection idle | Not while a request is queued. A stall within pipelined headers still counts as idle time. |
+| A pipelined upsert that stalled in its body restored 5 of 5 deleted ids | The previous response made the connection idle | Not while a request is queued. |
+
+Three further stalls counted as idle time or were shortened: within a TLS record, within pipelined headers, and before the response to an
+earlier request. Reads are now observed before the TLS handler (`SocketInputObserver`), and the decoder assigns each gap to its request.
+Only an incomplete record or request makes a gap a stall, so a pooled connection is idle after its handshake. The tests are
+`HttpSecurityTest.delayWithinATlsRecordIsAStall`, and `HttpWriteOrderTest.stallInPipelinedHeadersIsNotIdleTime` with the two after it.

@@ -8,6 +8,7 @@ import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.MemoryBudget;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -20,16 +21,19 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -71,8 +75,12 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     CLOSED
   }
 
-  /** A decoded message, with the {@link System#nanoTime} at which its last bytes were read. */
-  private record QueuedMessage(HttpObject message, long readNanos) {}
+  /**
+   * A decoded message, with the {@link System#nanoTime} at which its last bytes were read.
+   *
+   * @param stallTimes those of the request, if {@code message} ends it
+   */
+  private record QueuedMessage(HttpObject message, long readNanos, InputStalls.Times stallTimes) {}
 
   private final NodeAccess node;
   private final RequestFilter filter;
@@ -115,13 +123,31 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     return state == State.IDLE ? Math.max(0, nowNanos - stateStartNanos) : -1;
   }
 
+  SocketInputObserver createSocketObserver(boolean usesTls) {
+    return new SocketInputObserver(stalls, usesTls);
+  }
+
+  /** Returns a decoder that also reports the bytes of a request whose headers are incomplete. */
+  HttpRequestDecoder createDecoder() {
+    return new HttpRequestDecoder() {
+      @Override
+      protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> messages)
+          throws Exception {
+        // A call decodes at most one request, whose end reaches channelRead before the next call.
+        if (bytes.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0) {
+          stalls.recordRequestBytes();
+        }
+        super.decode(context, bytes, messages);
+      }
+    };
+  }
+
   /** Returns the handler that precedes the HTTP decoder and reports the start of a request. */
   ChannelInboundHandlerAdapter createInputObserver() {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
         lastReadNanos = System.nanoTime();
-        stalls.recordRead(lastReadNanos);
         if (state == State.IDLE) {
           setState(State.READING_HEADERS, limits.progressTimeout());
         }
@@ -144,7 +170,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    queuedMessages.add(new QueuedMessage((HttpObject) message, lastReadNanos));
+    InputStalls.Times stallTimes =
+        message instanceof LastHttpContent ? stalls.finishRequest() : InputStalls.Times.NONE;
+    queuedMessages.add(new QueuedMessage((HttpObject) message, lastReadNanos, stallTimes));
     handleQueuedMessages(context);
   }
 
@@ -190,6 +218,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       QueuedMessage queued = queuedMessages.remove();
       if (request != null) {
         request.setReadNanos(queued.readNanos());
+        request.setStallTimes(queued.stallTimes());
       }
       try {
         handleMessage(context, queued.message());
@@ -294,10 +323,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
     if (content instanceof LastHttpContent) {
       state = State.PROCESSING;
-      currentRequest.setStallTimes(stalls.getTimes());
       if (currentRequest.getRoute().isWrite()
           && currentRequest.getWriteToken() == null
-          && stalls.getTimes().idleNanos().isPresent()) {
+          && currentRequest.getStallTimes().idleNanos().isPresent()) {
         var _ =
             context
                 .executor()

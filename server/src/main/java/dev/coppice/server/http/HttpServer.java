@@ -16,7 +16,6 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -197,6 +196,7 @@ public final class HttpServer implements AutoCloseable {
         return;
       }
       connections.add(channel);
+      channel.pipeline().addLast(handler.createSocketObserver(!security.isPlaintext()));
       security
           .getHttpServerContext()
           .ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
@@ -204,7 +204,7 @@ public final class HttpServer implements AutoCloseable {
           .pipeline()
           .addLast(
               handler.createInputObserver(),
-              new HttpRequestDecoder(),
+              handler.createDecoder(),
               new HttpResponseEncoder(),
               handler);
     }

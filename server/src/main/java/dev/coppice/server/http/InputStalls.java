@@ -22,27 +22,47 @@ final class InputStalls {
 
   private Times times = Times.NONE;
   private long lastActivityNanos = System.nanoTime();
-  private boolean isIdle = true;
+  private boolean hasPartialRequest;
+  private boolean hasPartialTlsRecord;
 
-  Times getTimes() {
-    return times;
-  }
-
+  /** Records input of the socket, before it is decrypted or decoded. */
   void recordRead(long nowNanos) {
-    if (nowNanos - lastActivityNanos >= MIN_STALL_NANOS && times.stallNanos().isEmpty()) {
-      OptionalLong startNanos = OptionalLong.of(lastActivityNanos);
+    if (nowNanos - lastActivityNanos >= MIN_STALL_NANOS) {
       times =
-          isIdle
-              ? new Times(OptionalLong.empty(), startNanos)
-              : new Times(startNanos, times.idleNanos());
+          isIdle()
+              ? new Times(OptionalLong.empty(), selectFirstGap(times.idleNanos()))
+              : new Times(selectFirstGap(times.stallNanos()), times.idleNanos());
     }
     lastActivityNanos = nowNanos;
-    isIdle = false;
+  }
+
+  void setHasPartialTlsRecord(boolean hasPartialTlsRecord) {
+    this.hasPartialTlsRecord = hasPartialTlsRecord;
+  }
+
+  void recordRequestBytes() {
+    hasPartialRequest = true;
+  }
+
+  /** Returns the gaps of the request whose last byte was just decoded. */
+  Times finishRequest() {
+    Times requestTimes = times;
+    times = Times.NONE;
+    hasPartialRequest = false;
+    return requestTimes;
   }
 
   void recordResponse(boolean hasPipelinedRequest) {
-    times = Times.NONE;
-    lastActivityNanos = System.nanoTime();
-    isIdle = !hasPipelinedRequest;
+    if (isIdle() && !hasPipelinedRequest) {
+      lastActivityNanos = System.nanoTime();
+    }
+  }
+
+  private boolean isIdle() {
+    return !hasPartialRequest && !hasPartialTlsRecord;
+  }
+
+  private OptionalLong selectFirstGap(OptionalLong earlierStartNanos) {
+    return OptionalLong.of(earlierStartNanos.orElse(lastActivityNanos));
   }
 }

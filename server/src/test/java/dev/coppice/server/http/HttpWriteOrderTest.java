@@ -159,6 +159,55 @@ final class HttpWriteOrderTest {
     assertThat(lateNanos.join()).isGreaterThan(MILLISECONDS.toNanos(STALL_MILLIS / 6));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 33, 40})
+  void stallInPipelinedHeadersIsNotIdleTime(int prefixLength) throws Exception {
+    CompletableFuture<Long> lateNanos = captureLateNanos();
+    String request = formatRequest(DELETE, IDS);
+
+    connection.send(formatRequest("GET /healthz", "") + request.substring(0, prefixLength));
+    connection.readReply();
+    Thread.sleep(STALL_MILLIS);
+    connection.send(request.substring(prefixLength));
+
+    assertThat(lateNanos.join()).isGreaterThan(MILLISECONDS.toNanos(STALL_MILLIS / 2));
+  }
+
+  @Test
+  void responseToAnEarlierRequestDoesNotShortenAStall() throws Exception {
+    var writeStart = new CompletableFuture<Void>();
+    var writeCompletion = new CompletableFuture<Void>();
+    cluster.writeHandler =
+        _ -> {
+          writeStart.complete(null);
+          return writeCompletion;
+        };
+    String requests = formatRequest(DELETE, IDS).repeat(2);
+    connection.send(requests.substring(0, requests.length() - 1));
+    writeStart.join();
+    CompletableFuture<Long> lateNanos = captureLateNanos();
+
+    Thread.sleep(STALL_MILLIS);
+    writeCompletion.complete(null);
+    connection.readReply();
+    connection.send(requests.substring(requests.length() - 1));
+
+    assertThat(lateNanos.join()).isGreaterThan(MILLISECONDS.toNanos(STALL_MILLIS / 2));
+  }
+
+  /** RFC 9112, 2.2, allows an empty line after a body. */
+  @Test
+  void emptyLineStartsNoRequest() throws Exception {
+    connection.send(formatRequest(DELETE, IDS) + "\r\n");
+    connection.readReply();
+    Thread.sleep(500);
+
+    connection.call(DELETE, IDS);
+
+    assertThat(((HttpWriteCaller) cluster.lastCaller).request().getStallTimes().stallNanos())
+        .isEmpty();
+  }
+
   @Test
   void callerCountsAsWaitingUntilItsTokenWasIssued() throws IOException {
     String token = connection.call("GET /healthz", "").headers().get(WriteTokens.HEADER);
