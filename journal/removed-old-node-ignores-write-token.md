@@ -17,13 +17,22 @@ powered off, a client with a new `WriteIdentity` per write waited 1 to 2.4 s for
 connection has its own probe of 200 ms, a relay checks its sender, and a client with an access token needs no probe
 (`oldJavaClientWaitsForOneShortProbePerConnection`). One result for all connections would be unsafe, since a paused node is silent too.
 
-**Cost.** In such a cluster without credentials, a Java client of 0.5.0 retries its first write on each connection: for about 0.3 s if the
-removed address does not respond, and for as long as a removed node runs.
+**Silence proved nothing.** When a partition ended, the old node's connection recovered before that of the probe, and a model tester saw 20 of
+20 deleted ids return. The sender is now identified:
 
-**Limit.** A removed node passes if it reaches another node but leaves its probe unanswered for 200 ms, and has not exited by then
-(`oldGatewayThatAnswersNoProbeDoesNotUndoALaterDelete`, expected to fail).
-The end of a partition can suffice, since the old node's connection may recover before that of the probe: the tester saw up to 20 of 20
-deleted ids return, also with the probe of 1 s.
+- With credentials only nodes have a certificate, so a write with one and without a fence is rejected. An upgraded relay that has checked its
+  own sender first sends a `ClockRequest`, which 0.5.0 lacks, and that exempts its connection.
+- Without credentials all nodes listen on loopback, so the source address tells nothing. But the node can bind the removed node's address, which
+  fails while that process runs, even if it is paused or its packets are dropped.
+
+The tests are `oldGatewayThatAnswersNoProbeDoesNotUndoALaterDelete`, the two after it, and `LocalSenderTest.bindDetectsAListenerThatAcceptsNoConnection`.
+
+**Cost.** In such a cluster without credentials, a Java client of 0.5.0 retries its first write on each connection: for about 0.3 s if the
+removed address does not respond, and for as long as the removed node, or any program other than a member, listens there.
+
+**Limit.** Without credentials, a gateway passes while nothing listens on its node's advertised address: a port forwarder has stopped, or
+an evicted node is erasing its disk. It then sends the same messages as a Java client of 0.5.0, from the same address
+(`oldGatewayWithoutAListenerDoesNotUndoALaterDelete`, expected to fail). This was read from the code, and not shown on real processes.
 
 **A failed attempt** rejected every write without a fence on a connection that had carried a message between nodes, and let a relay identify
 itself as upgraded. In two runs, 7 and 20 of the 20 ids still returned.

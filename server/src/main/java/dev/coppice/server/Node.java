@@ -313,8 +313,12 @@ public final class Node {
               ErrorCode.UNAVAILABLE,
               "the write has no fence, and may be from a removed node of 0.5.0 that still runs");
 
-      case ClockRequest _ ->
-          request.reply(requireNonNullElseGet(readClock(), this::createNotReadyError));
+      case ClockRequest _ -> {
+        if (unfencedWriteFilter != null) {
+          unfencedWriteFilter.recordUpgradedSender(request);
+        }
+        request.reply(requireNonNullElseGet(readClock(), this::createNotReadyError));
+      }
       case Message _ when services != null -> services.dispatchRequest(request);
       case MapPageRequest _, SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
           request.reply(createNotReadyError());

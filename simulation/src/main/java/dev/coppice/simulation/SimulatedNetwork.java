@@ -41,6 +41,7 @@ final class SimulatedNetwork {
   private final EventQueue events;
   private final Map<String, Endpoint> endpoints = new LinkedHashMap<>();
   private final List<Rule> rules = new ArrayList<>();
+  private final Set<String> certifiedAddresses = new LinkedHashSet<>();
   private final Set<String> messageTypes = new LinkedHashSet<>();
 
   SimulatedNetwork(EventQueue events) {
@@ -50,6 +51,10 @@ final class SimulatedNetwork {
   void addRule(Rule rule, long durationNanos) {
     rules.add(rule);
     events.schedule(durationNanos, () -> rules.remove(rule));
+  }
+
+  void addNodeCertificate(String address) {
+    certifiedAddresses.add(address);
   }
 
   List<String> getAddresses() {
@@ -214,6 +219,16 @@ final class SimulatedNetwork {
     @Override
     public Role getRole() {
       return remoteEnd.owner.role;
+    }
+
+    @Override
+    public boolean hasNodeCertificate() {
+      return certifiedAddresses.contains(remoteEnd.owner.address);
+    }
+
+    @Override
+    public boolean mayComeFrom(String address) {
+      return remoteEnd.owner.address.equals(address);
     }
 
     @Override

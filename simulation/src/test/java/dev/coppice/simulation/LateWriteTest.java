@@ -239,6 +239,39 @@ final class LateWriteTest {
 
     sendUnfencedUpsert(oldNode.rpc, /* attemptCount= */ 2);
 
+    assertThat(getPoint()).isEmpty();
+  }
+
+  @Test
+  void certificateIdentifiesAnOldGatewayAtAnyAddress() {
+    cluster.network.addNodeCertificate(OldNodeStub.ADDRESS);
+
+    sendUnfencedUpsert(new OldNodeStub(cluster).rpc, /* attemptCount= */ 3);
+
+    assertThat(getPoint()).isEmpty();
+  }
+
+  @Test
+  void upgradedNodeWithACertificateRelaysForAnOldJavaClient() {
+    addRemovedOldNode();
+    ADDRESSES.forEach(cluster.network::addNodeCertificate);
+    Server leader = ReplicaFinder.findLeader(servers, SHARD_ID);
+
+    relayWrite(
+        cluster.createClientRpc(),
+        servers.get(leader == servers.getFirst() ? 1 : 0).address,
+        new RelayedWrite(leader.getNodeId(), createUnfencedUpsert("client")));
+
+    assertThat(getPoint()).isPresent();
+  }
+
+  @Test
+  void oldGatewayWithoutAListenerDoesNotUndoALaterDelete() {
+    addRemovedOldNode();
+    cluster.await(() -> second.delete(IDS, null));
+
+    sendUnfencedUpsert(cluster.createClientRpc(), /* attemptCount= */ 2);
+
     Optional<float[]> point = getPoint();
     KnownIssue.expectFailure(() -> assertThat(point).isEmpty());
   }

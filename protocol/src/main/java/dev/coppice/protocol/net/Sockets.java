@@ -14,6 +14,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.SocketAddress;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +53,21 @@ final class Sockets {
   static boolean isFromThisProcess(Channel inbound) {
     return OUTBOUND_ADDRESSES.contains(
         Arrays.asList(inbound.remoteAddress(), inbound.localAddress()));
+  }
+
+  /**
+   * Returns false if {@code address} belongs to this machine and no process listens on it. Unlike a
+   * connection attempt, a bind is independent of packet filters.
+   */
+  static boolean mayHaveListener(String address) {
+    try (var socket = new Socket()) {
+      // This ignores closed connections, and lets a node start listening meanwhile.
+      socket.setReuseAddress(true);
+      socket.bind(HostAndPort.parse(address).resolve());
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   static IoHandlerFactory createHandlerFactory() {

@@ -3,6 +3,7 @@ package dev.coppice.protocol.rpc;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Role;
 
 /** A received request or one-way message, and the means to answer it. */
@@ -14,6 +15,16 @@ public interface Request {
   /** Returns the same object for all requests of one connection. */
   default Object getConnectionIdentity() {
     return this;
+  }
+
+  /** See {@link Connection#hasNodeCertificate}. */
+  default boolean hasNodeCertificate() {
+    return false;
+  }
+
+  /** See {@link Connection#mayComeFrom}. */
+  default boolean mayComeFrom(String address) {
+    return true;
   }
 
   /** Returns whether the request came from this process. */

@@ -12,8 +12,12 @@ import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.runtime.Transport;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,18 @@ final class LocalSenderTest {
               detector.recordSendTime(
                   origin.get(), NOW_MILLIS, /* isClient= */ true, SenderLag.UNKNOWN))
           .isTrue();
+    }
+  }
+
+  @Test
+  void bindDetectsAListenerThatAcceptsNoConnection() throws IOException {
+    try (var listener = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+        var unusedSocket = new Socket()) {
+      unusedSocket.setReuseAddress(true);
+      unusedSocket.bind(new InetSocketAddress(listener.getInetAddress(), 0));
+
+      assertThat(Sockets.mayHaveListener("127.0.0.1:" + listener.getLocalPort())).isTrue();
+      assertThat(Sockets.mayHaveListener("127.0.0.1:" + unusedSocket.getLocalPort())).isFalse();
     }
   }
 

@@ -18,6 +18,16 @@ record ForwardedConnection(Connection socket, Consumer<Envelope> sender) impleme
   }
 
   @Override
+  public boolean hasNodeCertificate() {
+    return socket.hasNodeCertificate();
+  }
+
+  @Override
+  public boolean mayComeFrom(String address) {
+    return socket.mayComeFrom(address);
+  }
+
+  @Override
   public Object getIdentity() {
     return socket.getIdentity();
   }
