@@ -108,7 +108,9 @@ final class LeaseTable {
         .keySet()
         .removeIf(
             memberId ->
-                !replica.getConfiguration().contains(memberId) && !isHolder(memberId, nowNanos));
+                !replica.getConfiguration().contains(memberId)
+                    && !isHolder(memberId, nowNanos)
+                    && confirmExpiry(getHolder(memberId)));
   }
 
   /** Advances the reportable index, and schedules a tick for each lease that holds it back. */

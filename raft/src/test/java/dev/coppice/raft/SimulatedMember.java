@@ -4,6 +4,7 @@ import static dev.coppice.raft.SafetyChecker.require;
 import static dev.coppice.raft.Scheduler.MICROSECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 
+import dev.coppice.raft.RaftMessage.AppendResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,9 @@ final class SimulatedMember implements RaftHost {
   final SimulatedDisk disk;
   RaftNode node;
   boolean canSendToLearners = true;
+
+  /** False for a member of 0.5.0, whose responses have no {@code sentNanos}. */
+  boolean reportsClock = true;
 
   /** Runs inside the host callbacks, to exercise reentrant calls. */
   Runnable callbackHook = () -> {};
@@ -50,8 +54,8 @@ final class SimulatedMember implements RaftHost {
   private final SimulatedGroup group;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final double clockRate;
-  private final long clockOffsetNanos;
+  private double clockRate;
+  private long clockOffsetNanos;
   private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
   private final List<Consumer<RaftNode>> deferredInputs = new ArrayList<>();
   private long stateMachineIndex;
@@ -219,6 +223,13 @@ final class SimulatedMember implements RaftHost {
     submit(node -> disk.appendCheckpoint(node.getPersistentState()));
   }
 
+  /** Changes the rate of the clock without a step. */
+  void setClockRate(double newRate) {
+    long nowNanos = nanoTime();
+    clockRate = newRate;
+    clockOffsetNanos += nowNanos - nanoTime();
+  }
+
   /** Checks that a lease read at this instant would see every reported write. */
   void checkLease() {
     if (isRunning && node.hasReadLease() && stateMachineIndex < group.checker.getReportedIndex()) {
@@ -235,7 +246,18 @@ final class SimulatedMember implements RaftHost {
 
   @Override
   public void send(long toMemberId, RaftMessage message, boolean isDeferrable) {
-    group.send(memberId, toMemberId, message, isDeferrable);
+    RaftMessage sentMessage =
+        !reportsClock && message instanceof AppendResponse response
+            ? new AppendResponse(
+                response.term(),
+                response.sequence(),
+                response.receivedIndex(),
+                response.matchIndex(),
+                response.appliedIndex(),
+                response.status(),
+                /* sentNanos= */ 0)
+            : message;
+    group.send(memberId, toMemberId, sentMessage, isDeferrable);
   }
 
   @Override
