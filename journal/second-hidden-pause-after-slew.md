@@ -16,13 +16,18 @@ sender leases for at least 1.1 s. A negative lead counts once it has been steady
 
 **A new sender that lags** looked like a queue, and got stale reads (`PauseTest.newSenderThatLagsGetsNoStaleRead`). Only the sender can tell
 the two apart: a reply with a later time than its own clock proves a lag. Its requests then say so (`SenderLag`). The first one denies it leases
-for 1.1 s, and until the lag is steady, so does each rise of 50 ms above its highest lead. An HTTP caller says nothing, and is treated alike if
-its first request is over 10 ms late. Six variants of that rule for all senders failed `HotspotScaleOutTest`, whose queues reach 3 s.
+for 1.1 s, and until the lag is steady, so does each rise of 50 ms above its highest lead. An HTTP caller says nothing, so every new one is treated alike:
+a lag that equals an earlier pause looks exact. Six variants of that rule for all senders failed `HotspotScaleOutTest`, whose queues reach 3 s.
 
-**What remains.** An HTTP caller whose first request follows the pause, and that lags by just as much, [looks exact](hidden-pause-stale-read.md).
-A clock that is set back can still look like a queue for 3 s. `ClockLeadTest` has an expected failure for each.
+**A clock that is set back** looked like a queue for 3 s. A Java client or node now compares its two clocks at each request, and reports a step
+of over 10 ms to each peer until that has answered. The peer then treats it as a new sender that lags. An HTTP request that is over 50 ms later
+than expected uses no lease.
 
-**Tests.** `ClockLeadTest`, `PauseTest.leadThatHasEndedHidesNoPause` and `senderWithAWrongClockRevealsAHiddenPause`.
+**What remains.** The clock behind a known HTTP address falls back by as much as the pause, within 50 ms: it is set back, or another caller
+shares the address. The node then has [the same input](hidden-pause-stale-read.md) as without both faults. `ClockLeadTest` has an expected failure.
+A Java client of 0.5.0 reports neither a lag nor a step. Not tried: a header in which the Python client reports a step.
+
+**Tests.** `ClockLeadTest`, `PauseTest.leadThatHasEndedHidesNoPause`, `senderWhoseClockWasJustSetBackGetsNoStaleRead` and `senderWithAWrongClockRevealsAHiddenPause`.
 
 **Cost.** A sender whose clock is over 50 ms ahead reads by ReadIndex for about 2 s after each idle second. A node keeps a record for
-each address that has sent a request in the last 20 minutes.
+each address that has sent a request in the last 20 minutes. A new HTTP caller reads by ReadIndex for 1.1 s.

@@ -83,6 +83,28 @@ final class PauseTest {
     checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
   }
 
+  /** No reply shows the step to the client before its next request. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "0, 30", "10, 2", "10, 30"})
+  void senderWhoseClockWasJustSetBackGetsNoStaleRead(long lagSeconds, long setBackSeconds) {
+    writePoint(1);
+    cluster.clientProcess.shiftWallClock(-SECONDS.toNanos(lagSeconds));
+    readForSeconds(5);
+    acquireLease();
+    cluster.clientProcess.shiftWallClock(-SECONDS.toNanos(setBackSeconds));
+    checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
+  }
+
+  @Test
+  void senderUsesLeasesAgainAfterItsClockWasSetBack() {
+    writePoint(1);
+    cluster.clientProcess.shiftWallClock(-SECONDS.toNanos(30));
+    readForSeconds(2);
+    long leaseReadCount = getLeaseReadCount();
+    acquireLease();
+    assertThat(getLeaseReadCount()).isGreaterThan(leaseReadCount);
+  }
+
   /** The client's clock leads or lags by more than the pause. */
   @ParameterizedTest
   @CsvSource({"-30, 2", "30, 2", "-30, 6", "30, 6"})

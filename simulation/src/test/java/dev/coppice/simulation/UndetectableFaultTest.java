@@ -91,6 +91,7 @@ final class UndetectableFaultTest {
     follower.process.pause(pauseNanos);
     follower.process.advanceMonotonicClock(-pauseNanos);
     follower.process.shiftWallClock(-pauseNanos);
+    cluster.clientProcess.advanceMonotonicClock(-pauseNanos);
     cluster.clientProcess.shiftWallClock(-pauseNanos);
     writePoint(2);
 

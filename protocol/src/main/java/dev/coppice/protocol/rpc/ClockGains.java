@@ -3,6 +3,8 @@ package dev.coppice.protocol.rpc;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.coppice.protocol.runtime.Scheduler;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The last time at which any wall clock, a peer's or the local one, was seen to have gained on the
@@ -10,6 +12,7 @@ import dev.coppice.protocol.runtime.Scheduler;
  */
 public final class ClockGains {
   private final Scheduler scheduler;
+  private final Set<PeerState> informedPeers = new HashSet<>();
 
   /** The wall clock minus the monotonic clock, at the last reply. */
   private long offsetMillis;
@@ -18,9 +21,34 @@ public final class ClockGains {
 
   private boolean hasLagged;
 
+  /** A lower bound on the wall clock minus the monotonic clock, at the last request. */
+  private long sendOffsetMillis;
+
+  private long lastSetBackNanos = Long.MIN_VALUE;
+
   ClockGains(Scheduler scheduler) {
     this.scheduler = scheduler;
     offsetMillis = scheduler.currentTimeMillis() - NANOSECONDS.toMillis(scheduler.nanoTime());
+    sendOffsetMillis = offsetMillis;
+  }
+
+  /** Returns the wall-clock time for a request, and records whether that clock was set back. */
+  long readSendMillis() {
+    // With both bounds, a preemption between two readings does not look like a step.
+    long startNanos = scheduler.nanoTime();
+    long nowMillis = scheduler.currentTimeMillis();
+    long maxOffsetMillis = nowMillis - NANOSECONDS.toMillis(startNanos);
+    if (sendOffsetMillis - maxOffsetMillis > SenderClock.MAX_HARMLESS_LAG_MILLIS) {
+      lastSetBackNanos = startNanos;
+      informedPeers.clear();
+    }
+    sendOffsetMillis = nowMillis - NANOSECONDS.toMillis(scheduler.nanoTime());
+    return nowMillis;
+  }
+
+  /** Returns whether {@code peer} has answered no call since the wall clock was set back. */
+  boolean hasUnreportedSetBack(PeerState peer) {
+    return lastSetBackNanos != Long.MIN_VALUE && !informedPeers.contains(peer);
   }
 
   /** Thread-safe. */
@@ -38,6 +66,9 @@ public final class ClockGains {
     long nowNanos = scheduler.nanoTime();
     peer.clock.recordReply(
         sendMillis - nowMillis, NANOSECONDS.toMillis(nowNanos - callStartNanos), nowNanos);
+    if (callStartNanos > lastSetBackNanos && hasUnreportedSetBack(peer)) {
+      informedPeers.add(peer);
+    }
     hasLagged |= sendMillis - nowMillis > SenderClock.MAX_HARMLESS_LAG_MILLIS;
     long newOffsetMillis = nowMillis - NANOSECONDS.toMillis(nowNanos);
     if (peer.hasClockGainedSince(nowNanos)

@@ -34,7 +34,11 @@ public final class PauseDetector {
   /** How long an idle sender is remembered. */
   private static final long LEAD_RETENTION_NANOS = MINUTES.toNanos(10);
 
-  private record Sender(SenderClock clock, SenderLag lag, boolean isOnSameMachine) {}
+  private record Sender(SenderClock clock, SenderLag lag, boolean isOnSameMachine) {
+    boolean isOutdatedBy(SenderLag newLag) {
+      return newLag == SenderLag.SET_BACK || (newLag == SenderLag.PRESENT && lag != newLag);
+    }
+  }
 
   private final Scheduler scheduler;
   private final Map<Object, Sender> clocksByOrigin = new ConcurrentHashMap<>();
@@ -75,14 +79,14 @@ public final class PauseDetector {
     long nowNanos = scheduler.nanoTime();
     long leadMillis = sendMillis - NANOSECONDS.toMillis(nowNanos) - clockOffsetMillis;
     Sender sender = clocksByOrigin.get(origin);
-    if (sender == null || (lag == SenderLag.PRESENT && sender.lag() != lag)) {
+    if (sender == null || sender.isOutdatedBy(lag)) {
       sender =
           clocksByOrigin.merge(
               origin,
               new Sender(new SenderClock(leadMillis, nowNanos, lag), lag, isLocalAddress(origin)),
-              (known, added) -> lag == SenderLag.PRESENT && known.lag() != lag ? added : known);
+              (known, added) -> known.isOutdatedBy(lag) ? added : known);
     }
-    return !sender.clock().recordLead(leadMillis, nowNanos)
+    return !sender.clock().recordLead(leadMillis, nowNanos, lag)
         && !(isClient && sender.isOnSameMachine() && hasOtherMachines);
   }
 

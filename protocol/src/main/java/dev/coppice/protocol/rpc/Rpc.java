@@ -280,7 +280,11 @@ public final class Rpc implements Transport.Listener {
                   connection.getOrigin(),
                   envelope.sendMillis(),
                   envelope.message() instanceof ClientMessage,
-                  envelope.load() == Envelope.LAGGING_CLOCK ? SenderLag.PRESENT : SenderLag.ABSENT);
+                  switch (envelope.load()) {
+                    case Envelope.LAGGING_CLOCK -> SenderLag.PRESENT;
+                    case Envelope.SET_BACK_CLOCK -> SenderLag.SET_BACK;
+                    default -> SenderLag.ABSENT;
+                  });
       var request = new RemoteRequest(connection, envelope, mayUseLease);
       if (isForeign) {
         request.reply(new RedirectReply(0, null));
@@ -409,16 +413,15 @@ public final class Rpc implements Transport.Listener {
       peer.wasDialed = true;
       dialedPeerCount++;
     }
+    long sendMillis = clockGains.readSendMillis();
+    int clockState = clockGains.hasLagged() ? Envelope.LAGGING_CLOCK : 0;
+    // Only the reply to a call ends the report.
+    if (requestId > 0 && clockGains.hasUnreportedSetBack(peer)) {
+      clockState = Envelope.SET_BACK_CLOCK;
+    }
     transport
         .getConnection(peer.address)
-        .send(
-            new Envelope(
-                requestId,
-                false,
-                clusterId,
-                clockGains.hasLagged() ? Envelope.LAGGING_CLOCK : 0,
-                scheduler.currentTimeMillis(),
-                message));
+        .send(new Envelope(requestId, false, clusterId, clockState, sendMillis, message));
   }
 
   private static void completeCall(PeerState peer, long requestId, Message reply) {

@@ -52,13 +52,14 @@ final class SenderClock {
     isLagKnown =
         lag == SenderLag.ABSENT
             || (lag == SenderLag.UNKNOWN && leadMillis >= -MAX_HARMLESS_LAG_MILLIS);
-    if (!isLagKnown) {
+    // A lag that equals an earlier pause looks like an exact clock.
+    if (lag != SenderLag.ABSENT) {
       suspectUntilNanos = nowNanos + PauseDetector.RECOVERY_NANOS;
     }
   }
 
   /** Records a request, and returns whether a hidden pause may have preceded it. */
-  synchronized boolean recordLead(long leadMillis, long nowNanos) {
+  synchronized boolean recordLead(long leadMillis, long nowNanos, SenderLag lag) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       endWindow(nowNanos - windowStartNanos < 2 * WINDOW_NANOS);
       windowStartNanos = nowNanos;
@@ -74,9 +75,9 @@ final class SenderClock {
       initialMaxLeadMillis = Math.max(initialMaxLeadMillis, leadMillis);
       isLagKnown = leadMillis >= -MAX_HARMLESS_LAG_MILLIS || steadyCount == MIN_STEADY_COUNT;
     }
-    // A clock that was ahead and is set back could conceal a pause.
+    // A clock that is set back could conceal a pause, and an HTTP caller does not report that.
     boolean mayBeSetBack =
-        expectedLeadMillis > MAX_CLOCK_LEAD_MILLIS
+        (lag == SenderLag.UNKNOWN || expectedLeadMillis > MAX_CLOCK_LEAD_MILLIS)
             && expectedLeadMillis - leadMillis > MAX_CLOCK_LEAD_MILLIS;
     return mayBeSetBack || nowNanos < suspectUntilNanos;
   }

@@ -6,6 +6,8 @@ public enum SenderLag {
   ABSENT,
   /** A reply has had a later time than the sender's clock at its arrival. */
   PRESENT,
+  /** Its clock was set back, so its earlier requests are no reference. */
+  SET_BACK,
   /** It does not compare clocks, like an HTTP caller. */
   UNKNOWN
 }

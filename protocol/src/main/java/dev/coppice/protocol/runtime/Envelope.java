@@ -7,14 +7,17 @@ import dev.coppice.protocol.message.Message;
  *
  * @param requestId pairs a reply with its request; 0 for a one-way message
  * @param clusterId the sender's cluster, or 0 if it has none yet
- * @param load in a reply the sender's load, as defined by {@code PeerState}; in a request 0 or
- *     {@link #LAGGING_CLOCK}
+ * @param load in a reply the sender's load, as defined by {@code PeerState}; in a request 0, {@link
+ *     #LAGGING_CLOCK} or {@link #SET_BACK_CLOCK}
  * @param sendMillis the sender's wall-clock time, or 0; see {@code PauseDetector}
  */
 public record Envelope(
     long requestId, boolean isReply, long clusterId, int load, long sendMillis, Message message) {
   /** A reply has shown that the wall clock of the sender lags. 0.5.0 ignores it. */
   public static final int LAGGING_CLOCK = 1;
+
+  /** The sender's wall clock was set back since its last answered call. 0.5.0 ignores it. */
+  public static final int SET_BACK_CLOCK = 2;
 
   public Envelope(long requestId, boolean isReply, long clusterId, int load, Message message) {
     this(requestId, isReply, clusterId, load, 0, message);

@@ -49,7 +49,7 @@ final class LocalSenderTest {
 
     assertThat(
             detector.recordSendTime(
-                InetAddress.ofLiteral(address), NOW_MILLIS, isClient, SenderLag.UNKNOWN))
+                InetAddress.ofLiteral(address), NOW_MILLIS, isClient, SenderLag.ABSENT))
         .isEqualTo(expectsLease);
   }
 
@@ -79,7 +79,7 @@ final class LocalSenderTest {
 
       assertThat(
               detector.recordSendTime(
-                  origin.get(), NOW_MILLIS, /* isClient= */ true, SenderLag.UNKNOWN))
+                  origin.get(), NOW_MILLIS, /* isClient= */ true, SenderLag.ABSENT))
           .isTrue();
     }
   }

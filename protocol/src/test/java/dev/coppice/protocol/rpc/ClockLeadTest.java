@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class ClockLeadTest {
   private SenderClock clock = new SenderClock(0, 0);
+  private SenderLag lag = SenderLag.ABSENT;
   private long nowMillis;
 
   @ParameterizedTest
@@ -48,24 +49,36 @@ final class ClockLeadTest {
     assertThat(sendRequests(-29_000, 10)).isTrue();
   }
 
-  /** Expected to fail; see journal/second-hidden-pause-after-slew.md. */
   @Test
   void newHttpSenderRevealsAPauseThatEqualsItsLag() {
     long pauseMillis = 30_000;
     long lagMillis = 30_000;
     clock = new SenderClock(pauseMillis - lagMillis, 0, SenderLag.UNKNOWN);
 
-    expectUndetectedPause(sendRequests(pauseMillis - lagMillis, 10));
+    assertThat(sendRequests(pauseMillis - lagMillis, 10)).isTrue();
+    assertThat(sendRequests(pauseMillis - lagMillis, 1000)).isTrue();
+    assertThat(sendRequests(pauseMillis - lagMillis, 200)).isFalse();
   }
 
-  /** Expected to fail; see journal/second-hidden-pause-after-slew.md. */
   @Test
-  void senderWhoseClockWasJustSetBackRevealsAPause() {
+  void httpSenderWhoseClockWasJustSetBackRevealsAPause() {
+    lag = SenderLag.UNKNOWN;
     long pauseMillis = 1000;
     sendRequests(0, 4000);
     sendRequests(-30_000, 1000);
 
-    expectUndetectedPause(sendRequests(-30_000 + pauseMillis, 10));
+    assertThat(sendRequests(-30_000 + pauseMillis, 10)).isTrue();
+  }
+
+  /** Expected to fail; see journal/second-hidden-pause-after-slew.md. */
+  @Test
+  void httpSenderWhoseClockIsSetBackByThePauseRevealsIt() {
+    lag = SenderLag.UNKNOWN;
+    long pauseMillis = 1000;
+    long setBackMillis = 1000;
+    sendRequests(0, 4000);
+
+    expectUndetectedPause(sendRequests(pauseMillis - setBackMillis, 10));
   }
 
   @Test
@@ -98,7 +111,7 @@ final class ClockLeadTest {
   private boolean sendRequests(long leadMillis, long durationMillis) {
     boolean isSuspect = false;
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 10) {
-      isSuspect = clock.recordLead(leadMillis, MILLISECONDS.toNanos(nowMillis));
+      isSuspect = clock.recordLead(leadMillis, MILLISECONDS.toNanos(nowMillis), lag);
     }
     return isSuspect;
   }
