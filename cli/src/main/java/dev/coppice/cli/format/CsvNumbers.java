@@ -46,7 +46,9 @@ final class CsvNumbers {
 
   /** Throws if the file, which has been parsed to its end, could consist of grouped integers. */
   void checkDigitGrouping() {
-    if (ambiguousNumber != null && hasInteger && !hasFraction) {
+    // The locales that delimit with ';' group digits with '.'.
+    boolean suggestsGrouping = hasInteger || (delimiter == ';' && hasPoint);
+    if (ambiguousNumber != null && suggestsGrouping && !hasFraction) {
       throw new IllegalArgumentException(
           "%s could be a fraction or an integer with digit grouping; save the file without grouping, or with the delimiter ','"
               .formatted(TextValues.quote(ambiguousNumber)));

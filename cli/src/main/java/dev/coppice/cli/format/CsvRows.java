@@ -57,7 +57,8 @@ final class CsvRows {
                 .chars()
                 .filter(value -> unquoted.indexOf(value) >= 0)
                 .findFirst()
-                .orElse(',');
+                // A data frame's header starts with the delimiter if its index has no name.
+                .orElse(firstLine.matches("\t(0|\"?\\p{L}.*)") ? '\t' : ',');
     hasSkippedRecord =
         delimiter != ' ' && blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
     hasLeadingBlankLine = !blankLines.isEmpty();

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -61,9 +62,7 @@ final class JsonLinesParser {
     for (String key = parser.nextName(); key != null; key = parser.nextName()) {
       parser.nextToken();
       if (!key.equalsIgnoreCase(vectorKey)) {
-        keys.add(key);
-        values.add(parser.getString());
-        parser.skipChildren();
+        collectFields(parser, key, keys, values);
       } else if (vector == null) {
         vector = parseVector(parser);
       } else {
@@ -80,7 +79,7 @@ final class JsonLinesParser {
     if (vector != null) {
       int idIndex =
           Columns.findIdAmongFields(
-              keys, "id", index -> TextValues.isId(values.get(index)), options);
+              keys, "id", index -> couldHoldId(keys.get(index), values.get(index)), options);
       OptionalLong id =
           idIndex == Columns.NONE
               ? OptionalLong.empty()
@@ -96,6 +95,26 @@ final class JsonLinesParser {
     if (isVerified && checksumIndex >= 0) {
       checksum.endExport(values.get(checksumIndex));
     }
+  }
+
+  /** Adds the current value, and the fields of a nested object under paths such as meta.id. */
+  private static void collectFields(
+      JsonParser parser, String path, List<String> keys, List<String> values) {
+    keys.add(path);
+    values.add(parser.getString());
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      parser.skipChildren();
+      return;
+    }
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      parser.nextToken();
+      collectFields(parser, path + "." + key, keys, values);
+    }
+  }
+
+  private static boolean couldHoldId(String path, String value) {
+    return TextValues.isId(value)
+        || Columns.IS_ID_NAME.test(path.substring(path.lastIndexOf('.') + 1));
   }
 
   private static FloatArrayList parseVector(JsonParser parser) {

@@ -130,8 +130,19 @@ final class ParquetParser {
             ? lists.getFirst()
             : fields.get(Columns.findNamed(names, "--vector-column", options.vectorColumn()));
     int idColumn =
-        Columns.findIdAmongFields(names, "id", column -> couldHoldIds(fields.get(column)), options);
+        Columns.findIdAmongFields(
+            names,
+            "id",
+            column -> couldHoldIds(fields.get(column)) || hasNestedId(fields.get(column)),
+            options);
     return new Layout(idColumn == Columns.NONE ? null : fields.get(idColumn), List.of(vectorField));
+  }
+
+  private static boolean hasNestedId(SchemaNode field) {
+    return field instanceof GroupNode group
+        && !group.isList()
+        && group.children().stream()
+            .anyMatch(child -> Columns.IS_ID_NAME.test(child.name()) || hasNestedId(child));
   }
 
   /** Byte arrays count, since they may be decimal strings or numbers. */

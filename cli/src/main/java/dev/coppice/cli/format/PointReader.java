@@ -9,6 +9,7 @@ import io.jhdf.HdfFile;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -61,6 +62,8 @@ public final class PointReader implements PointSource {
     } catch (ZipException | EOFException e) {
       throw addPath(
           "the compressed data is corrupt or truncated: " + TextValues.describeRootCause(e), e);
+    } catch (InternalError e) {
+      throw createReadError(e);
     }
   }
 
@@ -114,7 +117,16 @@ public final class PointReader implements PointSource {
       return new PointBatch(batchIds, vectors);
     } catch (IllegalArgumentException e) {
       throw addPath(String.valueOf(e.getMessage()), e);
+    } catch (InternalError e) {
+      throw createReadError(e);
     }
+  }
+
+  /** The JVM reports a failed read of a mapped page as an {@link InternalError}, with no path. */
+  private UncheckedIOException createReadError(InternalError cause) {
+    return new UncheckedIOException(
+        path + ": a read failed in the file, its ids file or a temporary copy; check their disks",
+        new IOException(cause));
   }
 
   private FileFormat findFormat() {

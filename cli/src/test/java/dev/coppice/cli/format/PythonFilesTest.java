@@ -92,6 +92,7 @@ class PythonFilesTest {
     "labels.npz, --dataset=train does not exist",
     "corrupt.npz, checksum of arr_0.npy",
     "labels.parquet, could hold the ids",
+    "struct-id.parquet, could hold the ids",
     "range-index.parquet, the pandas index",
     "null.parquet, row 1: column vector",
     "negative-id.parquet, row 0: id=",
