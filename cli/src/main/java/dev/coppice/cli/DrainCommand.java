@@ -8,6 +8,8 @@ import dev.coppice.client.CoppiceClient;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.status.ClusterHealth.Kind;
+import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
 import java.time.Duration;
@@ -59,7 +61,7 @@ final class DrainCommand implements Callable<Integer> {
         ClusterStatus firstStatus = client.getStatusSummary();
         checkDrainCanFinish(firstStatus);
         client.setDraining(address, true);
-        waitUntilEmpty(client, createNodeFilter(address, firstStatus.nodes()));
+        waitUntilEmpty(client, firstStatus.nodes());
       }
     }
     String summary = isCancel ? " takes replicas again." : " has no replicas and can be stopped.";
@@ -96,11 +98,13 @@ final class DrainCommand implements Callable<Integer> {
     return hasAddress.or(node -> nodeIds.contains(node.nodeId()));
   }
 
-  private void waitUntilEmpty(CoppiceClient client, Predicate<NodeStatus> isTarget)
+  private void waitUntilEmpty(CoppiceClient client, List<NodeStatus> initialNodes)
       throws InterruptedException {
+    Predicate<NodeStatus> isTarget = createNodeFilter(address, initialNodes);
     String previousProgress = "";
     while (true) {
       ClusterStatus status = client.getStatusSummary();
+      checkNoSuccessor(initialNodes, status);
       long replicaCount =
           status.nodes().stream().filter(isTarget).mapToLong(NodeStatus::replicaCount).sum();
       if (status.isDirectoryAvailable() && replicaCount == 0) {
@@ -117,9 +121,28 @@ final class DrainCommand implements Callable<Integer> {
     }
   }
 
+  /** A node that starts at {@code address} with an empty disk does not inherit the drain. */
+  private void checkNoSuccessor(List<NodeStatus> initialNodes, ClusterStatus status) {
+    for (NodeStatus node : status.nodes()) {
+      if (node.address().equals(address)
+          && node.state() == NodeState.UP
+          && initialNodes.stream().noneMatch(initial -> initial.nodeId() == node.nodeId())) {
+        throw new CoppiceException(
+            ErrorCode.UNAVAILABLE,
+            "a new node has started at address=%s, and takes replicas; run 'coppice drain' again to drain it too"
+                .formatted(address));
+      }
+    }
+  }
+
   private String describeObstacle(ClusterStatus status) {
     if (!status.isDirectoryAvailable()) {
       return "; the drain waits for the directory";
+    }
+    for (Problem problem : status.health().problems()) {
+      if (problem.kind() == Kind.GROUPS_UNAVAILABLE) {
+        return "; the replicas of an unavailable group cannot move, and " + problem.message();
+      }
     }
     long otherCount = countOtherNodes(status);
     return otherCount >= CELL_VOTER_COUNT
