@@ -27,6 +27,20 @@ public final class Outages {
   }
 
   /**
+   * Describes the wait that {@code reporterNodeId} reports. A replica awaits its own node if its
+   * log lacks an entry that an earlier run knew to be committed.
+   */
+  public static String describeWait(
+      ClusterMap map, long groupId, long[] awaitedNodeIds, long reporterNodeId) {
+    return Arrays.equals(awaitedNodeIds, new long[] {reporterNodeId})
+        ? ("%s is unavailable: %s is running, but its data directory lacks committed writes, as a"
+               + " restored copy does. Start that node with its latest data directory. Only if that"
+               + " is gone, run `coppice recover`, whose plan says whether it needs --trust-disks")
+            .formatted(Ids.formatGroup(groupId), formatNodes(map, awaitedNodeIds))
+        : createWaitingError(map, groupId, awaitedNodeIds).message();
+  }
+
+  /**
    * Returns the error of a group that does not answer, for a caller that cannot know whether it
    * waits after a restart or has lost its majority.
    */

@@ -79,12 +79,14 @@ final class StatusBuilder {
 
   private record Group(Placement placement, GroupLoad load, GroupState state, boolean hasLoad) {}
 
+  private record ReportedOutage(long reporterNodeId, long[] awaitedNodeIds) {}
+
   private final ClusterMap map;
   private final Observations observations;
   private final DirectoryView view;
   private final int treeNodeCount;
   private final LongSet liveNodeIds = new LongOpenHashSet();
-  private final Long2ObjectMap<NodeHealth.Outage> outagesByGroupId = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<ReportedOutage> outagesByGroupId = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<Group> groups = new Long2ObjectLinkedOpenHashMap<>();
   private final List<NodeStatus> nodes;
   private final Sample sample;
@@ -112,7 +114,11 @@ final class StatusBuilder {
           observation
               .health()
               .outages()
-              .forEach(outage -> outagesByGroupId.putIfAbsent(outage.groupId(), outage));
+              .forEach(
+                  outage ->
+                      outagesByGroupId.putIfAbsent(
+                          outage.groupId(),
+                          new ReportedOutage(node.nodeId(), outage.awaitedNodeIds())));
         }
       }
     }
@@ -308,14 +314,14 @@ final class StatusBuilder {
   }
 
   private String describeOutage(long groupId) {
-    NodeHealth.Outage reported = outagesByGroupId.get(groupId);
+    ReportedOutage reported = outagesByGroupId.get(groupId);
     long[] stalledNodeIds = findStalledVoters(groups.get(groupId).placement());
     if (reported == null && stalledNodeIds.length > 0) {
       return "%s cannot store writes: it needs the stalled disk of %s"
           .formatted(Ids.formatGroup(groupId), String.join(" or ", getAddresses(stalledNodeIds)));
     }
     return reported != null
-        ? Outages.createWaitingError(map, groupId, reported.awaitedNodeIds()).message()
+        ? Outages.describeWait(map, groupId, reported.awaitedNodeIds(), reported.reporterNodeId())
         : Outages.describeOutage(map, groupId, this::isUnresponsive);
   }
 

@@ -177,8 +177,8 @@ public final class RecoveryMonitor {
       Outage first = waiting.getFirst();
       LOGGER.warn(
           "{} ({} such groups on this node)",
-          Outages.createWaitingError(context.map(), first.groupId(), first.awaitedNodeIds())
-              .message(),
+          Outages.describeWait(
+              context.map(), first.groupId(), first.awaitedNodeIds(), self.nodeId()),
           waiting.size());
     }
   }

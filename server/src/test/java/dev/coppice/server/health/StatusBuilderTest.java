@@ -119,6 +119,18 @@ class StatusBuilderTest {
   }
 
   @Test
+  void reportsARestoredNodeAsRunning() {
+    groupLoad = new GroupLoad(0, 0, 0, 0, 0, 0);
+    hasElectionTimedOut = true;
+    var outage = new NodeHealth.Outage(1, new long[] {1});
+    createObservation(1, new NodeHealth(FREE_BYTES, 0, 0, 0, 0, 0, 0, List.of(outage)));
+
+    assertThat(buildStatus(true).health().problems().getFirst().message())
+        .contains("db1 is running", "lacks committed writes")
+        .doesNotContain("is down");
+  }
+
+  @Test
   void reportsUnknownFiguresAsNullWithoutDirectory() {
     var problem = new Problem(Kind.DIRECTORY_UNAVAILABLE, 1, "no leader");
     ClusterStatus status =

@@ -1,0 +1,11 @@
+# `status` described a running, restored node as down or unreachable
+
+**Found** by a model tester, who restored a copy of a single node's data directory.
+
+**Cause.** A replica whose log lacks a committed entry awaits its own node, and got the message for absent nodes.
+
+**Fix.** The status and the node's log say that the node runs, but lacks committed writes.
+
+**Test.** `StatusBuilderTest.reportsARestoredNodeAsRunning`.
+
+**Cost.** None.
