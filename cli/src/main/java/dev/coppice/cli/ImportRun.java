@@ -10,6 +10,7 @@ import dev.coppice.client.BulkImporter;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
 import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -72,6 +73,16 @@ final class ImportRun {
       source.forEachBatch(skippedRowCount, this::storeBatch);
       importer.finish();
     } catch (CoppiceException e) {
+      if (e.getCause() instanceof CoppiceException cause
+          && cause.getCode() == ErrorCode.INVALID_ARGUMENT
+          && source.hasImplicitIds()) {
+        // Another run would meet the same conflict. Exit code 2 would mean that nothing is stored.
+        throw new IOException(
+            ("the file has no ids, and a row index would overwrite another point (%s); at least %d"
+                    + " of %d rows are stored; pass --ids, or --row-ids to overwrite")
+                .formatted(cause.getMessage(), progress.getCurrent(), rowCount),
+            e);
+      }
       throw new CoppiceException(
           e.getCode(),
           "%s; at least %d of %d rows are stored, and the import is safe to run again"

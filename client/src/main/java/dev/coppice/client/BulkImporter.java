@@ -222,7 +222,9 @@ public final class BulkImporter {
       step.run();
     } catch (WriteException e) {
       abortImport(e);
-      throw createWriteError(e, newIds);
+      WriteException error = createWriteError(e, newIds);
+      error.initCause(e);
+      throw error;
     } catch (IOException e) {
       abortImport(e);
       throw createSortError(e);
