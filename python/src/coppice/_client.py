@@ -5,8 +5,10 @@ import math
 import numbers
 import os
 import re
+import threading
 import time
 from collections.abc import Sequence, Set
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +32,9 @@ _MAX_COMPONENTS_PER_BATCH = 1 << 20
 # The status grows with the cluster, and a small cluster can replace all its addresses sooner.
 _DISCOVERY_INTERVAL_PER_NODE_S = 0.25
 _MAX_DISCOVERY_INTERVAL_S = 30.0
+# Without failures, the interval has no maximum, so that the bytes per second do not grow with the cluster.
+_PERIODIC_DISCOVERY_INTERVAL_PER_NODE_S = 2.0
+_MIN_PERIODIC_DISCOVERY_INTERVAL_S = 20.0
 _DISCOVERY_TIMEOUT_S = 1.0
 
 
@@ -234,24 +239,35 @@ class Client:
         return transport, Writer(transport)
 
     def _prepare_transport(self) -> Transport:
-        interval_s = min(_MAX_DISCOVERY_INTERVAL_S, _DISCOVERY_INTERVAL_PER_NODE_S * max(1, len(self._discovered_urls)))
-        if (
-            self._discover
-            and time.monotonic() - self._discovery_time > interval_s
-            and self._transport.has_failure_since(self._discovery_time)
-        ):
+        if self._discover and self._is_discovery_due():
             self._discovery_time = time.monotonic()
-            reply = self._transport.send("GET", "/v1/cluster/summary", b"", JSON_MEDIA_TYPE, _DISCOVERY_TIMEOUT_S)
-            if isinstance(reply, Response):
-                self._record_nodes(json.loads(reply.body))
+            # No thread can start during the interpreter's shutdown.
+            with suppress(RuntimeError):
+                threading.Thread(target=self._refresh_nodes, name="coppice-discovery").start()
         return self._transport
+
+    def _is_discovery_due(self) -> bool:
+        elapsed_s = time.monotonic() - self._discovery_time
+        node_count = max(1, len(self._discovered_urls))
+        if elapsed_s > max(_MIN_PERIODIC_DISCOVERY_INTERVAL_S, _PERIODIC_DISCOVERY_INTERVAL_PER_NODE_S * node_count):
+            return True
+        interval_s = min(_MAX_DISCOVERY_INTERVAL_S, _DISCOVERY_INTERVAL_PER_NODE_S * node_count)
+        return elapsed_s > interval_s and self._transport.has_failure_since(self._discovery_time)
+
+    def _refresh_nodes(self) -> None:
+        reply = self._transport.send("GET", "/v1/cluster/summary", b"", JSON_MEDIA_TYPE, _DISCOVERY_TIMEOUT_S)
+        if isinstance(reply, Response):
+            self._record_nodes(json.loads(reply.body))
 
     def _record_nodes(self, status: dict[str, Any]) -> None:
         if self._discover:
+            # An isolated node reports all others as UNKNOWN.
+            known_urls = set(self._discovered_urls)
             self._discovered_urls = [
                 node["http_url"]
                 for node in status["nodes"]
-                if node["state"] == "UP" and self._has_allowed_scheme(node["http_url"])
+                if (node["state"] == "UP" and self._has_allowed_scheme(node["http_url"]))
+                or (node["state"] == "UNKNOWN" and node["http_url"] in known_urls)
             ]
             self._transport.set_discovered_urls(self._discovered_urls)
 

@@ -98,11 +98,12 @@ class Transport:
         self.concurrency = concurrency
         self.timeout_s = timeout_s
         self._seed_urls = list(seed_urls)
-        self._urls = list(seed_urls)
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
         self._pools = create_pools(concurrency, ca_certificate)
         # A generator of its own leaves the application's seeded one alone.
         self._random = random.Random()
+        self._urls = list(set(seed_urls))
+        self._random.shuffle(self._urls)
         self._lock = threading.Lock()
         self._failure_times: dict[str, float] = {}
         self._rejection_times: dict[str, float] = {}
@@ -116,7 +117,9 @@ class Transport:
         all_urls = list({*self._seed_urls, *urls})
         self._random.shuffle(all_urls)
         with self._lock:
-            self._urls = all_urls
+            # A new order selects other nodes, which need new connections.
+            if set(all_urls) != set(self._urls):
+                self._urls = all_urls
 
     def has_failure_since(self, start_time: float) -> bool:
         with self._lock:
