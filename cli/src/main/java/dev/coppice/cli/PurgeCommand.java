@@ -22,7 +22,8 @@ import picocli.CommandLine.Spec;
     name = "purge",
     description = {
       "Remove deleted and overwritten vectors from the files of every node, and wait for that.",
-      "It also deletes the files that nodes have set aside as damaged. It fails if a node is down."
+      "It also deletes the files that nodes have set aside as damaged. It fails if a node is down.",
+      "It waits for running exports, however slow they are."
     },
     footer = "  coppice purge --seeds db1:7400")
 final class PurgeCommand implements Callable<Integer> {

@@ -3,9 +3,9 @@ package dev.coppice.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.client.ClientClosedException;
 import dev.coppice.client.CoppiceClient;
 import java.nio.file.Path;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,15 +25,10 @@ final class AbandonedExportIT {
     try (CoppiceClient client = cluster.connect()) {
       client.upsert(LongStream.range(0, POINT_COUNT).toArray(), new float[POINT_COUNT * DIMENSION]);
       for (int index = 0; index < MAX_CURSOR_COUNT; index++) {
-        assertThatThrownBy(
-                () ->
-                    client.exportShard(
-                        0,
-                        _ -> {
-                          throw new CancellationException();
-                        }))
-            .isInstanceOf(CancellationException.class);
+        abandonCursor(cluster);
       }
+      assertThatThrownBy(() -> client.exportShard(0, _ -> {}))
+          .hasMessageContaining("already serves 64 exports");
 
       var fileExport = new FutureTask<>(() -> cluster.run("export", directory.resolve("all.npy")));
       Thread.startVirtualThread(fileExport);
@@ -43,5 +38,12 @@ final class AbandonedExportIT {
     } finally {
       cluster.destroy();
     }
+  }
+
+  /** A closed client, like a killed one, can neither renew nor release its cursor. */
+  private static void abandonCursor(TestCluster cluster) throws Exception {
+    CoppiceClient client = cluster.connect();
+    assertThatThrownBy(() -> client.exportShard(0, _ -> client.close()))
+        .isInstanceOf(ClientClosedException.class);
   }
 }

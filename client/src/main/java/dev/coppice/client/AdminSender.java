@@ -12,6 +12,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.ClientMessage.ClockRequest;
+import dev.coppice.protocol.message.ClientMessage.CursorAction;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.ExportReply;
@@ -44,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,12 @@ final class AdminSender {
 
   /** What a page in transit may take beyond the timeout. Its cursor expires after this time. */
   private static final long PAGE_TRANSFER_NANOS = SECONDS.toNanos(60);
+
+  /** Several renewals may be lost within the 60 s after which a cursor expires. */
+  private static final long CURSOR_RENEWAL_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  /** The caller waits for a release, and the cursor expires without one. */
+  private static final long CURSOR_RELEASE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   /** A coordinator below this level can discard writes that a present replica has. */
   private static final int COORDINATOR_FEATURE_LEVEL = 3;
@@ -221,6 +229,37 @@ final class AdminSender {
           4,
           reply -> onReply.accept(reply, previous.address()));
     }
+    return future;
+  }
+
+  /** Renews the cursor of {@code page} periodically while {@code isInUse} returns true. */
+  CompletableFuture<@Nullable Void> startCursorRenewal(
+      int shardIndex, ExportPage page, BooleanSupplier isInUse) {
+    var renewal = new ExportRequest(shardIndex, page.reply().cursorId(), CursorAction.RENEW);
+    scheduleRenewal(page.address(), renewal, isInUse);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private void scheduleRenewal(String address, ExportRequest renewal, BooleanSupplier isInUse) {
+    rpc.getScheduler()
+        .schedule(
+            CURSOR_RENEWAL_INTERVAL_NANOS,
+            () -> {
+              if (isInUse.getAsBoolean()) {
+                scheduleRenewal(address, renewal, isInUse);
+                rpc.call(address, renewal, CURSOR_RENEWAL_INTERVAL_NANOS, _ -> {});
+              }
+            });
+  }
+
+  /** Tries to release the cursor of {@code page}. The future completes normally in any case. */
+  CompletableFuture<@Nullable Void> releaseCursor(int shardIndex, ExportPage page) {
+    var future = new CompletableFuture<@Nullable Void>();
+    rpc.call(
+        page.address(),
+        new ExportRequest(shardIndex, page.reply().cursorId(), CursorAction.RELEASE),
+        CURSOR_RELEASE_TIMEOUT_NANOS,
+        _ -> future.complete(null));
     return future;
   }
 

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +31,8 @@ final class Exporter {
     AdminSender.ExportPage page = null;
     do {
       page = readPage(shardIndex, page);
-      if (page.reply().ids().length > 0) {
-        consumer.accept(new PointBatch(page.reply().ids(), page.reply().vectors()));
-      }
+      deliverBatch(
+          shardIndex, page, new PointBatch(page.reply().ids(), page.reply().vectors()), consumer);
     } while (page.reply().cursorId() != 0);
   }
 
@@ -51,7 +51,7 @@ final class Exporter {
         page = null;
         continue;
       }
-      deliverNewRows(page.reply(), deliveredIds, consumer);
+      deliverBatch(shardIndex, page, collectNewRows(page.reply(), deliveredIds), consumer);
     }
   }
 
@@ -61,8 +61,36 @@ final class Exporter {
         client.submitAdmin(admin -> admin.readExportPage(shardIndex, previous)));
   }
 
-  private void deliverNewRows(
-      ExportReply reply, LongSet deliveredIds, Consumer<PointBatch> consumer) {
+  /** Renews the cursor of {@code page} while {@code consumer} runs, and releases it on a throw. */
+  private void deliverBatch(
+      int shardIndex,
+      AdminSender.ExportPage page,
+      PointBatch batch,
+      Consumer<PointBatch> consumer) {
+    if (batch.ids().length == 0) {
+      return;
+    }
+    if (!page.reply().acceptsAction()) {
+      consumer.accept(batch);
+      return;
+    }
+    var isInUse = new AtomicBoolean(true);
+    var _ = client.submitAdmin(admin -> admin.startCursorRenewal(shardIndex, page, isInUse::get));
+    try {
+      consumer.accept(batch);
+    } catch (Throwable failure) {
+      try {
+        CoppiceClient.await(client.submitAdmin(admin -> admin.releaseCursor(shardIndex, page)));
+      } catch (RuntimeException releaseFailure) {
+        failure.addSuppressed(releaseFailure);
+      }
+      throw failure;
+    } finally {
+      isInUse.set(false);
+    }
+  }
+
+  private PointBatch collectNewRows(ExportReply reply, LongSet deliveredIds) {
     int dimension = client.getSettings().dimension();
     var ids = new LongArrayList(reply.ids().length);
     var vectors = new FloatArrayList(reply.vectors().length);
@@ -72,8 +100,6 @@ final class Exporter {
         vectors.addElements(vectors.size(), reply.vectors(), row * dimension, dimension);
       }
     }
-    if (!ids.isEmpty()) {
-      consumer.accept(new PointBatch(ids.toLongArray(), vectors.toFloatArray()));
-    }
+    return new PointBatch(ids.toLongArray(), vectors.toFloatArray());
   }
 }

@@ -300,11 +300,36 @@ public sealed interface ClientMessage extends Message {
   /** The vector, or null if the id is absent. */
   record GetReply(float @Nullable [] vector) implements ClientMessage {}
 
-  /** Reads the next page of an ID shard. {@code cursorId} 0 opens a snapshot of the shard. */
-  record ExportRequest(int shardIndex, long cursorId) implements ClientMessage {}
+  /** Restarts the timeout of an export cursor, or closes the cursor. */
+  enum CursorAction {
+    RENEW,
+    RELEASE
+  }
 
-  /** One page. {@code cursorId} is valid on the same node, and is 0 after the last page. */
-  record ExportReply(long cursorId, long[] ids, float[] vectors) implements ClientMessage {}
+  /**
+   * Reads the next page of an ID shard. {@code cursorId} 0 opens a snapshot of the shard.
+   *
+   * @param action if not null, it replaces the read, and the reply is an {@link OkReply}
+   */
+  record ExportRequest(int shardIndex, long cursorId, @Added @Nullable CursorAction action)
+      implements ClientMessage {
+    public ExportRequest(int shardIndex, long cursorId) {
+      this(shardIndex, cursorId, null);
+    }
+  }
+
+  /**
+   * One page. {@code cursorId} is valid on the same node, and is 0 after the last page.
+   *
+   * @param acceptsAction the cursor accepts a {@link CursorAction}; false from release 0.5.0, which
+   *     would read a page instead
+   */
+  record ExportReply(long cursorId, long[] ids, float[] vectors, @Added boolean acceptsAction)
+      implements ClientMessage {
+    public ExportReply(long cursorId, long[] ids, float[] vectors) {
+      this(cursorId, ids, vectors, /* acceptsAction= */ cursorId != 0);
+    }
+  }
 
   /** Asks for the state of the cluster. A summary does not grow with the cell count. */
   record StatusRequest(boolean isSummary) implements ClientMessage {}

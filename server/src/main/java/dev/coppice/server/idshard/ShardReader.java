@@ -7,11 +7,13 @@ import dev.coppice.index.Row;
 import dev.coppice.index.RowCursor;
 import dev.coppice.index.Snapshot;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.CursorAction;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.ExportReply;
 import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.GetReply;
 import dev.coppice.protocol.message.ClientMessage.GetRequest;
+import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
@@ -115,10 +117,17 @@ public final class ShardReader {
   }
 
   public void exportPage(ExportRequest message, Request request) {
-    if (message.cursorId() != 0) {
+    if (message.cursorId() != 0 || message.action() != null) {
       Export export = exports.remove(message.cursorId());
       if (export == null) {
         request.replyError(ErrorCode.NOT_FOUND, "the export cursor has expired");
+      } else if (message.action() == CursorAction.RENEW) {
+        exports.put(
+            message.cursorId(), new Export(export.snapshot(), export.cursor(), context.nanoTime()));
+        request.reply(new OkReply());
+      } else if (message.action() == CursorAction.RELEASE) {
+        export.snapshot().release();
+        request.reply(new OkReply());
       } else {
         readPage(export.snapshot(), export.cursor(), request);
       }

@@ -196,7 +196,8 @@ public final class Purger {
         .forEach(obsoleteFileIds::remove);
     obsoleteFileIds.removeIf((long fileId) -> !replicas.store.getSegments().contains(fileId));
     pendingStep =
-        "the old log files, and %d segment files that a checkpoint, copy or export still uses"
+        ("the old log files, and %d segment files that a checkpoint, copy or export still uses"
+                + " (an export holds them until it ends, or for 60 s after its client is killed)")
             .formatted(obsoleteFileIds.size());
     return obsoleteFileIds.isEmpty() && replicas.store.getWal().getFirstSequence() >= logBoundary;
   }
