@@ -1,4 +1,4 @@
-# Writes above a cell's capacity ended with an unknown outcome
+# Writes above a cell's capacity ended with an unknown outcome (partly fixed)
 
 **Found by** a model, in the [hotspot runs](hotspot-fails-requests.md). No majority was lost, yet nearly every failed write was unknown.
 
@@ -25,5 +25,17 @@ cell's intents took up to 18 s. With it none is, they take 1.2 s, and exactly th
 runs, about 200 of the contended requests of 10 ids succeeded as a whole, instead of 300. A cell's window starts at one round, about 900 rows at dimension 64,
 and doubles with each round trip.
 
-**Still unknown.** A saturated node that is silent for 400 ms loses its replies, or its leadership. Each shard may exceed a window by one round, so hundreds of
+## Still open
+
+**The fix did not help real nodes whose CPU was saturated.** Five nodes shared two busy cores, and took about 4,000 of 10,580 single writes/s for 30 s. One run each:
+
+| | Acknowledged | Refused | Unknown |
+|---|---|---|---|
+| Without the fix | 237,000 | 45,000 | 72,000 |
+| With it | 216,000 | 44,000 | 94,000 |
+
+In a third run, 84% of the calls that lost an attempt did so because the node was silent for 400 ms, and 13% after 4 s. The client then ignores the late reply, so no
+later refusal is certain. Accepting that reply was not tried. The expected failure is `WriteOverloadTest.excessWritesAreRefusedDespiteAShortStallOfTheLeader`.
+
+Each shard may exceed a window by one round, so hundreds of
 shards that all start a bulk write to one cell can still admit more than it applies within the timeout.

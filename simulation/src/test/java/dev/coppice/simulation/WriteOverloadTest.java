@@ -88,6 +88,18 @@ final class WriteOverloadTest {
     assertOnlyRefusals();
   }
 
+  /** The client gives up its calls after 400 ms of silence, and ignores their late refusals. */
+  @Test
+  void excessWritesAreRefusedDespiteAShortStallOfTheLeader() {
+    cluster.events.schedule(
+        SECONDS.toNanos(8), () -> shardLeader.process.pauseThread(MILLISECONDS.toNanos(700)));
+    sendUpserts(/* writeCount= */ 500, /* intervalMillis= */ 40, _ -> new long[] {1});
+
+    assertThat(failures).isNotEmpty();
+    KnownIssue.expectFailure(
+        () -> assertThat(failures).allMatch(failure -> failure.getUnknownIds().length == 0));
+  }
+
   @Test
   void burstToOneIdThatFitsIntoTheTimeoutSucceeds() {
     sendUpserts(/* writeCount= */ 30, /* intervalMillis= */ 0, _ -> new long[] {1});
