@@ -61,13 +61,13 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 |---|---|---|
 | D1 | Large hotspots fail requests | [Open](hotspot-fails-requests.md): XFAIL `KnownIssuesTest.suddenHotspotFailsNoQuery`, `HotspotContainmentTest.scaleOutMarksNoNodeAsDownAndItsFailuresEnd` |
 | D2 | One cell got 529 replicas | [Fixed](planner-orders-too-many-replicas.md), in the simulator: `ReadReplicaLimitTest`, `LeaderCapacityTest` |
-| D3 | Failures with 17 impaired nodes after hotspots | Not examined |
-| D4 | A hotspot with 5,000 writes/s fails queries | Open, as D1. On 16 real nodes the failures outlasted it by about 20 s. |
-| D5 | Hotspots of three cells; one slow recovery | Open, as D1. Those runs were not examined. |
-| D6 | Saturated nodes under ramps and Zipf load | Only speed: XFAIL `QueryLoadTest.balancesZipfLoadAt95Percent`, `QueryLoadTest.equalizesRampAtOtherUtilizations`. The hotspot of 250 cells was not examined. |
-| D7 | 17 write errors in an overload | Not examined |
+| D3 | Failures with 17 impaired nodes after hotspots | [Not reproduced](hotspot-fails-requests.md) on 1,000 simulated nodes, nor in `HotspotContainmentTest.faultsAfterAHotspotFailNoRequest`. The real run's generators were saturated, which the simulator does not model. |
+| D4 | A hotspot with 5,000 writes/s fails queries | Open, as D1. Excess writes are [now refused](overloaded-writes-end-unknown.md) unless a node stalls: `WriteOverloadTest`, with XFAIL `WriteOverloadTest.excessWritesAreRefusedDespiteAShortStallOfTheLeader`. The 20 s of later failures were nearly all the generator's backlog. |
+| D5 | Hotspots of three cells; one slow recovery | Open, as D1: XFAIL `HotspotContainmentTest.hotspotOfSeveralCellsMarksNoNodeAsDownAndItsFailuresEnd`, in which no node is marked as down and the failures end. The slow recovery is only speed, and was not rerun. |
+| D6 | Saturated nodes under ramps and Zipf load | Only speed: XFAIL `QueryLoadTest.balancesZipfLoadAt95Percent`, `QueryLoadTest.equalizesRampAtOtherUtilizations`. The hotspot of 250 cells is [open](hotspot-fails-requests.md): XFAIL `QueryLoadTest.relievesANodeWhose250CellsAreOffered32Cores`. |
+| D7 | 17 write errors in an overload | Not reproduced: no record of that run remains, and 24 simulated nodes under a query overload failed none of 1,548 writes (`HotspotContainmentTest`). Writes can still fail on saturated nodes, as in D4. |
 | D8 | Errors after a power loss of all nodes | [Rerun](power-loss-on-nine-nodes.md) with the original window. Open if a node fails again before its groups have committed: XFAIL `LiveMajorityTest.servesAfterOneFailsAndAnotherReboots`. |
-| D9 | Overload fails requests to healthy cells | Confined to the overloaded nodes in `HotspotContainmentTest.overloadedCellAffectsOnlyItsNodesAndOnlyWhileItIsOverloaded`. Otherwise open, as D1. |
+| D9 | Overload fails requests to healthy cells | [Fixed](hot-cell-sheds-other-queries.md) for cells on other nodes: `QueryRoutingTest`. Confined to the overloaded nodes in `HotspotContainmentTest.overloadedCellAffectsOnlyItsNodesAndOnlyWhileItIsOverloaded`. Otherwise open, as D1. |
 | D10 | Cold nodes, or a hotspot during `purge`, shed queries | Only speed; not rerun |
 | D11 | A starting node delays queries | Only speed; not rerun |
 | D12 | Groups returned 7 s late after a pause beside a dead voter | [Not reproduced](failover.md#a-pause-that-overlaps-a-dead-voter): `PauseBesideDeadVoterTest` |

@@ -270,7 +270,7 @@ public sealed interface ClientMessage extends Message {
    *
    * @param isStale some ids are refused because of the request's fence; one with {@code token} may
    *     admit them
-   * @param isDeferred the refused ids still wait for a cell, and the client should ask again
+   * @param isDeferred the refused and unknown ids still wait, and the client should ask again
    * @param isConflict some ids are refused because they have a vector that the fence protects
    */
   record WriteReply(
