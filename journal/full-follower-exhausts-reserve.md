@@ -1,9 +1,19 @@
-# A full follower can use up its whole reserve (open)
+# A full follower used up its whole reserve
 
-**Found** by a model tester, in 2 of 3 runs of three nodes with dimension 256 and `--max-cell-size 3000`. Upserts filled two disks, and heavy deletes
-followed. One follower fell to 0 free bytes, and its log stalled until space was added. Deletes and reads went on through the other two.
+**Found** by a model tester, with three nodes, dimension 256 and `--max-cell-size 3000`. Upserts filled two disks, and heavy deletes
+followed. One follower fell to 0 free bytes, and its log stalled until space was added.
 
-**Probable cause**, from reading. The [log is freed](full-disk-stops-checkpoints.md) by rewriting its oldest file, while deletes use the same space. An
-active voter also stores deletes from the part of the reserve that is meant for elections.
+**Causes.** The [log is freed](full-disk-stops-checkpoints.md) by replacing its files, oldest first, but the obsolete records are in the newest.
 
-No fix was tried, and it has no test of its own.
+- That began at a fixed amount of obsolete log, and took two ticks per file, while writes used the same space. Once a file's checkpoints did not fit, they never would.
+- Above half of the write memory, a full write buffer got no checkpoint, so its file was never replaced.
+
+**Fix.** The node estimates the peak space that replacing all files needs. When less than 8 MiB remain beyond it and a margin, new commands wait and the files
+are replaced without a pause. A full buffer always gets its checkpoint.
+
+**Test.** `FullFollowerTest`.
+
+**Cost.** On a full disk, writes wait during each replacement, at most 2 s per file, and the log is rewritten more often.
+
+**Remaining.** A disk that is already short of that space when it fills is the [open case](full-disk-stops-checkpoints.md). Near 24 MiB one
+full voter can be demoted while the other takes upserts; its groups then [need both other nodes](full-disks-refuse-deletes.md).

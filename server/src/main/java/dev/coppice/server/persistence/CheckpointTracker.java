@@ -1,5 +1,7 @@
 package dev.coppice.server.persistence;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
 import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.DiskSegmentStorage;
@@ -13,8 +15,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Decides which WAL files and segment files may go. A checkpoint needs its own record, all later
@@ -160,6 +164,29 @@ final class CheckpointTracker {
         .filter(entry -> entry.getValue().sequence() < sequence)
         .mapToLong(Long2ObjectMap.Entry::getLongKey)
         .toArray();
+  }
+
+  /**
+   * Returns by how much the WAL grows at most while its files are replaced, oldest first. A new
+   * checkpoint also holds the rows of later files, which are deleted only after it.
+   */
+  long estimatePeakGrowthBytes(LongUnaryOperator estimateBytes) {
+    NavigableMap<Long, Long> fileSizes = wal.getFileSizes();
+    var bytesByFile = new Long2LongOpenHashMap();
+    newest.forEach(
+        (subjectId, checkpoint) ->
+            bytesByFile.addTo(
+                requireNonNullElse(
+                    fileSizes.floorKey(checkpoint.sequence()), wal.getFirstSequence()),
+                estimateBytes.applyAsLong(subjectId)));
+    long growthBytes = 0;
+    long peakBytes = 0;
+    for (var file : fileSizes.entrySet()) {
+      growthBytes += bytesByFile.get(file.getKey().longValue());
+      peakBytes = Math.max(peakBytes, growthBytes);
+      growthBytes -= file.getValue();
+    }
+    return peakBytes;
   }
 
   /** Returns the size of the subject's newest checkpoint without its buffered rows. */

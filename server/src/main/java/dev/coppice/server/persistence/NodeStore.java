@@ -62,6 +62,12 @@ public final class NodeStore {
   private int syncingFeatureLevel;
   private int durableFeatureLevel;
 
+  /** New commands wait until the WAL starts at this sequence; 0 if they do not. */
+  private long urgentEndSequence;
+
+  /** The estimated gain that remained after all files had been replaced, and so is none. */
+  private long residualBytes;
+
   /**
    * Replays the WAL. An empty disk gets a new node id.
    *
@@ -263,6 +269,10 @@ public final class NodeStore {
     if (!wal.isStalled()) {
       reserve.tryAllocate();
     }
+    if (!isDiskFull()) {
+      urgentEndSequence = 0;
+      residualBytes = 0;
+    }
     if (wal.isStalled() || (isDiskFull() && !hasSpaceForCheckpoints(bufferedBytes))) {
       return;
     }
@@ -275,15 +285,17 @@ public final class NodeStore {
    *
    * @param getUnflushedBytes returns the size of a group's buffered rows, open intents and
    *     uncommitted entries
+   * @return whether new commands must wait, because they would take the space that this needs
    */
-  public void freeOldestLogFile(LongUnaryOperator getUnflushedBytes, LongConsumer checkpointGroup) {
+  public boolean freeOldestLogFile(
+      LongUnaryOperator getUnflushedBytes, LongConsumer checkpointGroup) {
     // Spare files do not count: where they are needed, deleting a WAL file frees no usable space.
     long freeBytes =
         reserve.getUsableBytes(Long.MAX_VALUE)
             - wal.getPendingBytes()
             - reserve.getSpareFileBytes() / 2;
     if (!isDiskFull() || wal.isStalled() || freeBytes <= 0) {
-      return;
+      return false;
     }
     limitLogFileSize();
     LongUnaryOperator estimateBytes =
@@ -296,10 +308,44 @@ public final class NodeStore {
                 .sum();
     long[] subjectIds =
         checkpoints.findSubjectsBefore(wal.getRetentionBoundary(wal.getTotalBytes() - 1));
-    if ((obsoleteBytes > 2 * reserve.getSpareFileBytes() || checkpoints.hasExpiredFiles())
-        && Arrays.stream(subjectIds).map(estimateBytes).sum() < freeBytes) {
+    if (subjectIds.length == 0 || Arrays.stream(subjectIds).map(estimateBytes).sum() >= freeBytes) {
+      return false;
+    }
+    long peakBytes = checkpoints.estimatePeakGrowthBytes(estimateBytes);
+    boolean isUrgent = isTruncationUrgent(obsoleteBytes + peakBytes, freeBytes - peakBytes);
+    if (isUrgent
+        || obsoleteBytes > 2 * reserve.getSpareFileBytes()
+        || checkpoints.hasExpiredFiles()) {
       writeCheckpoints(subjectIds, checkpointGroup);
     }
+    return isUrgent;
+  }
+
+  /** Returns whether a file remains for whose replacement new commands should wait. */
+  public boolean hasUrgentLogFiles() {
+    return wal.getFirstSequence() < urgentEndSequence;
+  }
+
+  /**
+   * Obsolete records are in the newest files, so all files must be replaced while that still fits.
+   *
+   * @param gainBytes an upper bound on what that adds to {@code surplusBytes}
+   * @param surplusBytes the free space that it does not need
+   */
+  private boolean isTruncationUrgent(long gainBytes, long surplusBytes) {
+    if (urgentEndSequence != 0 && !hasUrgentLogFiles()) {
+      urgentEndSequence = 0;
+      residualBytes = gainBytes;
+    }
+    residualBytes = Math.max(0, Math.min(residualBytes, gainBytes));
+    long fileBytes = reserve.getSpareFileBytes();
+    if (urgentEndSequence == 0
+        && surplusBytes > 0
+        && surplusBytes < fileBytes
+        && gainBytes - residualBytes > Math.max(surplusBytes / 2, fileBytes / 8)) {
+      urgentEndSequence = wal.endFile();
+    }
+    return urgentEndSequence != 0;
   }
 
   /** The checkpoints of a small file need little free space to be written again. */

@@ -24,6 +24,9 @@ final class LogBackpressure {
     /** See {@link MemoryUsage#isBufferFull}. */
     boolean isBufferFull();
 
+    /** See {@link LogTruncator#isUrgent}. */
+    boolean isTruncationUrgent();
+
     /** See {@link ReserveMonitor#getRestriction}. */
     WriteRestriction getNodeRestriction();
 
@@ -58,7 +61,10 @@ final class LogBackpressure {
   /** Returns whether a leader must refuse {@code request}, because it leads to a log entry. */
   boolean shouldRefuse(Message request, ReplicaState replica) {
     boolean isLogFull = wal.isStalled() || isBacklogFull();
-    boolean mustWait = isLogFull || (replica.isBufferFull() && !isDiskFull.getAsBoolean());
+    boolean mustWait =
+        isLogFull
+            || replica.isTruncationUrgent()
+            || (replica.isBufferFull() && !isDiskFull.getAsBoolean());
     return switch (request) {
       case WriteRequest write ->
           mustWait || (write.vectors().length > 0 && isDiskFull.getAsBoolean());
@@ -98,7 +104,9 @@ final class LogBackpressure {
   }
 
   private boolean mustAwaitFlush(RaftMessage.AppendRequest append, ReplicaState replica) {
-    return (replica.isBufferFull() || replica.getNodeRestriction() != WriteRestriction.NONE)
+    return (replica.isBufferFull()
+            || replica.isTruncationUrgent()
+            || replica.getNodeRestriction() != WriteRestriction.NONE)
         && (!replica.matchesLog(append)
             || !append.entries().stream()
                 .allMatch(entry -> canAppendWithoutFlush(entry.command(), replica)));
@@ -112,7 +120,7 @@ final class LogBackpressure {
     if (command.length == 0) {
       return true;
     }
-    if (!isDiskFull.getAsBoolean()) {
+    if (!isDiskFull.getAsBoolean() || replica.isTruncationUrgent()) {
       return false;
     }
     return replica.isActiveVoter()

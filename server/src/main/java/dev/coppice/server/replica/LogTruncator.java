@@ -17,6 +17,11 @@ import java.util.function.LongConsumer;
 final class LogTruncator {
   private static final long CHECKPOINT_INTERVAL_NANOS = MILLISECONDS.toNanos(2);
   private static final long MAX_UNCHECKED_BYTES = 8 << 20;
+  private static final int FULL_DISK_CHECK_COUNT_PER_FILE = 64;
+  private static final long URGENT_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
+  /** New commands wait this long at most for the deletion of each WAL file. */
+  private static final long PROGRESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
 
   private final NodeContext context;
   private final NodeStore store;
@@ -26,6 +31,12 @@ final class LogTruncator {
 
   /** The size of the WAL after the latest {@link #truncateLog}. */
   private long checkedWalBytes;
+
+  /** The first sequence of the WAL when {@link #urgentDeadlineNanos} was set. */
+  private long urgentFirstSequence;
+
+  private long urgentDeadlineNanos;
+  private boolean isUrgent;
 
   LogTruncator(
       NodeContext context, NodeStore store, MemoryUsage memory, LongConsumer checkpointGroup) {
@@ -40,8 +51,10 @@ final class LogTruncator {
     boolean wasIdle = dueGroupIds.isEmpty();
     store.truncateLog(
         context.tuning().minWalBytes(), memory.getTotalBufferedBytes(), dueGroupIds::add);
-    if (store.isDiskFull() && dueGroupIds.isEmpty()) {
-      store.freeOldestLogFile(measureUnflushedBytes(), dueGroupIds::add);
+    if (store.isDiskFull()
+        && dueGroupIds.isEmpty()
+        && store.freeOldestLogFile(measureUnflushedBytes(), dueGroupIds::add)) {
+      extendUrgentDeadline();
     }
     checkedWalBytes = store.getWal().getTotalBytes();
     if (wasIdle) {
@@ -49,10 +62,40 @@ final class LogTruncator {
     }
   }
 
+  /** Returns whether new commands must wait until the WAL of a full disk has been shortened. */
+  boolean isUrgent() {
+    return isUrgent;
+  }
+
+  private void extendUrgentDeadline() {
+    if (urgentFirstSequence != store.getWal().getFirstSequence()) {
+      urgentFirstSequence = store.getWal().getFirstSequence();
+      urgentDeadlineNanos = context.nanoTime() + PROGRESS_TIMEOUT_NANOS;
+      if (!isUrgent) {
+        isUrgent = true;
+        context.scheduler().schedule(URGENT_POLL_INTERVAL_NANOS, this::continueUrgentTruncation);
+      }
+    }
+  }
+
+  private void continueUrgentTruncation() {
+    if (dueGroupIds.isEmpty()) {
+      truncateLog();
+    }
+    isUrgent = store.hasUrgentLogFiles() && context.nanoTime() < urgentDeadlineNanos;
+    if (isUrgent) {
+      context.scheduler().schedule(URGENT_POLL_INTERVAL_NANOS, this::continueUrgentTruncation);
+    }
+  }
+
   /** Keeps the entries that a start must hold from growing with the write rate between ticks. */
   void truncateLogIfGrown() {
     long walBytes = store.getWal().getTotalBytes();
-    if (walBytes - checkedWalBytes >= MAX_UNCHECKED_BYTES) {
+    long maxUncheckedBytes =
+        store.isDiskFull()
+            ? context.tuning().walFileBytes() / FULL_DISK_CHECK_COUNT_PER_FILE
+            : MAX_UNCHECKED_BYTES;
+    if (walBytes - checkedWalBytes >= maxUncheckedBytes) {
       checkedWalBytes = walBytes;
       context.scheduler().defer(this::truncateLog);
     }
@@ -83,7 +126,7 @@ final class LogTruncator {
   private void writeCheckpoint() {
     long groupId = dueGroupIds.removeFirstLong();
     checkpointGroup.accept(groupId);
-    if (store.isDiskFull() && !memory.isAboveFlushThreshold()) {
+    if (store.isDiskFull()) {
       // An oversized buffer would otherwise retain the whole WAL until a flush, which has no space.
       memory.getReplicas().stream()
           .filter(

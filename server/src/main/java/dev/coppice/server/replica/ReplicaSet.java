@@ -686,6 +686,11 @@ public final class ReplicaSet {
     }
 
     @Override
+    public boolean isTruncationUrgent() {
+      return truncator.isUrgent();
+    }
+
+    @Override
     public WriteRestriction getNodeRestriction() {
       return reserveMonitor.getRestriction();
     }

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -227,6 +228,11 @@ public final class WriteAheadLog {
   /** Returns the size of the log's files. */
   public long getTotalBytes() {
     return totalBytes;
+  }
+
+  /** Returns a view of the size of each file, by its first sequence. */
+  public NavigableMap<Long, Long> getFileSizes() {
+    return Collections.unmodifiableNavigableMap(fileSizes);
   }
 
   /** Returns whether the latest write failed, as on a full disk, and is being retried. */

@@ -115,6 +115,11 @@ final class LogBackpressureTest {
     }
 
     @Override
+    public boolean isTruncationUrgent() {
+      return false;
+    }
+
+    @Override
     public WriteRestriction getNodeRestriction() {
       return nodeRestriction;
     }
