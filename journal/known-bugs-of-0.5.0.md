@@ -30,8 +30,8 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | Item | Subject | Result |
 |---|---|---|
 | B1 | One of 1,001 nodes halted | The [likely cause](read-replicas-halt-leader.md) and the [lost trace](fatal-error-trace-lost.md) are fixed: `AppendBudgetTest`, `FatalErrorIT`. Not rerun at that size. |
-| B2 | A read error or failed sync stops the node | Intended, and [now also for segments](failed-segment-sync.md): `DiskSegmentStorageTest.onlyAFailedSyncIsNotRetriable`. An inaccessible mapped page was not examined. |
-| B3 | Diverged histories halt a group, or a node exits | The halt is intended: `RestartRuleTest.divergedGroupsHaltAndTheirNodesKeepRunning`, `ShardRollbackTest`. When a node still exits was not examined. |
+| B2 | A read error or failed sync stops the node | Intended, and [now also for segments](failed-segment-sync.md): `DiskSegmentStorageTest.onlyAFailedSyncIsNotRetriable`. An inaccessible mapped page does the same. When the segments of one of three running nodes were truncated, it stopped with `SIGBUS` and left `fatal-error.log`; every search stayed exact, and a delete succeeded. |
+| B3 | Diverged histories halt a group, or a node exits | The halt is intended: `RestartRuleTest.divergedGroupsHaltAndTheirNodesKeepRunning`, `ShardRollbackTest`. A node exits if both histories used one term. The setting `--trust-disks` prevents that with random terms: `RepeatedTermTest`. Open for `recover --trust-disks` on restored disks: XFAIL `RepeatedTermTest.nodeOfAnotherHistoryKeepsRunningAfterRecoverHasTrustedRestoredDisks`. |
 | B4 | A lost disk and a restart stop a group | [Fixed](live-majority-waits.md): `LiveMajorityTest.servesAfterOneLosesItsDiskAndAnotherRestarts`. Open after a reboot: XFAIL `LiveMajorityTest.servesAfterOneFailsAndAnotherReboots`. |
 | B5 | A live majority waits for an absent node | Fixed as B4: `LiveMajorityTest.servesAfterAllStopAndTwoRestart`. [Open](returned-voter-cannot-restore-majority.md) with a demoted voter: XFAIL `LiveMajorityTest.servesAfterADemotedVoterReturnsInsteadOfAnActiveOne`, and `LiveMajorityTest.servesAfterAllStopForAMinuteAndTwoRestart`, which served in 0.5.0 if the absent voter was demoted. |
 | B6 | Two empty disks, or an old and an empty one | [Intended](live-majority-waits.md#what-remains), as no intact majority remains: `RestartRuleTest.oldAndEmptyDiskTogetherStopTheirGroups`. The audit's run was not repeated. |
@@ -39,8 +39,8 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | B8 | A missing segment file ended every start | [Fixed](chaos.md#a-missing-segment-file) before 0.5.0, and [a bug of that fix](missing-segment-id-reused.md) since: `SegmentRetentionTest`. The cause is unproven. Chaos seed 305801985 ran for 34 minutes on 758aeb60 without an exit, and [found refused writes](deposed-leader-holds-probe.md), now fixed: `CutOffCellLeaderTest`. |
 | B9 | WAL replay exhausts the heap | [Fixed](wal-tail-prevents-start.md) for an unchanged heap: `WalLengthTest`. Open if the heap shrinks: XFAIL `test_node_replays_its_wal_with_a_smaller_heap`. |
 | B10 | Queries without a radius stall event loops | [One such stall](departure-stall.md) is fixed: `LeafCoverageTest`. Not examined at a billion points. |
-| B11 | Clients' CPU time after a hotspot | Not examined |
-| B12 | Many clients in one process exhaust its descriptors | Not examined. Only [nodes](descriptor-limit-halt.md) have a budget. |
+| B11 | Clients' CPU time after a hotspot | A matter of speed: that run had [no wrong answer or lost write](scale.md#release-050). By reading, choosing a replica takes time in proportion to the cell's replicas, whose number is now [limited](planner-orders-too-many-replicas.md). Why the time stayed high is unknown; not rerun. |
+| B12 | Many clients in one process exhaust its descriptors | Clients share the [budget](descriptor-limit-halt.md), so the process keeps descriptors for its files. Open: at the limit a connection is refused, although others are idle. XFAIL `TransportBudgetsTest.idleClientsLeaveADescriptorToAnotherClientOfTheProcess`. |
 | B13 | An idle client loses all addresses | [Fixed](idle-client-loses-addresses.md): `CoppiceClientTest.idleClientFollowsAChangeOfAllAddresses`. A simultaneous change still needs names. |
 | B14 | Deletes fail once the reserve is used | [Fixed](full-disk-stops-checkpoints.md) in part: `SpaceReserveTest.checkpointsKeepTheLogWritableOnAFullDisk`. Open if buffered rows exceed the free space: XFAIL `FullDiskTest.logIsTruncatedAlthoughBufferedRowsExceedTheReserve`. |
 | B15 | Two cells without a majority after one disk loss | Fixed in 0.4.0: `ErasedVoterTest.eitherVoterIsReplacedOnItsOwnSocket`. [Open again](both-voters-replaced-across-partition.md) for the lower address on a new machine: XFAIL `KnownIssuesTest.lowerOfTwoVotersIsReplacedOnAnotherMachine`. Seeds 7070524 and 8035958 pass on bca1739f, but a seed replays only on its own commit. |
@@ -72,7 +72,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | D11 | A starting node delays queries | Only speed; not rerun |
 | D12 | Groups returned 7 s late after a pause beside a dead voter | [Not reproduced](failover.md#a-pause-that-overlaps-a-dead-voter): `PauseBesideDeadVoterTest` |
 | D13 | Queries of every cell at 2,000/s | Only speed; not rerun |
-| D14 | A query that outlasts the departure horizon fails | Open; no XFAIL. The horizon is now [shorter on small heaps](departure-log-heap.md). |
+| D14 | A query that outlasts the departure horizon fails | Open: XFAIL `DepartureHorizonTest.slowQuerySucceedsWhilePointsMove`. The horizon is now [shorter on small heaps](departure-log-heap.md). |
 | D15 | Healthy cells need other groups | [Open](lost-id-shard.md): XFAIL `HealthyCellTest`, `FrozenHandoffTest.writeToAFrozenLeafNeedsNoRecipient`, and `RecoveryIntentTest.getNeedsOnlyItsShard`, a case that worked in 0.5.0 |
 | D16 | Only a near node relays writes | [Fixed](relay-needs-near-node.md): `DistantRelayTest`. A node that is stopped or cut off cannot answer its own HTTP callers; [the Python client moves on](python-paused-nodes.md). |
 | D17 | Unknown instead of refused | [Fixed](unknown-instead-of-refused.md): `LostCellWriteTest`. That a partial result lists the healthy cells that it has not read is intended: `QueryExecutionTest.boundsTheScansOfAPartialResultAndListsEveryUnreadCell`. |

@@ -9,7 +9,7 @@ JDK 25, and the Linux manual pages. There is no storage library: the WAL and the
 |---|---|---|
 | A sync at recovery makes everything that was replayed durable | After a failed `fsync`, ext4, XFS and Btrfs mark the unwritten pages clean (Rebello et al., "Can Applications Recover from fsync Failures?", abstract). The node stopped, but its next process could replay those pages and count them as durable. | Fixed: recovery syncs and evicts the newest WAL file before it reads it. `POSIX_FADV_DONTNEED` is only advice, so a kernel may still keep the pages. |
 | `System.nanoTime` advances during any pause | `CLOCK_MONOTONIC` excludes system suspend (`clock_gettime(2)`). A resumed node can use a lease that has expired for the others. | A [limit](../docs/operations.md#deploying-on-several-machines). `CLOCK_BOOTTIME` would need a native call per read, and covers no hypervisor that freezes the guest's clocks. |
-| A bad read of a segment shows as a checksum mismatch | An inaccessible mapped page causes an unspecified exception, possibly later (`MappedByteBuffer`). HotSpot throws `InternalError`. | A limit: no code catches it, so the node halts. Since the error can be delayed, it cannot be charged to one segment. |
+| A bad read of a segment shows as a checksum mismatch | An inaccessible mapped page causes an unspecified exception, possibly later (`MappedByteBuffer`). HotSpot throws `InternalError`, or aborts with `SIGBUS`. | A limit: no code catches it, so the node halts. Since the error can be delayed, it cannot be charged to one segment. |
 | `TCP_USER_TIMEOUT` bounds only unacknowledged data | It also bounds the time at a zero window (`tcp(7)`). | Harmless, and now documented: a peer that reads nothing for 3 s with full buffers must reconnect. |
 
 ## Confirmed

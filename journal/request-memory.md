@@ -15,4 +15,12 @@
 | HTTP bodies, results and responses | *H*/2, at most 512 MiB | 429 or 413 |
 | Sockets | 15/16 of the descriptor limit | Idle HTTP connections are replaced, others refused |
 
-The heap's bounds are separate, and add up to more than *H*. A load that fills all of them at once has not been tested.
+## Open: the bounds together exceed the heap
+
+With the caches and snapshot relays, they add up to over 2*H* for a heap of up to 1 GiB. `NodeTuningTest.limitsThatFollowTheWriteMemoryFitTheHeapTogether`
+is expected to fail. A model showed the effect on three nodes with 256 MiB heaps at dimension 512. Short-lived clients filled the sessions, 36 threads sent
+overwrites and search batches with `k` = 10,000, and one disk was frozen. In some runs a node with a working disk ended with `OutOfMemoryError`.
+
+**Failed attempt.** One shared budget counted requests, sessions, intents, buffers and pending log records. At 11/16 of the heap it shrank the caches and logs and
+refused large HTTP requests, and at 13/16 all. A node still ran out of heap, so it was not adopted. The cause was not found. One candidate is the
+scan replies that a coordinator holds, each with up to 16 MiB of departure records, which that budget did not count.

@@ -2,6 +2,7 @@ package dev.coppice.protocol.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
@@ -131,6 +132,45 @@ final class TransportBudgetsTest {
     sockets.getFirst().close();
     assertThat(events.poll(30, SECONDS)).isInstanceOf(Connection.class);
     assertThat(isHandshakeAnswered()).isTrue();
+  }
+
+  /** Expected to fail: no idle connection is closed to make room for another. */
+  @Test
+  void idleClientsLeaveADescriptorToAnotherClientOfTheProcess() throws Exception {
+    var descriptors = new DescriptorBudget(() -> 2 * 96 + 35);
+    for (int count = 0; count < 35; count++) {
+      assertThat(sendFromNewClient(descriptors)).isInstanceOf(Delivery.class);
+    }
+    Object event = sendFromNewClient(descriptors);
+
+    assertThatThrownBy(
+            () -> assertThat(event).isInstanceOf(Delivery.class), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("limit of open files");
+  }
+
+  /** Returns the server's delivery, or the reason of the client's disconnect. */
+  private Object sendFromNewClient(DescriptorBudget descriptors) throws InterruptedException {
+    var client =
+        new NettyTransport(
+            loop,
+            CODEC,
+            TransportSecurity.createPlaintext(),
+            TransportLimits.DEFAULT,
+            TransportBudgets.create(TransportLimits.DEFAULT, HEAP_BYTES, descriptors));
+    client.setListener(
+        new Transport.Listener() {
+          @Override
+          public void onEnvelope(Connection connection, Envelope envelope) {}
+
+          @Override
+          public void onDisconnect(Connection connection, ErrorReply rejection) {
+            events.add(String.valueOf(rejection));
+          }
+        });
+    loop.execute(
+        () -> client.getConnection(address).send(new Envelope(1, false, 0, 0, new OkReply())));
+    return events.poll(30, SECONDS);
   }
 
   private String startServer() {
