@@ -17,3 +17,4 @@ are replaced without a pause. A full buffer always gets its checkpoint.
 
 **Remaining.** A disk that is already short of that space when it fills is the [open case](full-disk-stops-checkpoints.md). Near 24 MiB one
 full voter can be demoted while the other takes upserts; its groups then [need both other nodes](full-disks-refuse-deletes.md).
+In one of five runs with the fix, a follower reached 0 bytes before any delete, under upserts with a handoff in progress. That was not diagnosed, and has no test.
