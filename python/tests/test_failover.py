@@ -199,6 +199,20 @@ def test_partial_result_of_an_isolated_node_is_replaced(start_node: NodeFactory,
     assert is_partial()
 
 
+def test_partial_result_is_replaced_although_the_other_nodes_failed_recently(start_node: NodeFactory) -> None:
+    nodes = [start_node(OWN_ID) for _ in range(3)]
+    client = coppice.Client([node.url for node in nodes])
+    for node in nodes[1:]:
+        node.other_server_status = 502
+    for point_id in range(6):
+        client.upsert(point_id, np.zeros(1024))
+    for node in nodes[1:]:
+        node.other_server_status = None
+
+    nodes[0].is_isolated = True
+    assert not any(client.search(np.zeros(1024), allow_partial=True).partial for _ in range(6))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/query-waits-beyond-limit.md")
 def test_partial_result_waits_only_once_for_a_lost_cell(start_node: NodeFactory) -> None:
     nodes = [start_node(OWN_ID) for _ in range(2)]

@@ -142,7 +142,7 @@ def _improve_partial_results(
     """
     improved_outcomes: list[T | QueryResult] = list(outcomes)
     rows = [row for row, outcome in enumerate(outcomes) if isinstance(outcome, QueryResult) and outcome.partial]
-    if rows and (other_url := transport.find_other_url(url)):
+    if rows and (other_url := transport.find_other_url(url) or transport.find_returned_url(url)):
         timeout_s = min(NODE_TIMEOUT_S, max(start_time + transport.timeout_s - time.monotonic(), _MIN_REPEAT_TIMEOUT_S))
         for row, outcome in zip(rows, repeat_search(other_url, rows, timeout_s), strict=False):
             if isinstance(outcome, QueryResult) and _get_exact_distance(outcome) > _get_exact_distance(outcomes[row]):

@@ -192,6 +192,16 @@ class Transport:
             other_urls = [other_url for other_url in self._list_healthy_urls(self.concurrency + 1) if other_url != url]
         return self._random.choice(other_urls) if other_urls else None
 
+    def find_returned_url(self, url: str) -> str | None:
+        """Returns the node other than `url` whose failure is the oldest, if it answers a probe."""
+        with self._lock:
+            other_urls = [other for other in self._urls if other != url and not self._is_foreign(other)]
+            other_url = min(other_urls, key=lambda other: self._failure_times.get(other, -math.inf), default=None)
+        if other_url and isinstance(self._probe_node(other_url, _MIN_LIVENESS_INTERVAL_S), Failure):
+            self.record_failure(other_url)
+            return None
+        return other_url
+
     def _probe_node(self, url: str, timeout_s: float) -> urllib3.BaseHTTPResponse | Failure:
         request = partial(self._pools.request, "GET", url + "/healthz", timeout=timeout_s, redirect=False)
         try:
