@@ -6,8 +6,11 @@ outcome was committed on present replicas of its ID shard, and a read had return
 **Cause.** A shard was rebuilt from the cells alone, without its open intents. With `--accept-data-loss`, `RowSelection` also dropped a
 committed move whose old row an available cell still had.
 
-**Fix.** Before it rebuilds anything, `IntentReplay` applies the committed open intents of each lost shard's latest survivor to the live
-cells. Their watermarks refuse an intent that was completed and overwritten. `RowSelection` keeps a committed move into a lost cell.
+**Fix.** Before it rebuilds anything, `IntentReplay` applies the committed open intents of each lost shard's survivors to the live
+cells. Their watermarks refuse an intent that was completed and overwritten.
+
+It first read only the latest survivor. A model reviewer noticed that a damaged row there prevented the replay, and the test for that showed
+that one of several equal logs may be the only one to know of a commit. It now reads all survivors, and no stored row of theirs. `RowSelection` keeps a committed move into a lost cell.
 
 That left writes of whose commit no present replica knows. A read therefore waits until a cell has each open intent that it reflects
 (`IntentBarrier`). A follower asks the leader, because a completion is logged up to 500 ms after the acknowledgment. A get fails if the cell
@@ -16,11 +19,11 @@ is unavailable, or after 3 s. An export goes on in those cases, provided that th
 **Rejected.** Returning the old value: no replica knows whether an earlier leader has acknowledged the write, or a search has returned it.
 
 **What remains.** For the same reason, an export that works without the cell must return the write. That write is still undone if the
-shard is rebuilt before the cell has it, and no present replica knows of its commit, the latest survivor is damaged, or a node runs 0.5.0. Intents from before an earlier rebuild are ignored, because no watermark need cover
+shard is rebuilt before the cell has it, and no present replica knows of its commit, or a node runs 0.5.0. Intents from before an earlier rebuild are ignored, because no watermark need cover
 them; so are those of a shard that 0.5.0 has rebuilt, or that has had 1,000 membership changes.
 
 **Tests.** `RecoveryIntentTest`, whose `exportedWriteThatNoSurvivorHasIsKept` is an expected failure, and `RowSelectionTest.committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow`.
 
-**Cost.** One call per lost shard, and one cell write per open intent. A get waits for a concurrent write of its id, and needs a second
+**Cost.** One call per survivor of a lost shard, and one cell write per open intent. A get waits for a concurrent write of its id, and needs a second
 hop on a follower for up to 500 ms after one. It fails while that write's cell is lost, also if the write was acknowledged just before
 the shard's leader failed too. The export of a shard starts up to 3 s later.

@@ -19,6 +19,7 @@ import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.status.RecoveryReport.State;
+import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.message.NodeMessage.OperationOrder;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.message.Operation.Reconfigure;
@@ -28,7 +29,10 @@ import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An ID shard is rebuilt after a read of a write that its cell has not received. */
 final class RecoveryIntentTest {
@@ -64,6 +68,61 @@ final class RecoveryIntentTest {
   void deleteSurvives() {
     cluster.await(() -> client.upsert(IDS, new float[] {1}, null));
     checkWriteSurvives(() -> client.delete(IDS, null), new float[0]);
+  }
+
+  /** The leader has the longest log, and its unapplied entry needs the damaged row. */
+  @Test
+  void insertionSurvivesDamageOfTheLatestSurvivor() {
+    long[] ids = LongStream.range(100, 420).toArray();
+    cluster.await(() -> client.upsert(ids, new float[ids.length], null));
+    cluster.events.runFor(2 * cluster.tuning.scrubIntervalNanos());
+    Server leader = commitInsertionAndIsolateLeader();
+    cluster.await(() -> completedFuture(List.of(client.delete(ids, null))));
+    cluster.events.runFor(MILLISECONDS.toNanos(50));
+    haltShard();
+    var snapshot = getShard(leader).getRows().acquireSnapshot();
+    String name = "segment-%d.seg".formatted(snapshot.createManifest().getFileIds()[0]);
+    snapshot.release();
+    // The keys follow the header of 64 bytes and the vectors.
+    leader.disk.corruptByte(name, 64 + Float.BYTES * ids.length + 3);
+
+    runRecovery(ADDRESSES.getFirst(), /* acceptsDataLoss= */ true);
+
+    assertThat(getVector()).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void insertionSurvivesIfOneOfSeveralEqualLogsHasItsCommit(int coordinatorIndex) {
+    commitInsertionAndIsolateLeader();
+    haltShard();
+
+    runRecovery(ADDRESSES.get(coordinatorIndex), /* acceptsDataLoss= */ false);
+
+    assertThat(getVector()).containsExactly(2);
+  }
+
+  /** Returns the shard's leader, which is the only node that knows of the commit. */
+  private Server commitInsertionAndIsolateLeader() {
+    Server leader = ReplicaFinder.findLeader(servers, SHARD);
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("CellWrite") ? Rule.DROP : 0, SECONDS.toNanos(12));
+    cluster.await(() -> completedFuture(List.of(client.upsert(IDS, new float[] {2}, null))));
+    cluster.waitUntil(getShard(leader)::hasUnfinishedWork);
+    cluster.network.addRule(
+        (source, _, type) ->
+            type.equals("RaftBatch") && source.equals(leader.address) ? Rule.DROP : 0,
+        SECONDS.toNanos(2));
+    return leader;
+  }
+
+  private static IdShard getShard(Server server) {
+    return (IdShard) ReplicaFinder.findReplica(server, SHARD).orElseThrow().getMachine();
+  }
+
+  private void haltShard() {
+    var halt = new UpdateNode(new long[] {SHARD}, List.of());
+    ADDRESSES.forEach(address -> call(address, new RecoveryRequest(0, 0, halt)));
   }
 
   /** No rule of the network applies to a node's calls to itself. */
@@ -178,17 +237,16 @@ final class RecoveryIntentTest {
 
   private void recoverFrom(List<Server> survivors) {
     servers.stream().filter(server -> !survivors.contains(server)).forEach(Server::kill);
-    runRecovery(survivors.getFirst().address);
+    runRecovery(survivors.getFirst().address, /* acceptsDataLoss= */ false);
   }
 
   /** {@code expectedVector} is empty if the id is absent after the write. */
   private void checkWriteSurvives(Supplier<CompletableFuture<?>> write, float[] expectedVector) {
     sendUnfinishedWrite(write);
     assertThat(exportVectors()).isEqualTo(expectedVector);
-    var halt = new UpdateNode(new long[] {SHARD}, List.of());
-    ADDRESSES.forEach(address -> call(address, new RecoveryRequest(0, 0, halt)));
+    haltShard();
 
-    runRecovery(ADDRESSES.getFirst());
+    runRecovery(ADDRESSES.getFirst(), /* acceptsDataLoss= */ false);
 
     assertThat(getVector()).isEqualTo(expectedVector);
     var search = new SearchRequest(new float[] {2}, 2, false, 5000);
@@ -207,12 +265,12 @@ final class RecoveryIntentTest {
     return ((ExportReply) call(address, new ExportRequest(0, 0))).vectors();
   }
 
-  private void runRecovery(String address) {
+  private void runRecovery(String address, boolean acceptsDataLoss) {
     cluster.runSeconds(5);
     State state;
     do {
       cluster.runSeconds(1);
-      var request = new RecoverRequest(1, false, false, false);
+      var request = new RecoverRequest(1, false, false, acceptsDataLoss);
       state = ((RecoverReply) call(address, request)).report().state();
     } while (state != State.SUCCEEDED && state != State.FAILED);
     assertThat(state).isEqualTo(State.SUCCEEDED);

@@ -67,9 +67,13 @@ public sealed interface RecoveryCall {
   @Added
   record ListSurvivors() implements RecoveryCall {}
 
-  /** Asks for the state of the halted replica {@code memberId}, apart from its stored rows. */
+  /**
+   * Asks for the state of the halted replica {@code memberId}, apart from its stored rows.
+   *
+   * @param isCommittedOnly an ID shard omits its unapplied entries, and so reads no row
+   */
   @Added
-  record InspectSurvivor(long memberId) implements RecoveryCall {}
+  record InspectSurvivor(long memberId, boolean isCommittedOnly) implements RecoveryCall {}
 
   /** Looks {@code ids} up in the halted replica {@code memberId}, or linearizably if that is 0. */
   @Added

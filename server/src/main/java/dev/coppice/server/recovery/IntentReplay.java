@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.Row;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.server.idshard.ShardRecovery;
 import dev.coppice.server.message.RecoveryResult.OpenWrite;
-import dev.coppice.server.message.RecoveryResult.ShardSurvivor;
-import dev.coppice.server.recovery.RowReader.DamagedSourceException;
+import dev.coppice.server.message.Watermark;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +31,7 @@ final class IntentReplay {
     this.hasLiveOwner = hasLiveOwner;
   }
 
-  /** Reads the latest survivor of each of {@code shardIds} on {@code nodes}. */
+  /** Reads the survivors of each of {@code shardIds} on {@code nodes}. */
   CompletableFuture<Void> run(long[] shardIds, Collection<NodeRecord> nodes) {
     return RowReader.listSurvivors(caller, nodes)
         .thenCompose(
@@ -44,12 +43,17 @@ final class IntentReplay {
                     groupId -> replayShard(groupId, survivors)));
   }
 
+  /** Replays every survivor, because the latest log need not know of the latest commit. */
   private CompletableFuture<?> replayShard(long groupId, List<RowSource.Halted> survivors) {
-    return survivors.stream()
-        .filter(survivor -> survivor.getGroupId() == groupId)
-        .max(RowSource.Halted.LOG_ORDER)
-        .map(this::replaySurvivor)
-        .orElseGet(Futures::createCompleted);
+    var watermarks = new ArrayList<Watermark>();
+    return Futures.forEach(
+        caller.scheduler,
+        survivors.stream()
+            .filter(survivor -> survivor.getGroupId() == groupId)
+            .sorted(RowSource.Halted.LOG_ORDER.reversed())
+            .toList(),
+        1,
+        survivor -> replaySurvivor(survivor, watermarks));
   }
 
   /**
@@ -62,23 +66,22 @@ final class IntentReplay {
         Math.max(0, placementVersion - Rebuild.PLACEMENT_VERSION_GAP + 1));
   }
 
-  private CompletableFuture<Void> replaySurvivor(RowSource.Halted survivor) {
+  /** Adds to {@code watermarks}, and skips the intents that one of them shows as completed. */
+  private CompletableFuture<Void> replaySurvivor(
+      RowSource.Halted survivor, List<Watermark> watermarks) {
     long minVersion = getMinVersion(survivor.getGroupId());
-    return RowReader.inspectSurvivor(caller, survivor.toSource(), ShardSurvivor.class)
-        .thenApply(ShardSurvivor::openWrites)
-        .exceptionallyCompose(
-            failure ->
-                // The cells have every acknowledged write, so the rebuild goes on.
-                CoppiceException.unwrapFailure(failure) instanceof DamagedSourceException
-                    ? CompletableFuture.completedFuture(List.of())
-                    : CompletableFuture.failedFuture(failure))
+    Predicate<OpenWrite> isOpen =
+        write ->
+            write.version() >= minVersion
+                && watermarks.stream()
+                    .noneMatch(watermark -> watermark.isCompleted(write.version()));
+    return RowReader.inspectCommittedState(caller, survivor.toSource())
         .thenCompose(
-            writes ->
-                caller.forEach(
-                    writes.stream()
-                        .filter(write -> write.isCommitted() && write.version() >= minVersion)
-                        .toList(),
-                    this::replayWrite));
+            state -> {
+              watermarks.add(state.watermark());
+              return caller.forEach(
+                  state.openWrites().stream().filter(isOpen).toList(), this::replayWrite);
+            });
   }
 
   private CompletableFuture<?> replayWrite(OpenWrite write) {

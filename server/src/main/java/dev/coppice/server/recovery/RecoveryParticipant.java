@@ -110,7 +110,7 @@ final class RecoveryParticipant {
                           () ->
                               Ids.isCell(groupId)
                                   ? survivors.inspectCell(survivor)
-                                  : survivors.inspectShard(survivor))));
+                                  : survivors.inspectShard(survivor, inspect.isCommittedOnly()))));
       case OpenRows open when open.isHalted() ->
           readSurvivor(
               groupId,

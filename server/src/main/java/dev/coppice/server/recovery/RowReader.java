@@ -21,6 +21,7 @@ import dev.coppice.server.message.RecoveryResult;
 import dev.coppice.server.message.RecoveryResult.DamagedRow;
 import dev.coppice.server.message.RecoveryResult.FoundRows;
 import dev.coppice.server.message.RecoveryResult.RowPage;
+import dev.coppice.server.message.RecoveryResult.ShardSurvivor;
 import dev.coppice.server.message.RecoveryResult.SurvivorList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,8 +101,17 @@ final class RowReader {
   static <T extends RecoveryResult> CompletableFuture<T> inspectSurvivor(
       RecoveryCaller caller, RowSource source, Class<T> type) {
     return new RowReader(caller, source)
-        .callIntactReplica(new InspectSurvivor(source.getMemberId()))
+        .callIntactReplica(new InspectSurvivor(source.getMemberId(), /* isCommittedOnly= */ false))
         .thenApply(reply -> RecoveryCaller.getResult(reply, type, source.formatName()));
+  }
+
+  /** Inspects a halted ID shard without its unapplied entries, even if its rows are damaged. */
+  static CompletableFuture<ShardSurvivor> inspectCommittedState(
+      RecoveryCaller caller, RowSource source) {
+    return new RowReader(caller, source)
+        .callIntactReplica(new InspectSurvivor(source.getMemberId(), /* isCommittedOnly= */ true))
+        .thenApply(
+            reply -> RecoveryCaller.getResult(reply, ShardSurvivor.class, source.formatName()));
   }
 
   /** Returns how many ids one call of {@link #findRows} may have. */

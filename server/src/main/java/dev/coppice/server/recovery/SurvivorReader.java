@@ -105,11 +105,12 @@ final class SurvivorReader {
     return current != null && current.machine().equals(survivor.machine());
   }
 
-  ShardSurvivor inspectShard(HaltedReplica replica) {
+  ShardSurvivor inspectShard(HaltedReplica replica, boolean isCommittedOnly) {
     var shard = (IdShard) replica.machine();
     return new ShardSurvivor(
         ShardRecovery.createWatermark(shard),
-        ShardRecovery.findOpenWrites(context, shard, replica.getUnappliedCommands()));
+        ShardRecovery.findOpenWrites(
+            context, shard, isCommittedOnly ? List.of() : replica.getUnappliedCommands()));
   }
 
   /**
