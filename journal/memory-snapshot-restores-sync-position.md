@@ -26,5 +26,24 @@ B and C have the same state, clocks and messages in both, so neither a peer's cl
 whose clocks lag, but wall clocks may differ anyway; that was not built. Only the rule of 0.5.0, which waits in run 1, is safe in run 2.
 The remedy is a reboot before the node starts. The same holds for the original of a trusted copy.
 
-A running clone, or a node that resumes in the middle of a run, does not even restart. The expected failures are
-`LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed` and `secondInstanceOfARunningNodeLosesNoWrite`.
+That is `LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed`, an expected failure.
+
+## A snapshot or clone of a running node
+
+Such a node does not restart, so it voted as if it had lost nothing. A model reviewer asked whether peers could notice.
+
+**Partial fix.** A node numbers the Raft batches of its run, and each batch returns the highest number received from the recipient's run
+(`InstanceCheck`). A process that has not sent that many stops before it reads the batch, and its next start counts as a reboot. Of two
+live clones, the one with the lower count stops. A copy at another address was already stopped by `NodeAnnouncer`, which checks every second.
+
+**Test.** `ResumedNodeTest`, which gives a new simulated process the snapshot's disk, run id and count.
+
+**Failed attempt.** A count per peer stopped healthy nodes, because a replacement at a peer's address also gets that peer's batches.
+
+**Cost.** Four numbers per batch, and a table entry for each run of a peer.
+
+**What remains.** The voter that completes the resumed node's majority may have no higher number: it has restarted, runs 0.5.0, has received
+nothing from that node since the snapshot, or the resumed node has meanwhile sent as many batches. If it has received nothing, both nodes have the
+state and messages of a run in which the node was only paused and the third voter has failed, where they must serve. The same holds on both sides of
+a partition between two clones (`LiveMajorityTest.secondInstanceOfARunningNodeLosesNoWrite`, an expected failure). Only a witness outside the
+snapshot, such as a hypervisor's generation id, could tell; that was not tried.

@@ -236,6 +236,7 @@ final class NodeServices implements GroupFactory {
       case SearchRequest search -> coordinator.search(search, request);
       case ScanRequest scan -> scanService.handleScanRequest(scan, request);
       case RaftBatch batch -> {
+        replicas.getContacts().checkInstance(batch, store.getCommitPositions());
         replicas.getErasureRule().recordSender(batch);
         recoveryMonitor.checkRecipients(batch);
         batch.packets().forEach(replicas::deliverPacket);

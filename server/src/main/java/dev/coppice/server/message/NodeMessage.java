@@ -86,8 +86,22 @@ public sealed interface NodeMessage extends Message {
    * The Raft messages of one turn, for all groups.
    *
    * @param socketId identifies the sender's listening socket; 0 if it is unknown
+   * @param stamp null from release 0.5.0
    */
-  record RaftBatch(List<RaftPacket> packets, @Added long socketId) implements NodeMessage {}
+  record RaftBatch(
+      List<RaftPacket> packets, @Added long socketId, @Added @Nullable BatchStamp stamp)
+      implements NodeMessage {
+    public RaftBatch(List<RaftPacket> packets, long socketId) {
+      this(packets, socketId, null);
+    }
+  }
+
+  /**
+   * The number of a batch among those of the sender's run.
+   *
+   * @param recipientSequence the highest that the sender has received from {@code recipientRunId}
+   */
+  record BatchStamp(long runId, long sequence, long recipientRunId, long recipientSequence) {}
 
   /** Asks a voter of a group that does not exist yet to send each voter a {@link GroupInquiry}. */
   @Added

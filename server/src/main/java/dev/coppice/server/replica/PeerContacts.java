@@ -4,10 +4,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.server.membership.NodeConflictException;
+import dev.coppice.server.message.NodeMessage.BatchStamp;
 import dev.coppice.server.message.NodeMessage.RaftBatch;
 import dev.coppice.server.message.NodeMessage.ReplacementNotice;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.storage.CommitPositions;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
@@ -22,6 +26,7 @@ public final class PeerContacts {
   private static final long MAX_SILENCE_NANOS = SECONDS.toNanos(2);
 
   private final NodeContext context;
+  private final InstanceCheck instanceCheck;
   private final Long2LongMap lastContactNanos = new Long2LongOpenHashMap();
 
   /** The nodes that have answered a message for another node at their address. */
@@ -31,6 +36,7 @@ public final class PeerContacts {
 
   PeerContacts(NodeContext context) {
     this.context = context;
+    instanceCheck = new InstanceCheck(context.caches().recentWrites().getClockId());
   }
 
   public void setDirectoryAvailable(boolean isAvailable) {
@@ -55,7 +61,9 @@ public final class PeerContacts {
    * Sends also to a replaced node that has returned. The directory admits it again, but may need
    * its vote first.
    */
-  void sendBatch(long nodeId, RaftBatch batch) {
+  void sendBatch(long nodeId, RaftBatch unstamped) {
+    var batch =
+        new RaftBatch(unstamped.packets(), unstamped.socketId(), instanceCheck.createStamp(nodeId));
     NodeRecord node = context.map().getNode(nodeId);
     if (node != null
         && node.state() == NodeState.REPLACED
@@ -65,6 +73,23 @@ public final class PeerContacts {
       context.rpc().send(node.address(), batch);
     } else {
       context.sendToNode(nodeId, batch);
+    }
+  }
+
+  /** Throws a {@link NodeConflictException} if the sender knows another instance of this run. */
+  public void checkInstance(RaftBatch batch, CommitPositions positions) {
+    BatchStamp stamp = batch.stamp();
+    if (stamp == null || batch.packets().isEmpty()) {
+      return;
+    }
+    long nodeId = Ids.getNodeId(batch.packets().getFirst().fromMemberId());
+    if (instanceCheck.detectOtherInstance(nodeId, stamp)) {
+      positions.invalidateSyncPosition();
+      throw new NodeConflictException(
+          ("nodeId=%d has received messages of this run that this process has not sent, so it is a"
+                  + " clone or was resumed from a memory snapshot; restart it only if no other"
+                  + " instance runs")
+              .formatted(nodeId));
     }
   }
 

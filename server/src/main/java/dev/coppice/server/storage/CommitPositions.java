@@ -134,6 +134,11 @@ public final class CommitPositions {
     writeHeader.accept(header);
   }
 
+  /** Makes the next start count as one after a reboot. The log must not be synced afterwards. */
+  public void invalidateSyncPosition() {
+    storeSyncPosition(new SyncPosition(0, Long.MAX_VALUE));
+  }
+
   /** Returns the last argument of {@link #storeLeaseExpiry} if the log has lost nothing, or 0. */
   public long getLeaseExpiryNanos() {
     return header == null ? 0 : header.leaseExpiryNanos();
