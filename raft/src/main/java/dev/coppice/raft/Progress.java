@@ -28,6 +28,8 @@ final class Progress {
   /** The leadership transfers to the member that have timed out. */
   int failedTransferCount;
 
+  final ClockRateCheck clockRate = new ClockRateCheck();
+
   private final Replica replica;
   private final RaftLog log;
   private final RaftOptions options;
@@ -205,6 +207,9 @@ final class Progress {
 
   void onResponse(AppendResponse response, long nowNanos) {
     onStatus(response.status());
+    if (response.sentNanos() != 0) {
+      clockRate.recordReading(response.status().bootId(), response.sentNanos(), nowNanos);
+    }
     if (!isSnapshotRequired) {
       probeIntervalNanos = replica.getRetryIntervalNanos();
     }

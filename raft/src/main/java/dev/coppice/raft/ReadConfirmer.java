@@ -39,6 +39,11 @@ final class ReadConfirmer {
     if (request.context().isLeaseRequested()) {
       replica.leaseHorizon.onLeaseRequested(nowNanos);
     }
+    Progress progress = replication.findProgress(memberId);
+    if (progress != null) {
+      progress.clockRate.recordReading(
+          request.context().bootId(), request.context().sentNanos(), nowNanos);
+    }
     long expiryNanos = replica.leaseHorizon.computeExpiryNanos(nowNanos);
     if (isSelfConfirming(memberId, request)) {
       pendingRequests.addFirst(new PendingRequest(memberId, request, 0, expiryNanos));
@@ -108,6 +113,7 @@ final class ReadConfirmer {
     long appliedIndex = pending.request().appliedIndex();
     leases.onApplied(memberId, appliedIndex);
     return progress.isNear(appliedIndex)
+        && !progress.clockRate.isTooSlow()
         && leases.tryGrant(memberId, readIndex, pending.leaseExpiryNanos());
   }
 }

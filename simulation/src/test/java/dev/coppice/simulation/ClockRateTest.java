@@ -38,14 +38,41 @@ final class ClockRateTest {
     KnownIssue.expectFailure(() -> assertThat(isStale).isFalse());
   }
 
+  @Test
+  void clocksOfTwoVotersThatWereFastBeforeTheGrantCauseNoStaleRead() {
+    cluster.await(() -> client.upsert(IDS, new float[] {1}, null));
+    Server follower = findFollower();
+    servers.stream().filter(server -> server != follower).forEach(this::tripleClockRate);
+    cluster.runSeconds(3);
+    Rpc reader = searchAndIsolateNode(follower);
+
+    assertThat(isReadStaleAfterWrite(reader, follower)).isFalse();
+  }
+
   private boolean isFollowerReadStale(boolean isThirdVoterFast) {
     cluster.await(() -> client.upsert(IDS, new float[] {1}, null));
     Server leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL);
-    Server follower =
-        ReplicaFinder.findCellMajority(servers, Ids.FIRST_LABEL, SHARD_GROUP_ID).stream()
-            .filter(server -> server != leader)
-            .findFirst()
-            .orElseThrow();
+    Server follower = findFollower();
+    Rpc reader = searchAndIsolateNode(follower);
+    tripleClockRate(leader);
+    if (isThirdVoterFast) {
+      servers.stream()
+          .filter(server -> server != leader && server != follower)
+          .filter(server -> ReplicaFinder.findReplica(server, Ids.FIRST_LABEL).isPresent())
+          .forEach(this::tripleClockRate);
+    }
+    return isReadStaleAfterWrite(reader, follower);
+  }
+
+  private Server findFollower() {
+    Server leader = ReplicaFinder.findLeader(servers, Ids.FIRST_LABEL);
+    return ReplicaFinder.findCellMajority(servers, Ids.FIRST_LABEL, SHARD_GROUP_ID).stream()
+        .filter(server -> server != leader)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Rpc searchAndIsolateNode(Server follower) {
     Rpc reader = cluster.createClientRpc();
     for (int round = 0; round < 10; round++) {
       searchNode(reader, follower);
@@ -55,13 +82,10 @@ final class ClockRateTest {
         (source, destination, _) ->
             ADDRESSES.contains(source) && destination.equals(follower.address) ? Rule.DROP : 0,
         SECONDS.toNanos(10));
-    tripleClockRate(leader);
-    if (isThirdVoterFast) {
-      servers.stream()
-          .filter(server -> server != leader && server != follower)
-          .filter(server -> ReplicaFinder.findReplica(server, Ids.FIRST_LABEL).isPresent())
-          .forEach(this::tripleClockRate);
-    }
+    return reader;
+  }
+
+  private boolean isReadStaleAfterWrite(Rpc reader, Server follower) {
     cluster.await(() -> client.upsert(IDS, new float[] {2}, null));
 
     Message reply = searchNode(reader, follower);
