@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +150,12 @@ public final class ClientCore {
       long[] ids, @Nullable WriteIdentity identity, WriteCaller writeCaller) {
     Limits.checkPointCount(ids.length);
     return writeSender.write(ids, new float[0], identity, writeCaller, createDeadline());
+  }
+
+  /** Runs {@code sendParts}, whose writes for {@code writeCaller} all count as starting now. */
+  public CompletableFuture<@Nullable Void> runDividedWrite(
+      long[] ids, WriteCaller writeCaller, Supplier<CompletableFuture<@Nullable Void>> sendParts) {
+    return writeSender.runDividedWrite(ids, writeCaller, sendParts);
   }
 
   public CompletableFuture<Optional<float[]>> get(long id) {

@@ -170,7 +170,7 @@ public final class CoppiceClient implements AutoCloseable {
    * @param vectors the rows, concatenated in the order of {@code ids}
    */
   public void upsert(long[] ids, float[] vectors) {
-    this.<@Nullable Void>callBlocking(() -> upsertAsync(ids, vectors));
+    this.<@Nullable Void>callBlocking(() -> upsertAsync(ids, vectors, null, WriteCaller.WAITING));
   }
 
   public CompletableFuture<@Nullable Void> upsertAsync(long[] ids, float[] vectors) {
@@ -201,14 +201,15 @@ public final class CoppiceClient implements AutoCloseable {
     } catch (CoppiceException e) {
       return () -> CompletableFuture.failedFuture(e);
     }
-    return new DividedWrite(
-            ids, vectors, batch -> core.upsert(batch.ids(), batch.vectors(), null, caller))
-        ::start;
+    var write =
+        new DividedWrite(
+            ids, vectors, batch -> core.upsert(batch.ids(), batch.vectors(), null, caller));
+    return () -> core.runDividedWrite(ids, caller, write::start);
   }
 
   /** Deletes points. Deleting an absent id succeeds. Many ids are divided as in an upsert. */
   public void delete(long... ids) {
-    this.<@Nullable Void>callBlocking(() -> deleteAsync(ids));
+    this.<@Nullable Void>callBlocking(() -> deleteAsync(ids, null, WriteCaller.WAITING));
   }
 
   public CompletableFuture<@Nullable Void> deleteAsync(long[] ids) {
@@ -233,8 +234,9 @@ public final class CoppiceClient implements AutoCloseable {
     if (identity != null || !DividedWrite.exceedsRequestLimits(ids.length, 0)) {
       return () -> core.delete(ids, identity, caller);
     }
-    return new DividedWrite(ids, new float[0], batch -> core.delete(batch.ids(), null, caller))
-        ::start;
+    var write =
+        new DividedWrite(ids, new float[0], batch -> core.delete(batch.ids(), null, caller));
+    return () -> core.runDividedWrite(ids, caller, write::start);
   }
 
   public Optional<float[]> get(long id) {

@@ -30,6 +30,14 @@ public interface WriteCaller {
     return false;
   }
 
+  /**
+   * Returns whether {@link #getNanosSinceWaiting} can miss the end of the wait. A write without a
+   * {@link WriteIdentity} then replaces no later one of the same client.
+   */
+  default boolean mayStopWaitingUndetected() {
+    return false;
+  }
+
   /** Returns whether an id that has another vector is refused, with {@code INVALID_ARGUMENT}. */
   default boolean forbidsOverwrite() {
     return false;

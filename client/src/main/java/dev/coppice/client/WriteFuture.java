@@ -23,4 +23,10 @@ final class WriteFuture extends ObservedFuture<@Nullable Void> implements WriteC
   public boolean isAbandoned() {
     return isDone();
   }
+
+  /** A future that only wraps this one, as that of {@code allOf}, reports no timeout. */
+  @Override
+  public boolean mayStopWaitingUndetected() {
+    return true;
+  }
 }

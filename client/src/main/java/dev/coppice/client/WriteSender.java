@@ -7,6 +7,7 @@ import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.rpc.ClockGains;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.runtime.Scheduler;
@@ -20,6 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a write among the ID shards, and combines their outcomes. */
@@ -36,6 +40,7 @@ final class WriteSender {
   /** The sequences of this client's unfinished writes, in increasing order. */
   private final LongLinkedOpenHashSet openSequences = new LongLinkedOpenHashSet();
 
+  private final OverlappingWrites overlaps = new OverlappingWrites();
   private long nextSequence = 1;
 
   WriteSender(
@@ -79,6 +84,15 @@ final class WriteSender {
     return write.future;
   }
 
+  CompletableFuture<@Nullable Void> runDividedWrite(
+      long[] ids, WriteCaller writeCaller, Supplier<CompletableFuture<@Nullable Void>> sendParts) {
+    if (!writeCaller.mayStopWaitingUndetected()) {
+      return sendParts.get();
+    }
+    overlaps.openDividedCall(writeCaller, ids);
+    return sendParts.get().whenComplete((_, _) -> overlaps.closeDividedCall(writeCaller));
+  }
+
   /** Returns the rows for each shard, keeping only the last row of a repeated id. */
   private Map<Integer, IntList> groupRowsByShard(long[] ids) {
     var rowsByShard = new LinkedHashMap<Integer, IntList>();
@@ -98,7 +112,9 @@ final class WriteSender {
     final CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
     private final boolean isOwnIdentity;
     private final WriteIdentity identity;
-    private final ShardWrite.Context context;
+    private final WriteCaller writeCaller;
+    private final long deadlineNanos;
+    private final long callNumber;
     private final LongArrayList refusedIds = new LongArrayList();
     private final LongArrayList unknownIds = new LongArrayList();
     private @Nullable ErrorReply error;
@@ -107,16 +123,9 @@ final class WriteSender {
     private int pendingShardCount;
 
     Write(@Nullable WriteIdentity callerIdentity, WriteCaller writeCaller, long deadlineNanos) {
-      context =
-          new ShardWrite.Context(
-              scheduler,
-              caller,
-              clockGains,
-              tokens,
-              writeCaller,
-              callerIdentity != null,
-              deadlineNanos,
-              this::recordResult);
+      this.writeCaller = writeCaller;
+      this.deadlineNanos = deadlineNanos;
+      callNumber = overlaps.assignCallNumber(writeCaller);
       isOwnIdentity = callerIdentity == null;
       identity =
           callerIdentity == null ? new WriteIdentity(clientId, nextSequence++) : callerIdentity;
@@ -127,21 +136,42 @@ final class WriteSender {
 
     void sendShardWrite(int shardIndex, long[] ids, float[] vectors) {
       pendingShardCount++;
-      new ShardWrite(
-              context,
-              shardIndex,
+      Function<WriteFence, WriteRequest> createRequest =
+          fence ->
+              new WriteRequest(
+                  shardIndex,
+                  identity.clientId(),
+                  identity.sequence(),
+                  isOwnIdentity ? openSequences.firstLong() : identity.sequence(),
+                  ids,
+                  vectors,
+                  Replies.getRemainingMillis(scheduler, deadlineNanos),
+                  fence);
+      new OrderedShardWrite(
+              createContext(this::recordResult),
+              overlaps,
+              callNumber,
               ids,
-              fence ->
-                  new WriteRequest(
-                      shardIndex,
-                      identity.clientId(),
-                      identity.sequence(),
-                      isOwnIdentity ? openSequences.firstLong() : identity.sequence(),
-                      ids,
-                      vectors,
-                      Replies.getRemainingMillis(scheduler, context.deadlineNanos()),
-                      fence))
+              (pendingIds, mapFence, onDone) ->
+                  new ShardWrite(
+                          createContext(onDone),
+                          shardIndex,
+                          pendingIds,
+                          mapFence.andThen(createRequest))
+                      .start())
           .start();
+    }
+
+    private ShardWrite.Context createContext(Consumer<ShardWrite.Result> onDone) {
+      return new ShardWrite.Context(
+          scheduler,
+          caller,
+          clockGains,
+          tokens,
+          writeCaller,
+          !isOwnIdentity,
+          deadlineNanos,
+          onDone);
     }
 
     private void recordResult(ShardWrite.Result result) {

@@ -137,6 +137,7 @@ final class WriteSenderTest implements Transport, Connection {
     assertThat(result.join()).isNull();
     assertThat(third.sequence()).isEqualTo(first.sequence());
     assertThat(third.fence())
+        .usingRecursiveComparison()
         .isEqualTo(new WriteFence(createToken(2), createToken(2), 0, true, false, false, false));
   }
 

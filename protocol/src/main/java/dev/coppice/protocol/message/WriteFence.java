@@ -14,6 +14,7 @@ package dev.coppice.protocol.message;
  * @param reliesOnSequence the request may have been delayed before the client got it, so that only
  *     its client id and sequence order it
  * @param forbidsOverwrite a row is refused if its id has another vector
+ * @param skippedIds the ids whose rows must be refused, in increasing order
  */
 public record WriteFence(
     WriteToken timelyToken,
@@ -22,7 +23,41 @@ public record WriteFence(
     boolean isRenewed,
     boolean hasCallerIdentity,
     boolean reliesOnSequence,
-    boolean forbidsOverwrite) {
+    boolean forbidsOverwrite,
+    long[] skippedIds) {
+  private static final long[] NO_IDS = {};
+
+  public WriteFence(
+      WriteToken timelyToken,
+      WriteToken latestToken,
+      long lateNanos,
+      boolean isRenewed,
+      boolean hasCallerIdentity,
+      boolean reliesOnSequence,
+      boolean forbidsOverwrite) {
+    this(
+        timelyToken,
+        latestToken,
+        lateNanos,
+        isRenewed,
+        hasCallerIdentity,
+        reliesOnSequence,
+        forbidsOverwrite,
+        NO_IDS);
+  }
+
+  public WriteFence withSkippedIds(long[] ids) {
+    return new WriteFence(
+        timelyToken,
+        latestToken,
+        lateNanos,
+        isRenewed,
+        hasCallerIdentity,
+        reliesOnSequence,
+        forbidsOverwrite,
+        ids);
+  }
+
   /** Returns whether a later token of the same clock would prove no more than this fence. */
   public boolean isFinal() {
     return isRenewed && lateNanos > 0;

@@ -273,6 +273,10 @@ final class PendingWrite {
   boolean checkStale(int row) {
     WriteFence fence = message.fence();
     long id = message.ids()[row];
+    if (fence != null && Arrays.binarySearch(fence.skippedIds(), id) >= 0) {
+      view.getReservations().releaseId(id, this);
+      return true;
+    }
     WriteOrder order = view.getShard().getOrder();
     if (fence == null || !order.isStale(fence, id)) {
       return false;

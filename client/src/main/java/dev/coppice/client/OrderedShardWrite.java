@@ -1,0 +1,185 @@
+package dev.coppice.client;
+
+import dev.coppice.client.OverlappingWrites.LaterWrite;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.WriteFence;
+import dev.coppice.protocol.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link ShardWrite} from replacing a later write of the same client. A fence from before
+ * that write does so by itself, and any other makes the shard skip the row. A skipped row is
+ * acknowledged once the later write is, as if it had been applied just before, and is sent again if
+ * all later writes are refused.
+ */
+final class OrderedShardWrite {
+  /** Starts a {@link ShardWrite} of the whole request, which reports on {@code pendingIds}. */
+  interface Sender {
+    void sendWrite(
+        long[] pendingIds, UnaryOperator<WriteFence> mapFence, Consumer<ShardWrite.Result> onDone);
+  }
+
+  private static final ErrorReply SKIPPED_ERROR =
+      new ErrorReply(
+          ErrorCode.UNAVAILABLE,
+          "this client has started a later write of the ids, which this one must not replace");
+
+  private final ShardWrite.Context context;
+  private final OverlappingWrites overlaps;
+  private final long callNumber;
+  private final long[] allIds;
+  private final Sender sender;
+  private final boolean needsOrder;
+  private final LongArrayList failedIds = new LongArrayList();
+
+  /** The skipped ids that wait for a later write. */
+  private final LongArrayList waitingIds = new LongArrayList();
+
+  /** The ids that any attempt may have applied. */
+  private final LongSet uncertainIds = new LongOpenHashSet(0);
+
+  /** One instance, so that an id has it as a listener only once. */
+  private final Runnable listener = this::scheduleCheck;
+
+  /** Those of the last attempt, in increasing order. */
+  private long[] skippedIds = {};
+
+  private Scheduler.@Nullable Timer timer;
+  private @Nullable ErrorReply error;
+  private boolean isStale = true;
+  private boolean hasShardReply;
+
+  OrderedShardWrite(
+      ShardWrite.Context context,
+      OverlappingWrites overlaps,
+      long callNumber,
+      long[] allIds,
+      Sender sender) {
+    this.context = context;
+    this.overlaps = overlaps;
+    this.callNumber = callNumber;
+    this.allIds = allIds;
+    this.sender = sender;
+    needsOrder = context.caller().mayStopWaitingUndetected() && !context.hasCallerIdentity();
+  }
+
+  void start() {
+    overlaps.openRows(allIds, callNumber, needsOrder);
+    sendRows(allIds);
+  }
+
+  private void sendRows(long[] ids) {
+    skippedIds = new long[0];
+    sender.sendWrite(ids, fence -> addSkippedIds(fence, ids), result -> handleResult(ids, result));
+  }
+
+  private WriteFence addSkippedIds(WriteFence fence, long[] ids) {
+    if (!needsOrder) {
+      return fence;
+    }
+    var sentIds = new LongOpenHashSet(ids);
+    skippedIds =
+        Arrays.stream(allIds)
+            .filter(
+                id ->
+                    !sentIds.contains(id)
+                        || overlaps.findLaterWrite(id, callNumber) != LaterWrite.NONE_OR_REFUSED)
+            .sorted()
+            .toArray();
+    return fence.withSkippedIds(skippedIds);
+  }
+
+  private void handleResult(long[] ids, ShardWrite.Result result) {
+    hasShardReply |= result.hasShardReply();
+    uncertainIds.addAll(LongArrayList.wrap(result.unknownIds()));
+    var unacknowledgedIds = new LongOpenHashSet(result.refusedIds());
+    unacknowledgedIds.addAll(LongArrayList.wrap(result.unknownIds()));
+    // A repeated or conditional write can succeed without replacing an earlier one.
+    LaterWrite success =
+        context.hasCallerIdentity() || context.caller().forbidsOverwrite()
+            ? LaterWrite.UNKNOWN
+            : LaterWrite.ACKNOWLEDGED;
+    for (long id : ids) {
+      if (!unacknowledgedIds.contains(id)) {
+        overlaps.closeRow(id, callNumber, success);
+      } else if (result.hasShardReply() && Arrays.binarySearch(skippedIds, id) >= 0) {
+        waitingIds.add(id);
+      } else {
+        error = result.error();
+        isStale = result.isStale();
+        failRow(id);
+      }
+    }
+    checkWaitingRows();
+  }
+
+  private void checkWaitingRows() {
+    timer = null;
+    long remainingNanos = context.deadlineNanos() - context.scheduler().nanoTime();
+    boolean mayContinue = remainingNanos > 0 && !context.caller().isAbandoned();
+    long[] ids = waitingIds.toLongArray();
+    waitingIds.clear();
+    var retriedIds = new LongArrayList();
+    for (long id : ids) {
+      LaterWrite later = overlaps.findLaterWrite(id, callNumber);
+      if (later == LaterWrite.ACKNOWLEDGED) {
+        overlaps.closeRow(id, callNumber, later);
+      } else if (later == LaterWrite.UNKNOWN || !mayContinue) {
+        failRow(id);
+      } else {
+        (later == LaterWrite.OPEN ? waitingIds : retriedIds).add(id);
+      }
+    }
+    // A leader of 0.5.0 skips no row, so an attempt must report on all that are not acknowledged.
+    if (!failedIds.isEmpty()) {
+      retriedIds.forEach((long id) -> failRow(id));
+      retriedIds.clear();
+    }
+    if (!retriedIds.isEmpty()) {
+      retriedIds.addAll(waitingIds);
+      waitingIds.clear();
+      sendRows(retriedIds.toLongArray());
+    } else if (!waitingIds.isEmpty()) {
+      waitingIds.forEach((long id) -> overlaps.addListener(id, listener));
+      timer = context.scheduler().schedule(remainingNanos, this::checkWaitingRows);
+    } else {
+      reportResult();
+    }
+  }
+
+  /** Does nothing during an attempt, which ends with a check. */
+  private void scheduleCheck() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+      context.scheduler().defer(this::checkWaitingRows);
+    }
+  }
+
+  private void failRow(long id) {
+    failedIds.add(id);
+    overlaps.closeRow(
+        id,
+        callNumber,
+        uncertainIds.contains(id) ? LaterWrite.UNKNOWN : LaterWrite.NONE_OR_REFUSED);
+  }
+
+  private void reportResult() {
+    context
+        .onDone()
+        .accept(
+            new ShardWrite.Result(
+                failedIds.longStream().filter(id -> !uncertainIds.contains(id)).toArray(),
+                failedIds.longStream().filter(uncertainIds::contains).toArray(),
+                error == null && !failedIds.isEmpty() ? SKIPPED_ERROR : error,
+                isStale && !failedIds.isEmpty(),
+                hasShardReply));
+  }
+}

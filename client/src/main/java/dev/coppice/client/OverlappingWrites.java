@@ -1,0 +1,123 @@
+package dev.coppice.client;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a write what has become of the same client's later writes of its ids. Calls are numbered in
+ * the order of their start. See journal/derived-future-timeout.md.
+ */
+final class OverlappingWrites {
+  /** The first of these that applies to any later write of an id. */
+  enum LaterWrite {
+    ACKNOWLEDGED,
+    OPEN,
+    UNKNOWN,
+    NONE_OR_REFUSED
+  }
+
+  private static final class IdState {
+    final LongArrayList openCallNumbers = new LongArrayList(1);
+    long lastAcknowledgedCallNumber;
+    long lastUnknownCallNumber;
+    @Nullable Set<Runnable> listeners;
+  }
+
+  private record DividedCall(long callNumber, LongSet ids) {}
+
+  private final Long2ObjectMap<IdState> statesById = new Long2ObjectOpenHashMap<>();
+  private final IdentityHashMap<WriteCaller, DividedCall> dividedCalls = new IdentityHashMap<>();
+  private long lastCallNumber;
+
+  long assignCallNumber(WriteCaller caller) {
+    DividedCall call = dividedCalls.get(caller);
+    return call == null ? ++lastCallNumber : call.callNumber();
+  }
+
+  /** Gives all parts of a {@link DividedWrite} one number, and tracks the ids of unsent parts. */
+  void openDividedCall(WriteCaller caller, long[] ids) {
+    dividedCalls.put(caller, new DividedCall(++lastCallNumber, new LongOpenHashSet(ids)));
+  }
+
+  void closeDividedCall(WriteCaller caller) {
+    dividedCalls.remove(caller);
+    for (long id : statesById.keySet().toLongArray()) {
+      removeIfUnused(id, statesById.get(id));
+    }
+  }
+
+  /** Records a write. Unless {@code needsOrder}, only an earlier one can need that. */
+  void openRows(long[] ids, long callNumber, boolean needsOrder) {
+    for (long id : ids) {
+      IdState state =
+          needsOrder || isInDividedCall(id)
+              ? statesById.computeIfAbsent(id, (long _) -> new IdState())
+              : statesById.get(id);
+      if (state != null) {
+        state.openCallNumbers.add(callNumber);
+      }
+    }
+  }
+
+  /** Records the {@code outcome} of a row, and runs the id's listeners. */
+  void closeRow(long id, long callNumber, LaterWrite outcome) {
+    IdState state = statesById.get(id);
+    if (state == null || !state.openCallNumbers.rem(callNumber)) {
+      return;
+    }
+    if (outcome == LaterWrite.ACKNOWLEDGED) {
+      state.lastAcknowledgedCallNumber = Math.max(state.lastAcknowledgedCallNumber, callNumber);
+    } else if (outcome == LaterWrite.UNKNOWN) {
+      state.lastUnknownCallNumber = Math.max(state.lastUnknownCallNumber, callNumber);
+    }
+    removeIfUnused(id, state);
+    Set<Runnable> listeners = state.listeners;
+    state.listeners = null;
+    if (listeners != null) {
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** The row of {@code callNumber} must be open. */
+  LaterWrite findLaterWrite(long id, long callNumber) {
+    IdState state = statesById.get(id);
+    if (state.lastAcknowledgedCallNumber > callNumber) {
+      return LaterWrite.ACKNOWLEDGED;
+    }
+    for (int index = state.openCallNumbers.size() - 1; index >= 0; index--) {
+      if (state.openCallNumbers.getLong(index) > callNumber) {
+        return LaterWrite.OPEN;
+      }
+    }
+    return state.lastUnknownCallNumber > callNumber
+        ? LaterWrite.UNKNOWN
+        : LaterWrite.NONE_OR_REFUSED;
+  }
+
+  /** Runs {@code listener} once, when the next of the open rows of {@code id} closes. */
+  void addListener(long id, Runnable listener) {
+    IdState state = statesById.get(id);
+    if (state.listeners == null) {
+      state.listeners = new LinkedHashSet<>();
+    }
+    state.listeners.add(listener);
+  }
+
+  private void removeIfUnused(long id, IdState state) {
+    if (state.openCallNumbers.isEmpty() && !isInDividedCall(id)) {
+      statesById.remove(id);
+    }
+  }
+
+  private boolean isInDividedCall(long id) {
+    return !dividedCalls.isEmpty()
+        && dividedCalls.values().stream().anyMatch(call -> call.ids().contains(id));
+  }
+}

@@ -1,0 +1,187 @@
+package dev.coppice.simulation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.client.ClientCore;
+import dev.coppice.client.WriteCaller;
+import dev.coppice.client.WriteException;
+import dev.coppice.client.WriteIdentity;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** The caller of a write may stop waiting undetected, as after a timeout on {@code allOf}. */
+final class WrappedWriteTest {
+  private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
+  private static final long[] IDS = {7};
+
+  private final ManualCluster cluster = new ManualCluster(1);
+  private final ClientCore client;
+
+  private record AsyncCaller(boolean forbidsOverwrite) implements WriteCaller {
+    @Override
+    public long getNanosSinceWaiting() {
+      return 0;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return false;
+    }
+
+    @Override
+    public boolean mayStopWaitingUndetected() {
+      return true;
+    }
+  }
+
+  WrappedWriteTest() {
+    cluster.foundCluster(ADDRESSES, ADDRESSES.size());
+    client = cluster.connect(ADDRESSES);
+    cluster.await(() -> client.upsert(IDS, new float[] {0}, null));
+  }
+
+  @Test
+  void delayedUpsertDoesNotUndoALaterDelete() {
+    delayNextWrite(2);
+    var first = startUpsert(1, 7, 8);
+    cluster.await(() -> client.delete(IDS, null));
+    assertThat(first).isNotDone();
+
+    cluster.await(() -> first);
+
+    assertThat(getVector(7)).isEmpty();
+    assertThat(getVector(8)).containsExactly(1);
+  }
+
+  @Test
+  void attemptThatArrivesAfterTheAcknowledgmentChangesNothing() {
+    delayNextWrite(20);
+    var first = startUpsert(1, 7);
+    var second = startUpsert(2, 7);
+
+    cluster.await(() -> CompletableFuture.allOf(first, second));
+    cluster.runSeconds(30);
+
+    assertThat(getVector(7)).containsExactly(2);
+  }
+
+  @Test
+  void unsentPartOfADividedWriteDoesNotUndoALaterDelete() {
+    var caller = new AsyncCaller(/* forbidsOverwrite= */ false);
+    delayNextWrite(2);
+    Supplier<CompletableFuture<Void>> sendParts =
+        () ->
+            client
+                .upsert(new long[] {8}, new float[] {1}, null, caller)
+                .thenCompose(_ -> client.upsert(IDS, new float[] {1}, null, caller));
+    var first = startWrite(() -> client.runDividedWrite(new long[] {8, 7}, caller, sendParts));
+    cluster.await(() -> client.delete(IDS, null));
+
+    cluster.await(() -> first);
+
+    assertThat(getVector(7)).isEmpty();
+  }
+
+  @Test
+  void rowIsAppliedOnceTheLaterWriteIsRefused() {
+    ClientCore other = cluster.connect(ADDRESSES);
+    cluster.await(() -> other.upsert(IDS, new float[] {5}, null));
+    delayNextWrite(1);
+    var first = startUpsert(1, 7, 8);
+    delayNextWrite(3);
+    var caller = new AsyncCaller(/* forbidsOverwrite= */ true);
+    var refused = startWrite(() -> client.upsert(IDS, new float[] {2}, null, caller));
+    var acknowledged = startUpsert(3, 8);
+
+    cluster.await(() -> first);
+
+    assertThat(refused).isCompletedExceptionally();
+    assertThat(acknowledged).isCompleted();
+    assertThat(getVector(7)).containsExactly(1);
+    assertThat(getVector(8)).containsExactly(3);
+  }
+
+  @Test
+  void rowIsRefusedAfterALaterWriteThatMayBeADuplicate() {
+    delayNextWrite(2);
+    var first = startUpsert(1, 7, 8);
+    cluster.await(() -> client.upsert(IDS, new float[] {2}, new WriteIdentity("caller", 1)));
+
+    cluster.waitUntil(first::isDone);
+
+    assertThat(getVector(7)).containsExactly(2);
+    assertThat(((WriteException) first.exceptionNow()).getRefusedIds()).containsExactly(7);
+  }
+
+  @Test
+  void burstOfOverlappingWritesSucceedsInTheOrderOfItsStarts() {
+    var random = new Random(1);
+    var expectedValues = new float[100];
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    long startNanos = cluster.events.getNowNanos();
+
+    cluster.await(
+        () -> {
+          for (int value = 1; value <= 200; value++) {
+            long[] ids = random.longs(10, 0, expectedValues.length).toArray();
+            for (long id : ids) {
+              expectedValues[(int) id] = value;
+            }
+            writes.add(sendUpsert(value, ids));
+          }
+          return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
+        });
+
+    assertThat(cluster.events.getNowNanos() - startNanos).isLessThan(SECONDS.toNanos(2));
+    for (int id = 0; id < expectedValues.length; id++) {
+      assertThat(getVector(id)).containsExactly(expectedValues[id]);
+    }
+  }
+
+  @Test
+  void delayedUpsertDoesNotUndoALaterDeleteOfAnotherClient() {
+    ClientCore other = cluster.connect(ADDRESSES);
+    delayNextWrite(2);
+    var first = startUpsert(1, 7);
+    cluster.await(() -> other.delete(IDS, null));
+
+    cluster.waitUntil(first::isDone);
+
+    float[] vector = getVector(7);
+    KnownIssue.expectFailure(() -> assertThat(vector).isEmpty());
+  }
+
+  private void delayNextWrite(int seconds) {
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("WriteRequest") ? SECONDS.toNanos(seconds) : 0,
+        MILLISECONDS.toNanos(5));
+  }
+
+  private CompletableFuture<Void> startUpsert(float value, long... ids) {
+    return startWrite(() -> sendUpsert(value, ids));
+  }
+
+  private CompletableFuture<Void> sendUpsert(float value, long[] ids) {
+    var vectors = new float[ids.length];
+    Arrays.fill(vectors, value);
+    return client.upsert(ids, vectors, null, new AsyncCaller(/* forbidsOverwrite= */ false));
+  }
+
+  private CompletableFuture<Void> startWrite(Supplier<CompletableFuture<Void>> write) {
+    var result = cluster.await(() -> completedFuture(List.of(write.get()))).getFirst();
+    cluster.events.runFor(MILLISECONDS.toNanos(10));
+    return result;
+  }
+
+  private float[] getVector(long id) {
+    return cluster.await(() -> client.get(id)).orElse(new float[0]);
+  }
+}
