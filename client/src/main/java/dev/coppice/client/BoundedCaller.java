@@ -22,6 +22,11 @@ record BoundedCaller(WriteCaller caller, CompletableFuture<?> result) implements
   }
 
   @Override
+  public boolean allowsDivision() {
+    return caller.allowsDivision();
+  }
+
+  @Override
   public boolean forbidsOverwrite() {
     return caller.forbidsOverwrite();
   }

@@ -193,7 +193,9 @@ public final class CoppiceClient implements AutoCloseable {
 
   private Supplier<CompletableFuture<@Nullable Void>> prepareUpsert(
       long[] ids, float[] vectors, @Nullable WriteIdentity identity, WriteCaller caller) {
-    if (identity != null || !DividedWrite.exceedsRequestLimits(ids.length, vectors.length)) {
+    if (identity != null
+        || !caller.allowsDivision()
+        || !DividedWrite.exceedsRequestLimits(ids.length, vectors.length)) {
       return () -> core.upsert(ids, vectors, identity, caller);
     }
     try {
@@ -231,7 +233,9 @@ public final class CoppiceClient implements AutoCloseable {
 
   private Supplier<CompletableFuture<@Nullable Void>> prepareDelete(
       long[] ids, @Nullable WriteIdentity identity, WriteCaller caller) {
-    if (identity != null || !DividedWrite.exceedsRequestLimits(ids.length, 0)) {
+    if (identity != null
+        || !caller.allowsDivision()
+        || !DividedWrite.exceedsRequestLimits(ids.length, 0)) {
       return () -> core.delete(ids, identity, caller);
     }
     var write =

@@ -2,7 +2,6 @@ package dev.coppice.client;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * own timeout, and ends early only if no ID shard answers one of them.
  */
 final class DividedWrite {
-  /** Well below the limits, so that a small cluster finishes a request within the timeout. */
+  /** Well below a node's limits, so that a small cluster finishes a request within the timeout. */
   private static final int MAX_ROW_COUNT = 16_384;
 
   private static final int MAX_COMPONENT_COUNT = 1 << 20;
@@ -56,8 +55,7 @@ final class DividedWrite {
   }
 
   static boolean exceedsRequestLimits(int pointCount, int componentCount) {
-    return pointCount > Limits.MAX_POINTS_PER_REQUEST
-        || (pointCount > 0 && componentCount > Limits.MAX_COMPONENTS_PER_REQUEST);
+    return pointCount > MAX_ROW_COUNT || (pointCount > 0 && componentCount > MAX_COMPONENT_COUNT);
   }
 
   CompletableFuture<@Nullable Void> start() {

@@ -38,6 +38,14 @@ public interface WriteCaller {
     return false;
   }
 
+  /**
+   * Returns whether a large write may be sent as consecutive requests, each with its own timeout.
+   * This method alone runs on the thread that starts the write.
+   */
+  default boolean allowsDivision() {
+    return true;
+  }
+
   /** Returns whether an id that has another vector is refused, with {@code INVALID_ARGUMENT}. */
   default boolean forbidsOverwrite() {
     return false;

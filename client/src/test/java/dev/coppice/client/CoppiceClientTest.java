@@ -18,6 +18,7 @@ import dev.coppice.protocol.message.ClientMessage.MapPage;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.SyncReply;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,7 @@ final class CoppiceClientTest {
 
   private final EventLoop loop = new EventLoop("node", _ -> {});
   private final ClusterMap map = new ClusterMap(1, new ClusterSettings(1, 1, 1000, true, true));
+  private final CompletableFuture<Integer> firstWriteRowCount = new CompletableFuture<>();
   private final NettyTransport firstNode = createNode();
   private final CoppiceClient client = connectClient();
 
@@ -78,6 +81,37 @@ final class CoppiceClientTest {
         };
     assertOutcomeIsUnknown(client.deleteAsync(new long[] {1}, null, caller), 1);
     assertThat(client.get(1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {16_385, 100_000, 100_001})
+  void requestSizeDoesNotDependOnWriteSize(int rowCount) {
+    var _ = client.upsertAsync(LongStream.range(0, rowCount).toArray(), new float[rowCount]);
+    assertThat(firstWriteRowCount).succeedsWithin(TEST_TIMEOUT).isEqualTo(16_384);
+  }
+
+  @Test
+  void callerCanForbidDivision() {
+    var caller =
+        new WriteCaller() {
+          @Override
+          public long getNanosSinceWaiting() {
+            return 0;
+          }
+
+          @Override
+          public boolean isAbandoned() {
+            return false;
+          }
+
+          @Override
+          public boolean allowsDivision() {
+            return false;
+          }
+        };
+    var _ =
+        client.upsertAsync(LongStream.range(0, 20_000).toArray(), new float[20_000], null, caller);
+    assertThat(firstWriteRowCount).succeedsWithin(TEST_TIMEOUT).isEqualTo(20_000);
   }
 
   @Test
@@ -137,6 +171,7 @@ final class CoppiceClientTest {
       case MapPageRequest _ -> request.reply(new MapPage(map.createDelta(0), null));
       case SyncRequest _ -> request.reply(new SyncReply(map.createDelta(0), MapCursor.NONE));
       case GetRequest _ -> request.reply(new GetReply(null));
+      case WriteRequest write -> firstWriteRowCount.complete(write.ids().length);
       default -> {}
     }
   }

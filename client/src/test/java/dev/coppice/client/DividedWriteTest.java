@@ -13,6 +13,12 @@ import org.junit.jupiter.api.Test;
 
 class DividedWriteTest {
   @Test
+  void dividesFewRowsOfAHighDimension() {
+    assertThat(DividedWrite.exceedsRequestLimits(256, 256 * 4096)).isFalse();
+    assertThat(DividedWrite.exceedsRequestLimits(257, 257 * 4096)).isTrue();
+  }
+
+  @Test
   void sendsTheLastRowOfEachIdOnce() {
     long[] ids = LongStream.range(0, 150_000).map(row -> row % 120_000).toArray();
     var vectors = new float[2 * ids.length];

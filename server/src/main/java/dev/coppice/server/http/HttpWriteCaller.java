@@ -40,6 +40,12 @@ record HttpWriteCaller(Request request, OptionalLong tokenNanos) implements Writ
     return tokenNanos.isEmpty();
   }
 
+  /** The sender expects a response within one timeout. */
+  @Override
+  public boolean allowsDivision() {
+    return false;
+  }
+
   @Override
   public boolean isAbandoned() {
     return request.isCancelled()
