@@ -125,7 +125,7 @@ final class DrainCommand implements Callable<Integer> {
   private void checkNoSuccessor(List<NodeStatus> initialNodes, ClusterStatus status) {
     for (NodeStatus node : status.nodes()) {
       if (node.address().equals(address)
-          && node.state() == NodeState.UP
+          && node.state() != NodeState.DRAINING
           && initialNodes.stream().noneMatch(initial -> initial.nodeId() == node.nodeId())) {
         throw new CoppiceException(
             ErrorCode.UNAVAILABLE,
