@@ -25,6 +25,9 @@ final class ImportRun {
   /** A checkpoint waits for all batches in flight, so the interval doubles up to this. */
   private static final long MAX_CHECKPOINT_INTERVAL_NANOS = SECONDS.toNanos(30);
 
+  /** A resumed import looks up this many of its last skipped rows per ID shard. */
+  private static final long VERIFIED_ROWS_PER_SHARD = 1024;
+
   private final CoppiceClient client;
   private final PointSource source;
   private final ProgressBar progress;
@@ -58,11 +61,20 @@ final class ImportRun {
       progress.setExtraMessage("checking ids");
       new RowIdChecker(client).checkNoOverwrite(source);
     }
+    long recoveryId = importer.fetchRecoveryId();
     if (checkpointFile != null) {
       checkpoint =
           ImportCheckpoint.open(
-              checkpointFile, client.getClusterId(), rowCount, inputChecksum.getValue());
+              checkpointFile,
+              client.getClusterId(),
+              recoveryId,
+              rowCount,
+              inputChecksum.getValue());
       addedRowCount = checkpoint.storedRowCount();
+      // Trusting a restored disk loses the latest rows, and leaves recoveryId unchanged.
+      long verifiedRowCount = VERIFIED_ROWS_PER_SHARD * client.getSettings().shardCount();
+      new RowIdChecker(client)
+          .checkIdsExist(source, Math.max(0, addedRowCount - verifiedRowCount), addedRowCount);
     }
     long skippedRowCount = addedRowCount;
     progress.setExtraMessage("creating cells");
@@ -92,6 +104,12 @@ final class ImportRun {
       throw new IOException(
           "%s; up to %d of its earlier rows are stored".formatted(e.getMessage(), addedRowCount),
           e);
+    }
+    if (importer.fetchRecoveryId() != recoveryId) {
+      throw new CoppiceException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "a recovery ran during the import, and may have lost its rows; import again from the"
+              + " first row");
     }
     if (checkpointFile != null) {
       Files.deleteIfExists(checkpointFile);

@@ -9,11 +9,14 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * Keeps an import whose ids default to row indexes from overwriting other points. An id that
- * already has its row's vector is no conflict, so an interrupted import can run again.
+ * already has its row's vector is no conflict, so an interrupted import can run again. It also
+ * finds ids that a checkpoint counts as stored, but that are missing.
  */
 final class RowIdChecker {
   private static final int MAX_GETS_IN_FLIGHT = 256;
@@ -30,9 +33,32 @@ final class RowIdChecker {
   /** Throws if the cluster has another vector under any id of {@code source}. */
   void checkNoOverwrite(PointSource source) {
     if (!isClusterEmpty()) {
-      source.forEachBatch(0, this::startLookups);
+      source.forEachBatch(
+          0, batch -> startLookups(batch, batch.ids().length, RowIdChecker::checkLookup));
       lookups.forEach(RowIdChecker::checkLookup);
     }
+  }
+
+  /** Throws if the cluster lacks the id of a row from {@code firstRow} to below {@code endRow}. */
+  void checkIdsExist(PointSource source, long firstRow, long endRow) {
+    var nextRow = new AtomicLong(firstRow);
+    try {
+      source.forEachBatch(
+          firstRow,
+          batch -> {
+            long remainingCount = endRow - nextRow.getAndAdd(batch.ids().length);
+            if (remainingCount <= 0) {
+              throw new CancellationException();
+            }
+            startLookups(
+                batch,
+                (int) Math.min(remainingCount, batch.ids().length),
+                RowIdChecker::checkPresence);
+          });
+    } catch (CancellationException _) {
+      // The rows from endRow on need not be read.
+    }
+    lookups.forEach(RowIdChecker::checkPresence);
   }
 
   /** Reads the ID shards, because the point counts of the status lag behind writes. */
@@ -48,15 +74,23 @@ final class RowIdChecker {
     }
   }
 
-  private void startLookups(PointBatch batch) {
+  private void startLookups(PointBatch batch, int rowCount, Consumer<Lookup> checkResult) {
     int dimension = client.getSettings().dimension();
-    for (int row = 0; row < batch.ids().length; row++) {
+    for (int row = 0; row < rowCount; row++) {
       if (lookups.size() == MAX_GETS_IN_FLIGHT) {
-        checkLookup(lookups.remove());
+        checkResult.accept(lookups.remove());
       }
       long id = batch.ids()[row];
       float[] vector = Arrays.copyOfRange(batch.vectors(), row * dimension, (row + 1) * dimension);
       lookups.add(new Lookup(id, vector, client.getAsync(id)));
+    }
+  }
+
+  private static void checkPresence(Lookup lookup) {
+    if (lookup.stored().join().isEmpty()) {
+      throw new IllegalArgumentException(
+          "--checkpoint counts id=%s as stored, but it was lost or deleted since; delete the checkpoint to import from the first row"
+              .formatted(Long.toUnsignedString(lookup.id())));
     }
   }
 

@@ -62,6 +62,35 @@ class ImportFaultIT {
         .contains("--row-ids");
   }
 
+  @Test
+  void checkpointIsRefusedAfterARebuild() throws Exception {
+    startAndPauseImport(3);
+    importProcess.destroyForcibly().waitFor();
+    cluster.killNodes(1, 2);
+    cluster.run("recover", "--yes", "--accept-data-loss").checkSuccess();
+
+    Launcher.Result result = cluster.run("import", input, "--checkpoint", checkpoint);
+
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("precedes a recovery", "delete it");
+  }
+
+  /** A restored disk that {@code recover --trust-disks} releases lacks the last rows. */
+  @Test
+  void checkpointIsRefusedIfItsLastRowIsMissing() throws Exception {
+    startAndPauseImport(1);
+    importProcess.destroyForcibly().waitFor();
+    long lastId = readStoredRowCount() - 1;
+    try (CoppiceClient client = cluster.connect()) {
+      client.delete(lastId);
+    }
+
+    Launcher.Result result = cluster.run("import", input, "--checkpoint", checkpoint);
+
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("id=" + lastId, "delete");
+  }
+
   private void startAndPauseImport(int nodeCount) throws Exception {
     cluster.create(nodeCount, "--dimension", DIMENSION, "--id-shards", 2);
     importProcess =

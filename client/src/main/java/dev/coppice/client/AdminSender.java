@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -261,6 +262,10 @@ final class AdminSender {
         CURSOR_RELEASE_TIMEOUT_NANOS,
         _ -> future.complete(null));
     return future;
+  }
+
+  long getRecoveryId() {
+    return map.getRecovery().version() >>> Recovery.STEP_BITS;
   }
 
   List<TreeNode> getTreeNodes() {

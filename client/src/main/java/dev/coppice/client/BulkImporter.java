@@ -203,6 +203,17 @@ public final class BulkImporter {
         });
   }
 
+  /**
+   * Identifies the latest recovery that has rebuilt a group, or returns 0. Rows that were
+   * acknowledged before a change of the result may have been lost.
+   */
+  public long fetchRecoveryId() {
+    client.checkCanBlock();
+    CoppiceClient.await(client.<@Nullable Void>submitAdmin(AdminSender::syncMap));
+    return CoppiceClient.await(
+        client.submitAdmin(admin -> CompletableFuture.completedFuture(admin.getRecoveryId())));
+  }
+
   private static UploadWindow.Uploader createUploader(CoppiceClient client, WriteCaller caller) {
     String clientId = UUID.randomUUID().toString();
     return (batch, sequence) ->

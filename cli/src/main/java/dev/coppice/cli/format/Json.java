@@ -10,6 +10,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The JSON conventions of all commands. */
 public final class Json {
@@ -30,14 +31,21 @@ public final class Json {
     }
   }
 
-  /** Reads a record that has the key "version", and all of whose components are required. */
-  static <T> T readVersionedFile(Path path, int expectedVersion, Class<T> type) throws IOException {
+  /**
+   * Reads a record that has the key "version", and whose components are required unless {@code
+   * optionalKeys} names them. Those default to 0.
+   */
+  static <T> T readVersionedFile(
+      Path path, int expectedVersion, Class<T> type, String... optionalKeys) throws IOException {
     try {
       JsonNode tree = MAPPER.readTree(Files.readAllBytes(path));
       if (tree.path("version").asInt(0) != expectedVersion) {
         throw new IllegalArgumentException(
             "%s has version=%s; this release reads version=%d"
                 .formatted(path, tree.get("version"), expectedVersion));
+      }
+      for (String key : optionalKeys) {
+        ((ObjectNode) tree).putIfAbsent(key, MAPPER.getNodeFactory().numberNode(0));
       }
       return MAPPER
           .readerFor(type)

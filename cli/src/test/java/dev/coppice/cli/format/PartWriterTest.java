@@ -126,14 +126,28 @@ class PartWriterTest {
   @Test
   void checkpointBelongsToOneClusterAndOneInput() throws IOException {
     Path path = directory.resolve("checkpoint.json");
-    Json.writeFile(path, ImportCheckpoint.open(path, 1, 10, 5).withStoredRowCount(4));
-    assertThat(ImportCheckpoint.open(path, 1, 10, 5).storedRowCount()).isEqualTo(4);
+    Json.writeFile(path, ImportCheckpoint.open(path, 1, 0, 10, 5).withStoredRowCount(4));
+    assertThat(ImportCheckpoint.open(path, 1, 0, 10, 5).storedRowCount()).isEqualTo(4);
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> ImportCheckpoint.open(path, 2, 10, 5))
+        .isThrownBy(() -> ImportCheckpoint.open(path, 2, 0, 10, 5))
         .withMessageContaining("another cluster");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> ImportCheckpoint.open(path, 1, 10, 6))
+        .isThrownBy(() -> ImportCheckpoint.open(path, 1, 0, 10, 6))
         .withMessageContaining("other input");
+  }
+
+  @Test
+  void checkpointWithoutARecoveryIdIsValidUntilTheFirstRecovery() throws IOException {
+    Path path =
+        Files.writeString(
+            directory.resolve("checkpoint.json"),
+            """
+            {"version":1,"cluster_id":"1","row_count":10,"input_checksum":5,"stored_row_count":4}
+            """);
+    assertThat(ImportCheckpoint.open(path, 1, 0, 10, 5).storedRowCount()).isEqualTo(4);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ImportCheckpoint.open(path, 1, 7, 10, 5))
+        .withMessageContaining("precedes a recovery");
   }
 
   private void completeExport() throws IOException {

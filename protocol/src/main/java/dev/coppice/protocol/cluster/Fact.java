@@ -160,6 +160,9 @@ public sealed interface Fact {
       implements Fact {
     public static final Recovery NONE = new Recovery(0, new long[0], new long[0]);
 
+    /** The low bits of {@code version}, which count the steps of one run. */
+    public static final int STEP_BITS = 8;
+
     public Recovery(long version, long[] groupIds, long[] readOnlyGroupIds) {
       this(version, groupIds, readOnlyGroupIds, new long[0], new long[0]);
     }

@@ -1,5 +1,6 @@
 package dev.coppice.server.recovery;
 
+import dev.coppice.protocol.cluster.Fact.Recovery;
 import java.util.random.RandomGenerator;
 
 /**
@@ -12,7 +13,7 @@ import java.util.random.RandomGenerator;
  * <p>The steps from 128 on count the intervals of the read-only period that have passed.
  */
 final class RecoveryVersions {
-  private static final int STEP_BITS = 8;
+  private static final int STEP_BITS = Recovery.STEP_BITS;
   private static final int COUNT_SHIFT = STEP_BITS + Integer.SIZE;
   private static final int STEP_MASK = (1 << STEP_BITS) - 1;
   private static final int FIRST_INTERVAL_STEP = 128;
