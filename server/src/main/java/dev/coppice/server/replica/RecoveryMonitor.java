@@ -159,6 +159,12 @@ public final class RecoveryMonitor {
       return true;
     }
     RaftNode raft = replica.getRaft();
+    // A group's first configuration is committed from its creation on, before it is applied.
+    if (!replica.isRecovering()
+        && raft.getConfiguration().version() == 1
+        && raft.getConfiguration().isVoter(raft.getMemberId())) {
+      return false;
+    }
     Placement placement = context.map().getPlacement(replica.getGroupId());
     return (replica.isEmpty() || !raft.getAppliedConfiguration().isVoter(raft.getMemberId()))
         && placement != null
