@@ -8,10 +8,16 @@
 without a token always last 30 minutes. When they exceed 20,000 and their shard's part of a quarter of the write memory, the shard refuses
 new such clients, instead of forgetting one.
 
-Beyond 30 minutes, a request without a token is [one that no node can date](delayed-plain-write.md). Bounded memory cannot tell every
-client id that it has seen from a new one.
+A model reviewer noticed that even a sole session expired after 30 minutes. Such a session now leaves its last sequence behind, in a table
+of 65,536 divided by the shard count, at most 20,000. That limit is a count, so all replicas forget the same client. The requests themselves still
+expire: a repeat of the last one is a new write, as 0.5.0 documents.
 
-**Test.** `SessionTableTest.clientThatReliesOnItsSequenceIsKeptFor30MinutesAndNewOnesAreRefused`.
+**What remains.** After 30 minutes, a request without a token is [one that no node can date](delayed-plain-write.md) if its client has left that
+table too, or had a token on every write that arrived. Bounded memory cannot tell every client id that it has seen from a new one
+(`earlierSequenceIsAbandonedAfterManyClientsHaveExpired`, expected to fail).
+
+**Tests.** `SessionTableTest.clientThatReliesOnItsSequenceIsKeptFor30MinutesAndNewOnesAreRefused` and `earlierSequenceIsAbandonedAfter30Minutes`.
 
 **Cost.** Up to 64 MiB of further sessions per node, and 503 for new client ids without a token beyond that. A flag in the log and the
-sessions, from feature level 3.
+sessions, from feature level 3. About 8 MB for the expired ones. A program that starts again at a lower sequence under the same
+`client_id`, against the documented rules, now gets an error after 30 minutes too.

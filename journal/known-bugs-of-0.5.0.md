@@ -15,9 +15,9 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | A6 | A memory snapshot or running clone | [Partly fixed](memory-snapshot-restores-sync-position.md): `LiveMajorityTest.resumedMemorySnapshotLosesNoWrite`. XFAIL `LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed` and `LiveMajorityTest.secondInstanceOfARunningNodeLosesNoWrite`. |
 | A7 | `recover` loses what survivors lack | [Fixed](stale-shard-overrides-current-cell.md) for what a present disk has: `RecoveryStepTest`. A halted shard [needs consent](halted-shard-rebuilt-without-consent.md): `RecoverySourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`. Open for what none has: XFAIL `RecoveryIntentTest.exportedWriteThatNoSurvivorHasIsKept`. |
 | A8 | A hidden pause gives stale reads | [Fixed](hidden-pause-stale-read.md): `PauseTest`. Open for a sender that was paused too: XFAIL `UndetectableFaultTest.pauseThatIsHiddenFromANodeAndItsClientCausesNoStaleRead`. |
-| A9 | Clock rates over 5% apart | Fixed for one fast leader: `ClockRateTest`. Open for two fast voters, or across a change of leader. No real suspend was tested. |
+| A9 | Clock rates over 5% apart | Fixed for one fast leader, and for drift that was measured before the grant: `ClockRateTest`. Open for two fast voters, or across a change of leader. No real suspend was tested. |
 | A10 | A delayed plain HTTP write overwrites | [Fixed](delayed-plain-write.md) with the token, and open without: XFAIL cases of `test_delayed_http_upsert_does_not_undo_a_delete` |
-| A11 | A late retry or an unknown write overwrites | [Fixed](timed-out-write-overtakes-later-write.md) with the token: `LateWriteTest`. Without it, [fixed](expired-retry-overwrites.md) for 30 minutes, and open later: XFAIL `SessionTableTest.earlierSequenceIsAbandonedAfter30Minutes`. |
+| A11 | A late retry or an unknown write overwrites | [Fixed](timed-out-write-overtakes-later-write.md) with the token: `LateWriteTest`. Without it, [fixed](expired-retry-overwrites.md) until many later clients have expired: XFAIL `SessionTableTest.earlierSequenceIsAbandonedAfterManyClientsHaveExpired`. |
 | A12 | An unacknowledged write appears and vanishes | [Refuted](unacknowledged-write-reverts.md) as a broken promise. `SurvivalChecker` requires that the write survives. |
 | A13 | Empty seeds found a second cluster | [Fixed](empty-seeds-found-second-cluster.md): `IdentityTest.emptySeedsFoundNoClusterUnasked` |
 | A14 | Row ids overwrite; headers and column order | Fixed for [ids](second-import-overwrites-first.md) (`RowIdImportIT`), [numbered columns and long headers](csv-rows-misread.md) (`PointReaderTest`). Open for a short numeric header: XFAIL `test_csv_header_of_decimal_numbers_is_not_stored`. |

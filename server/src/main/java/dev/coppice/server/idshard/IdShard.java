@@ -37,7 +37,7 @@ public final class IdShard implements StateMachine {
   private final int shardIndex;
   private final int dimension;
   private final PointStore rows;
-  private final SessionTable sessions = new SessionTable();
+  private final SessionTable sessions;
   private final WriteOrder order;
 
   /** In increasing order of version. */
@@ -53,6 +53,7 @@ public final class IdShard implements StateMachine {
       NodeContext context, int shardIndex, byte[] encodedMetadata, List<PointStore> stores) {
     this.shardIndex = shardIndex;
     dimension = context.getSettings().dimension();
+    sessions = new SessionTable(context.getSettings().shardCount());
     rows = stores.isEmpty() ? context.createStore(false) : stores.getFirst();
     order =
         new WriteOrder(

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import dev.coppice.protocol.codec.Added;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Limits;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,12 +39,16 @@ final class SessionTable {
   /** The heap that a session takes with its key and a few requests. */
   private static final int SESSION_BYTES = 400;
 
+  /** The limit of {@link #expiredSequences} over all shards, which takes about 8 MB with UUIDs. */
+  private static final int MAX_EXPIRED_SESSION_COUNT = 65_536;
+
   /** The stored form of the table. */
   record Image(long clockMillis, List<SessionImage> sessions) {}
 
   /**
    * The stored form of a session.
    *
+   * @param sequences empty if the session has expired
    * @param contentHashes one for each sequence, or none if all are 0
    */
   record SessionImage(
@@ -63,13 +68,29 @@ final class SessionTable {
   private final Object2ObjectLinkedOpenHashMap<String, ClientSession> retainedSessions =
       new Object2ObjectLinkedOpenHashMap<>();
 
+  /**
+   * The {@code minOpenSequence} of the retained sessions that have expired, oldest first. They have
+   * their own limit, and so cause no refusal of a new client.
+   */
+  private final Object2LongLinkedOpenHashMap<String> expiredSequences =
+      new Object2LongLinkedOpenHashMap<>(0);
+
+  private final int maxExpiredCount;
   private long clockMillis;
   private long heapBytes;
   private boolean isRebuilt;
 
+  SessionTable(int shardCount) {
+    maxExpiredCount = Math.min(MAX_SESSION_COUNT, MAX_EXPIRED_SESSION_COUNT / shardCount);
+  }
+
   void load(Image image) {
     clockMillis = image.clockMillis();
     for (SessionImage saved : image.sessions()) {
+      if (saved.reliesOnSequence() && saved.sequences().length == 0) {
+        expiredSequences.put(saved.clientId().intern(), saved.minOpenSequence());
+        continue;
+      }
       var session = new ClientSession();
       session.minOpenSequence = saved.minOpenSequence();
       session.lastUseMillis = saved.lastUseMillis();
@@ -84,6 +105,17 @@ final class SessionTable {
 
   Image save() {
     var images = new ArrayList<SessionImage>();
+    expiredSequences.forEach(
+        (clientId, sequence) ->
+            images.add(
+                new SessionImage(
+                    clientId,
+                    0,
+                    sequence,
+                    new long[0],
+                    List.of(),
+                    new long[0],
+                    /* reliesOnSequence= */ true)));
     fencedSessions.forEach((clientId, session) -> images.add(saveSession(clientId, session)));
     retainedSessions.forEach((clientId, session) -> images.add(saveSession(clientId, session)));
     return new Image(clockMillis, images);
@@ -114,7 +146,10 @@ final class SessionTable {
   /** Returns whether the client has moved past {@code sequence}, which must then change nothing. */
   boolean isAbandoned(String clientId, long sequence) {
     ClientSession session = findSession(clientId);
-    return session != null && sequence < session.minOpenSequence;
+    return sequence
+        < (session == null
+            ? expiredSequences.getOrDefault(clientId, sequence)
+            : session.minOpenSequence);
   }
 
   /**
@@ -198,7 +233,11 @@ final class SessionTable {
   void advanceClock(long elapsedMillis) {
     clockMillis += elapsedMillis;
     while (isOldestExpired(retainedSessions, RETENTION_MILLIS)) {
-      removeSession(retainedSessions.firstKey());
+      String clientId = retainedSessions.firstKey();
+      expiredSequences.put(clientId, requireNonNull(removeSession(clientId)).minOpenSequence);
+      if (expiredSequences.size() > maxExpiredCount) {
+        expiredSequences.removeFirstLong();
+      }
     }
     while (isOldestExpired(
         fencedSessions,
@@ -223,6 +262,10 @@ final class SessionTable {
   private void renewSession(String clientId, Consumer<ClientSession> update) {
     ClientSession known = removeSession(clientId);
     ClientSession session = known == null ? new ClientSession() : known;
+    if (expiredSequences.containsKey(clientId)) {
+      session.minOpenSequence = expiredSequences.removeLong(clientId);
+      session.reliesOnSequence = true;
+    }
     session.lastUseMillis = clockMillis;
     update.accept(session);
     putSession(clientId, session, /* isNew= */ known == null);

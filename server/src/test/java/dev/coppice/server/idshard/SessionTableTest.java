@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.message.Limits;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SessionTableTest {
+  private static final int SHARD_COUNT = 256;
+
   private static void admit(SessionTable table, String clientId, long sequence) {
     admit(table, clientId, sequence, /* reliesOnSequence= */ false);
   }
@@ -28,7 +31,7 @@ class SessionTableTest {
 
   @Test
   void manyClientsDoNotEvictARequestThatMayStillBeRetried() {
-    var table = new SessionTable();
+    var table = new SessionTable(SHARD_COUNT);
     admit(table, "first", 1);
     for (int index = 0; index < 30_000; index++) {
       admit(table, "client-" + index, 1);
@@ -41,7 +44,7 @@ class SessionTableTest {
 
   @Test
   void clientThatReliesOnItsSequenceIsKeptFor30MinutesAndNewOnesAreRefused() {
-    var original = new SessionTable();
+    var original = new SessionTable(SHARD_COUNT);
     admit(original, "first", 2, /* reliesOnSequence= */ true);
     for (int index = 0; index < 30_000; index++) {
       admit(original, "client-" + index, 1, /* reliesOnSequence= */ true);
@@ -57,21 +60,62 @@ class SessionTableTest {
     assertThat(table.findRefusalReason("new", 0)).isNull();
   }
 
-  /** An expected failure; see journal/expired-retry-overwrites.md. */
   @Test
   void earlierSequenceIsAbandonedAfter30Minutes() {
-    var table = new SessionTable();
-    admit(table, "first", 2, /* reliesOnSequence= */ true);
+    SessionTable table = restoreTable(createTableWithExpiredClients(256));
+
+    assertThat(table.isAbandoned("client-0", 1)).isTrue();
+    assertThat(table.getHeapBytes()).isZero();
+  }
+
+  @Test
+  void lastSequenceIsANewWriteAfter30Minutes() {
+    SessionTable table = createTableWithExpiredClients(1);
+    assertThat(table.isAbandoned("client-0", 2)).isFalse();
+    assertThat(table.getRefusedIds("client-0", 2)).isNull();
+
+    admit(table, "client-0", 3);
+
+    assertThat(table.save().sessions()).hasSize(1);
     table.advanceClock(MINUTES.toMillis(31));
-    boolean isAbandoned = table.isAbandoned("first", 1);
+    assertThat(table.isAbandoned("client-0", 2)).isTrue();
+  }
+
+  @Test
+  void restoredTableForgetsTheSameClient() {
+    SessionTable original = createTableWithExpiredClients(256);
+    SessionTable restored = restoreTable(original);
+
+    for (SessionTable table : List.of(original, restored)) {
+      admit(table, "new", 2, /* reliesOnSequence= */ true);
+      table.advanceClock(MINUTES.toMillis(31));
+    }
+
+    assertThat(restored.save()).usingRecursiveComparison().isEqualTo(original.save());
+    assertThat(restored.save().sessions()).hasSize(256);
+  }
+
+  /** An expected failure; see journal/expired-retry-overwrites.md. */
+  @Test
+  void earlierSequenceIsAbandonedAfterManyClientsHaveExpired() {
+    boolean isAbandoned = createTableWithExpiredClients(257).isAbandoned("client-0", 1);
 
     assertThatThrownBy(() -> assertThat(isAbandoned).isTrue(), "the known issue no longer shows")
         .isInstanceOf(AssertionError.class);
   }
 
+  private static SessionTable createTableWithExpiredClients(int clientCount) {
+    var table = new SessionTable(SHARD_COUNT);
+    for (int index = 0; index < clientCount; index++) {
+      admit(table, "client-" + index, 2, /* reliesOnSequence= */ true);
+    }
+    table.advanceClock(MINUTES.toMillis(31));
+    return table;
+  }
+
   @Test
   void rebuiltShardRefusesUnknownClientsFor30Minutes() {
-    var original = new SessionTable();
+    var original = new SessionTable(SHARD_COUNT);
     admit(original, "known", 1);
     original.advanceClock(MINUTES.toMillis(10));
     SessionTable table = restoreTable(original);
@@ -88,7 +132,7 @@ class SessionTableTest {
 
   @Test
   void contentHashSurvivesARestoreAndIsUnknownForAnEarlierRelease() {
-    var original = new SessionTable();
+    var original = new SessionTable(SHARD_COUNT);
     admit(original, "client", 6);
     admit(original, "earlier", 0);
     SessionTable table = restoreTable(original);
@@ -100,16 +144,16 @@ class SessionTableTest {
   }
 
   private static SessionTable restoreTable(SessionTable table) {
-    var restored = new SessionTable();
+    var restored = new SessionTable(SHARD_COUNT);
     restored.load(table.save());
     return restored;
   }
 
   @Test
   void aSequenceBelowALaterWriteIsAbandonedAfterARestore() {
-    var table = new SessionTable();
+    var table = new SessionTable(SHARD_COUNT);
     admit(table, "client", 6);
-    var restored = new SessionTable();
+    var restored = new SessionTable(SHARD_COUNT);
     restored.load(table.save());
     assertThat(restored.isAbandoned("client", 5)).isTrue();
     assertThat(restored.isAbandoned("client", 6)).isFalse();
