@@ -6,7 +6,7 @@ remaining disks, and the run passed. `ABSENT_VOTER` did so for groups that await
 | Check | Now |
 |---|---|
 | `coppice chaos` | Has no aid. A group that waits fails the run. |
-| The simulator | Trusts disks only in the four cases of `KnownWait`, and reports such a seed as that expected failure. `KnownWaitTest` fails once a case no longer occurs. The injected faults, not the node, tell whether a machine has rebooted. |
+| The simulator | Trusts disks only in the cases of `KnownWait`, and reports such a seed as that expected failure. `KnownWaitTest` fails once a case no longer occurs. The injected faults, not the node, tell whether a machine has rebooted. |
 | `DiskFaultIT` waited for a demotion before the restart | The old `killedNodeServesAgainWhileAnotherIsPaused` is back, beside the new case. |
 | `ReadTest` restarted three members instead of two | The old case is back, with intact disks: `disabledLeasesCauseNoWaitAfterTwoOfThreeRestart`. |
 

@@ -209,6 +209,11 @@ public final class Node {
     return requireNonNull(services, "the node is not ready").replicas.getAll();
   }
 
+  /** Returns whether the node is ready and holds its membership lease. Needs the owner thread. */
+  public boolean hasMembershipLease() {
+    return services != null && services.replicas.getMembershipLease().isHeld();
+  }
+
   /** Stops serving reads and gives leadership away. Call it again until it returns true. */
   public boolean handOverLeadership() {
     return services == null || services.replicas.handOverLeadership();

@@ -115,7 +115,11 @@ final class DiskLosses {
         }
       }
     }
-    return null;
+    return cluster.getMachines().stream()
+            .filter(machine -> !machine.equals(victim))
+            .allMatch(machine -> machine.hasCrashed() && !machine.hasHeldMembershipLease())
+        ? KnownWait.RESTARTS_BEFORE_FIRST_LEASE
+        : null;
   }
 
   private boolean hasNoData(long nodeId, long groupId) {

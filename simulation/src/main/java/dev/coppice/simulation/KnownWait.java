@@ -16,6 +16,8 @@ enum KnownWait {
   RESTART_BESIDE_LOST_SECOND_VOTER,
   /** One voter has lost its replica, and another has restarted before it knew any commit. */
   RESTART_BEFORE_FIRST_COMMIT,
+  /** One voter has lost its replica, and all other nodes restarted before their first lease. */
+  RESTARTS_BEFORE_FIRST_LEASE,
   /** All active voters have rebooted, and a demoted one is still absent. */
   REBOOTS_BESIDE_DEMOTED_VOTER;
 

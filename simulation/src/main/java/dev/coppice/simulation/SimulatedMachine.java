@@ -37,6 +37,7 @@ final class SimulatedMachine {
   private @Nullable Consumer<StepDetector.Occurrence> stepListener;
   private boolean isResetAllowed;
   private boolean hasCrashed;
+  private boolean hasCrashedWithLease;
   private boolean hasRebootedSinceRecovery;
   private long crashWindowEndNanos;
   private long crashDowntimeNanos;
@@ -75,6 +76,11 @@ final class SimulatedMachine {
 
   boolean hasCrashed() {
     return hasCrashed;
+  }
+
+  /** Returns whether the running process holds a membership lease, or a crashed one held it. */
+  boolean hasHeldMembershipLease() {
+    return hasCrashedWithLease || (isReady() && getNode().hasMembershipLease());
   }
 
   /** Returns whether a crashed process had a recovered replica that knew a commit of the group. */
@@ -140,6 +146,7 @@ final class SimulatedMachine {
     getReplicas().stream()
         .filter(replica -> !replica.isRecovering() && replica.getCommitIndex() > BOOTSTRAP_INDEX)
         .forEach(replica -> committedGroupIds.add(replica.getGroupId()));
+    hasCrashedWithLease |= isReady() && getNode().hasMembershipLease();
     process.kill();
     hasCrashed = true;
     hasRebootedSinceRecovery = isPowerLoss || (hasRebootedSinceRecovery && !isRecovered());

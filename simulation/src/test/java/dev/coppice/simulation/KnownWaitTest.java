@@ -53,6 +53,18 @@ final class KnownWaitTest {
   }
 
   @Test
+  void recoversAfterOneNodeOfANewClusterIsEmptiedAndBothOthersRestart() {
+    List<SimulatedMachine> voters = foundCluster();
+    simulation.events.runFor(DOWNTIME_NANOS);
+
+    simulation.faults.injectFault(Fault.KILL, voters.get(0), DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.EMPTY_DISK, voters.get(1), DOWNTIME_NANOS);
+    simulation.faults.injectFault(Fault.KILL, voters.get(2), DOWNTIME_NANOS);
+
+    expectWait(KnownWait.RESTARTS_BEFORE_FIRST_LEASE);
+  }
+
+  @Test
   void recoveryRebuildsAWaitingNewCellWithoutFlags() {
     SimulatedMachine coordinator = injectFaultsIntoNewCell().getLast();
     // DiskLosses trusts no disk while a fault is active.
@@ -118,7 +130,7 @@ final class KnownWaitTest {
   }
 
   /** Starts the first seed that has no spare node, and points that a split can separate. */
-  private List<SimulatedMachine> startCluster() {
+  private List<SimulatedMachine> foundCluster() {
     simulation =
         LongStream.range(0, 200)
             .mapToObj(seed -> new Simulation(Scenario.ABSENT_VOTER, seed, _ -> {}))
@@ -128,6 +140,11 @@ final class KnownWaitTest {
                     candidate.environment.parameters().distribution() == VectorDistribution.UNIFORM)
             .findFirst()
             .orElseThrow();
+    return simulation.cluster.getMachines();
+  }
+
+  private List<SimulatedMachine> startCluster() {
+    foundCluster();
     simulation.workload.upsertAll();
     simulation.workload.requireSuccess("before the first fault");
     simulation.convergence.waitUntilConverged();
