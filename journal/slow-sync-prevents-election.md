@@ -7,7 +7,8 @@ Found by a model tester of 0.5.0. With syncs of 350 ms on both survivors, or 700
 **Fix.** The timeout starts when the member's own vote is durable. A candidate measures how long grants take, late ones included, and adds twice
 that to its next timeouts after a vote (`VoteLatency`). The detection of a failed leader is unchanged.
 
-**Rejected.** Counting the late grant would let a recovering voter count in an election that began before its start. Doubling the timeout after
+**Rejected.** Counting the late grant, unless [in a separate ballot](late-grant-discarded.md),
+would let a recovering voter count in an election that began before its start. Doubling the timeout after
 each failed round would also back off on lost messages and split votes.
 
 **Test.** `ElectionTest.majorityElectsLeaderDespiteSlowSyncs`, with syncs of up to 3 s and groups of three and five.

@@ -30,6 +30,15 @@ final class Ballot {
     erasedVoters = Arrays.stream(replica.getQuorumVoters()).filter(replica::isErased).toArray();
   }
 
+  /** Replaces the round with that of {@code source}, including the runs that may count in it. */
+  void copyRound(Ballot source) {
+    grants.clear();
+    grants.putAll(source.grants);
+    preVoteBootIds.clear();
+    preVoteBootIds.putAll(source.preVoteBootIds);
+    erasedVoters = source.erasedVoters;
+  }
+
   /**
    * Counts a grant. A recovering voter counts only in an election that began after its start: in an
    * earlier one, other voters may have granted before it acknowledged entries that it then lost.

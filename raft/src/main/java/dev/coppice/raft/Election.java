@@ -8,6 +8,7 @@ import dev.coppice.raft.RaftMessage.Ping;
 import dev.coppice.raft.RaftMessage.VoteGrant;
 import dev.coppice.raft.RaftMessage.VoteRequest;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Failure detection and voting on a member that does not lead.
@@ -36,6 +37,12 @@ final class Election {
   private final VoteLatency voteLatency;
 
   private Phase phase = Phase.FOLLOWING;
+
+  /**
+   * This member's timed-out election in the current term. Later pre-votes do not change it, so a
+   * late grant counts exactly as it would have with a longer timeout.
+   */
+  private @Nullable Ballot timedOutBallot;
 
   /** Demand that lasts until the next contact with a leader. */
   private boolean isProbing;
@@ -133,6 +140,7 @@ final class Election {
 
   void onTermAdvanced() {
     phase = Phase.FOLLOWING;
+    timedOutBallot = null;
   }
 
   void onVoteRequest(long candidateId, VoteRequest request, long nowNanos) {
@@ -181,6 +189,7 @@ final class Election {
     ballot.recordContact(voterId, grant.status(), nowNanos);
     if (!grant.isPreVote()) {
       voteLatency.recordGrant(nowNanos);
+      countLateGrant(voterId, grant, nowNanos);
     }
     if (phase == (grant.isPreVote() ? Phase.PRE_VOTING : Phase.VOTING)
         && grant.candidateBootId() == replica.getStatus().bootId()) {
@@ -192,8 +201,26 @@ final class Election {
     }
   }
 
+  /** Returns to the timed-out election if {@code grant} completes its quorum. */
+  private void countLateGrant(long voterId, VoteGrant grant, long nowNanos) {
+    if (timedOutBallot == null || grant.candidateBootId() != replica.getStatus().bootId()) {
+      return;
+    }
+    replica.leaseHorizon.extend(nowNanos, grant.leaseHorizonNanos());
+    timedOutBallot.addGrant(voterId, grant.status(), /* isPreVote= */ false);
+    if (timedOutBallot.hasQuorum()) {
+      ballot.copyRound(timedOutBallot);
+      timedOutBallot = null;
+      phase = Phase.VOTING;
+    }
+  }
+
   void startPreVote(long nowNanos) {
     replica.counters.increment(Event.PRE_VOTE_STARTED);
+    if (phase == Phase.VOTING) {
+      timedOutBallot = new Ballot(replica);
+      timedOutBallot.copyRound(ballot);
+    }
     replica.leaderId = 0;
     requestVotes(Phase.PRE_VOTING, nowNanos);
     if (ballot.hasQuorum()) {
@@ -203,6 +230,7 @@ final class Election {
 
   void startElection(long nowNanos) {
     replica.counters.increment(Event.ELECTION_STARTED);
+    timedOutBallot = null;
     replica.advanceTerm(
         replica.getTerm() + (areTermsRandom ? random.nextLong(1, MAX_RANDOM_TERM_INCREMENT) : 1));
     replica.recordVote(replica.memberId);
@@ -367,6 +395,7 @@ final class Election {
 
   private void stopTimer() {
     phase = Phase.FOLLOWING;
+    timedOutBallot = null;
     timeoutDeadlineNanos = NO_DEADLINE;
     pingDeadlineNanos = NO_DEADLINE;
     isPingUnanswered = false;

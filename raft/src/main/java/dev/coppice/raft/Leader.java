@@ -76,6 +76,10 @@ final class Leader {
         && transfereeId == 0;
   }
 
+  boolean isTransferring() {
+    return transfereeId != 0;
+  }
+
   long[] getErasedVoters() {
     return replication.getErasedVoters().clone();
   }

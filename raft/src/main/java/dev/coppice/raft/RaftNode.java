@@ -145,6 +145,12 @@ public final class RaftNode {
     }
   }
 
+  /** Returns whether a {@linkplain #transferLeadership transfer} is running. */
+  public boolean isTransferring() {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isTransferring();
+  }
+
   /** Starts a pre-vote at once. */
   public void campaign() {
     if (isLeader() || !roles.isActive() || !roles.election.canCampaign()) {

@@ -3,6 +3,7 @@ package dev.coppice.raft;
 import static dev.coppice.raft.Scheduler.MILLISECOND;
 import static dev.coppice.raft.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.raft.RaftCounters.Event;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,37 @@ final class ElectionTest {
           .filteredOn(SimulatedMember::isRunning)
           .noneMatch(SimulatedMember::hasPendingReads);
     }
+  }
+
+  /** The vote and the first entry take one sync each. The mean allows for rare split votes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1800, 3000, 6000})
+  void quorumWithOneSlowVoterElectsInOneRound(long syncMillis) {
+    long totalNanos = 0;
+    for (long seed = 0; seed < 20; seed++) {
+      SimulatedGroup group = SimulatedGroup.createIdle(seed, 5, 0);
+      group.getMember(5).disk.delayNanos = syncMillis * MILLISECOND;
+      group.getMember(1).crash();
+      group.getMember(2).crash();
+      group.getMember(3).startRead();
+      long startNanos = group.scheduler.getNowNanos();
+      group.scheduler.runUntil(() -> !group.getMember(3).hasPendingReads(), 300 * SECOND);
+      totalNanos += group.scheduler.getNowNanos() - startNanos;
+    }
+    assertThat(totalNanos / 20).isLessThan(3 * syncMillis * MILLISECOND);
+  }
+
+  /** Known issue: the server tests the disks before a transfer only after a reported stall. */
+  @Test
+  void transferKeepsReadsWhileAMajorityHasUndetectedStalls() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 0);
+    group.getMember(1).disk.delayNanos = 600 * SECOND;
+    group.getMember(2).disk.delayNanos = 600 * SECOND;
+    group.getMember(1).submit(node -> node.transferLeadership(3));
+    group.scheduler.runFor(SECOND);
+    assertThatThrownBy(() -> group.readUntilReady(3), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("timeout");
   }
 
   @ParameterizedTest

@@ -49,6 +49,38 @@ final class RaftNodeTest {
   }
 
   @Test
+  void lateGrantWinsATimedOutElectionOnlyOnce() {
+    timeOutElection();
+    var grant = new VoteGrant(2, false, 0, node.getBootId(), PEER);
+    node.step(3, grant);
+    node.flush();
+    assertThat(node.isLeader()).isTrue();
+
+    for (int i = 0; i < 2; i++) {
+      host.nowNanos += 10 * SECOND;
+      node.tick();
+    }
+    node.step(3, grant);
+    node.flush();
+    assertThat(node.isLeader()).isFalse();
+  }
+
+  @Test
+  void lateGrantOfARunThatStartedAfterTheElectionDoesNotCount() {
+    node =
+        createNode(
+            PersistentState.createBootstrap(
+                new Configuration(1, new long[] {1, 2, 3, 4}, new long[0])));
+    timeOutElection();
+    var restarted = new MemberStatus(9, RecoveryState.RECOVERING);
+    node.step(3, new VoteGrant(2, true, 0, node.getBootId(), restarted));
+    node.step(3, new VoteGrant(2, false, 0, node.getBootId(), restarted));
+    node.step(2, new VoteGrant(2, false, 0, node.getBootId(), PEER));
+    node.flush();
+    assertThat(node.isLeader()).isFalse();
+  }
+
+  @Test
   void entryOfEarlierTermIsNotCommittedByCounting() {
     receiveAppend(2, 1, 1, createEntry(2, 2));
     node.campaign();
@@ -273,6 +305,16 @@ final class RaftNodeTest {
             false,
             null));
     node.flush();
+  }
+
+  private void timeOutElection() {
+    node.campaign();
+    node.step(2, new VoteGrant(1, true, 0, node.getBootId(), PEER));
+    node.step(3, new VoteGrant(1, true, 0, node.getBootId(), PEER));
+    completeWrites();
+    host.nowNanos += SECOND;
+    node.tick();
+    assertThat(node.getTerm()).isEqualTo(2);
   }
 
   private void completeWrites() {

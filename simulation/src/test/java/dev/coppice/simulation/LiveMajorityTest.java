@@ -59,6 +59,29 @@ final class LiveMajorityTest {
     checkService(restartServer(second));
   }
 
+  /** A node answers no recovery while it verifies its files, so that time counts as stopped. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  void servesAfterAllStopAndTwoVerifyTheirFilesSlowly(int verificationSeconds) {
+    cluster.verificationNanos = SECONDS.toNanos(verificationSeconds);
+    servers.forEach(Server::kill);
+    List<Server> restarted =
+        Stream.of(first, second)
+            .map(server -> cluster.start(server.address, SEEDS, server.disk))
+            .toList();
+    cluster.runSeconds(verificationSeconds - 1);
+    assertThat(restarted).noneMatch(server -> server.node.isReady());
+    cluster.runSeconds(60);
+    assertThat(restarted).allMatch(server -> server.node.isReady());
+
+    Runnable assertion = () -> assertThat(restarted).allMatch(server -> server.node.isRecovered());
+    if (verificationSeconds < 20) {
+      assertion.run();
+    } else {
+      expectFailure(assertion);
+    }
+  }
+
   @Test
   void servesAfterOneLosesItsDiskAndAnotherRestarts() {
     third.kill();

@@ -21,6 +21,7 @@ import dev.coppice.server.balancer.PlannerOptions;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.server.runtime.Workers.Lane;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,9 @@ final class ManualCluster {
   ClusterSettings settings = new ClusterSettings(1, 1, 1000, true, true);
 
   NodeTuning tuning = NodeTuning.createDefault();
+
+  /** How long the nodes that start from now on take to verify their files. */
+  long verificationNanos;
 
   final EventQueue events;
   final SimulatedNetwork network;
@@ -147,6 +151,7 @@ final class ManualCluster {
     QueryLoops queryLoops = environment.startQueryLoops(address, server.process, sockets);
     Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();
     SimulatedWorkers workers = server.workers;
+    workers.stallLane(Lane.COPY, verificationNanos);
     server.process.execute(
         () ->
             server.node =

@@ -1,18 +1,22 @@
 package dev.coppice.simulation;
 
+import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.server.runtime.Workers.Lane;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The log of one node stops completing writes, while the node answers its peers. */
+/** The log of a node stops completing writes, while the node answers its peers. */
 final class StalledDiskTest {
   private static final long STALL_NANOS = SECONDS.toNanos(60);
 
@@ -66,11 +70,89 @@ final class StalledDiskTest {
                     .doesNotContain(stalled.getNodeId()));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void writesResumeWhenTheFirstOfTwoStalledDisksWorks(int seed) {
+    startCluster(seed, 3);
+    others.getFirst().getWorkers().stallLane(Lane.LOG, SECONDS.toNanos(13));
+    simulation.workload.upsertAll();
+    simulation.events.runFor(SECONDS.toNanos(2));
+    stalled.getWorkers().stallLane(Lane.LOG, 10 * STALL_NANOS);
+    simulation.events.runFor(SECONDS.toNanos(30));
+
+    simulation.workload.upsertAll();
+    expectFailure(() -> simulation.workload.requireSuccess("after one of two stalls has ended"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void writesResumeWhenANodeReturnsThatStoppedBeforeTheStall(int seed) {
+    startCluster(seed, 3);
+    simulation.events.runFor(SECONDS.toNanos(10));
+    others.getFirst().crash(SECONDS.toNanos(13), /* isPowerLoss= */ false);
+    simulation.workload.upsertAll();
+    simulation.events.runFor(SECONDS.toNanos(2));
+    stalled.getWorkers().stallLane(Lane.LOG, 10 * STALL_NANOS);
+    simulation.events.runFor(SECONDS.toNanos(30));
+
+    simulation.workload.upsertAll();
+    expectFailure(
+        () ->
+            simulation.workload.requireSuccess("with a stalled disk, after another node's return"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void readsContinueWhileTwoDisksAreStalled(int seed) {
+    startCluster(seed, 3);
+    stalled.getWorkers().stallLane(Lane.LOG, 10 * STALL_NANOS);
+    simulation.workload.upsertAll();
+    simulation.events.runFor(SECONDS.toNanos(3));
+    others.getFirst().getWorkers().stallLane(Lane.LOG, 10 * STALL_NANOS);
+    simulation.events.runFor(SECONDS.toNanos(15));
+
+    simulation.workload.readAll();
+    simulation.workload.requireSuccess("with two stalled disks");
+  }
+
+  /** The second disk stalls directly after the leader has appended the demotion. */
+  @Test
+  void statusReportsAGroupWhoseDemotionCannotCommit() {
+    startCluster(0, 3);
+    others.getFirst().getWorkers().stallLane(Lane.LOG, SECONDS.toNanos(13));
+    simulation.workload.upsertAll();
+    for (int step = 0; step < 1_000_000 && !leadsGroupOfTwoVoters(); step++) {
+      simulation.events.runFor(MICROSECONDS.toNanos(10));
+    }
+    others.getLast().getWorkers().stallLane(Lane.LOG, 10 * STALL_NANOS);
+    simulation.events.runFor(SECONDS.toNanos(30));
+    assertThat(leadsGroupOfTwoVoters()).isTrue();
+
+    ClusterHealth health = requireNonNull(stalled.getNode().getClusterHealth());
+    expectFailure(() -> assertThat(health.hasProblem(Kind.GROUPS_UNAVAILABLE)).isTrue());
+  }
+
+  private boolean leadsGroupOfTwoVoters() {
+    return stalled.getReplicas().stream()
+        .anyMatch(
+            replica ->
+                replica.getGroupId() == Ids.getShardGroupId(0)
+                    && replica.getLeaderRole() != null
+                    && replica.getVoterNodeIds().length == 2);
+  }
+
   private void stallShardLeader(int seed) {
     stallShardLeader(seed, 3);
   }
 
   private void stallShardLeader(int seed, int nodeCount) {
+    startCluster(seed, nodeCount);
+    stalled.getWorkers().stallLane(Lane.LOG, STALL_NANOS);
+    simulation.workload.upsertAll();
+    simulation.events.runFor(SECONDS.toNanos(15));
+  }
+
+  private void startCluster(int seed, int nodeCount) {
     long candidateSeed = 1000L * seed;
     do {
       simulation = new Simulation(Scenario.STEADY_STATE, candidateSeed++, _ -> {});
@@ -85,9 +167,6 @@ final class StalledDiskTest {
             .findFirst()
             .orElseThrow();
     others = simulation.cluster.getMachines().stream().filter(other -> other != stalled).toList();
-    stalled.getWorkers().stallLane(Lane.LOG, STALL_NANOS);
-    simulation.workload.upsertAll();
-    simulation.events.runFor(SECONDS.toNanos(15));
   }
 
   private static boolean leadsFirstShard(SimulatedMachine machine) {

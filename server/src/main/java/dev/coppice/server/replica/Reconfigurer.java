@@ -37,6 +37,7 @@ final class Reconfigurer {
   private final Scheduler scheduler;
   private final ClusterMap map;
   private final PeerContacts contacts;
+  private final StalledNodes stalledNodes;
   private final Replica replica;
   private final Reconfigure target;
   private final Runnable onDone;
@@ -54,6 +55,7 @@ final class Reconfigurer {
   Reconfigurer(ReplicaSet owner, Replica replica, Reconfigure target, Runnable onDone) {
     NodeContext context = owner.context;
     contacts = owner.getContacts();
+    stalledNodes = owner.getStalledNodes();
     scheduler = context.scheduler();
     map = context.map();
     this.replica = replica;
@@ -192,9 +194,16 @@ final class Reconfigurer {
   }
 
   private boolean offerLeadership(LongPredicate isEligible) {
+    // A leader that leaves the group must hand over even if every sync outlasts the timeout.
+    RaftNode raft = replica.getRaft();
+    boolean requiresSync =
+        isTargetVoter(raft.getMemberId())
+            && Arrays.stream(replica.getVoterNodeIds()).anyMatch(stalledNodes::hasRecentStall);
     long successor =
         transferLeadership(
-            replica, voter -> isEligible.test(voter) && !offeredVoters.contains(voter));
+            replica,
+            voter -> isEligible.test(voter) && !offeredVoters.contains(voter),
+            requiresSync);
     if (successor != 0) {
       offeredVoters.add(successor);
       transferDeadlineNanos = scheduler.nanoTime() + transferTimeoutNanos;
@@ -206,8 +215,12 @@ final class Reconfigurer {
    * Starts a transfer to the most advanced eligible voter, and returns it; 0 if none responds.
    * Voters with fewer failed transfers come first, because one whose disk is full responds but
    * never takes over.
+   *
+   * <p>With {@code requiresSync}, the transfer times out unless the successor and a majority sync a
+   * new empty entry. Otherwise it could depose a leader that serves reads while no vote can be
+   * stored.
    */
-  static long transferLeadership(Replica replica, LongPredicate isEligible) {
+  static long transferLeadership(Replica replica, LongPredicate isEligible, boolean requiresSync) {
     RaftNode raft = replica.getRaft();
     Optional<Long> successor =
         Arrays.stream(raft.getConfiguration().voters())
@@ -221,6 +234,9 @@ final class Reconfigurer {
                 Comparator.<Long>comparingInt(raft::getFailedTransferCount)
                     .reversed()
                     .thenComparingLong(raft::getMatchIndex));
+    if (requiresSync && successor.isPresent() && raft.isReadyLeader() && !raft.isTransferring()) {
+      replica.updateRaft(node -> node.propose(new byte[0]));
+    }
     successor.ifPresent(voter -> replica.updateRaft(node -> node.transferLeadership(voter)));
     return successor.orElse(0L);
   }

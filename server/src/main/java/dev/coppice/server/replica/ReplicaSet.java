@@ -504,7 +504,9 @@ public final class ReplicaSet {
       if (raft.isLeader()
           && (isStopping || !replica.isRestricted(WriteRestriction.INSERTIONS))
           && (!raft.isReadyLeader()
-              || Reconfigurer.transferLeadership(replica, hasWorkingDisk) != 0)) {
+              || Reconfigurer.transferLeadership(
+                      replica, hasWorkingDisk, /* requiresSync= */ !isStopping)
+                  != 0)) {
         isDone = false;
       }
     }

@@ -12,6 +12,9 @@ public final class StalledNodes {
   /** Covers a few lost notices. */
   private static final long LIFETIME_NANOS = SECONDS.toNanos(2);
 
+  /** A slow disk leaves the stalled state repeatedly, at intervals below this. */
+  private static final long RECENT_STALL_NANOS = SECONDS.toNanos(60);
+
   private record Report(WriteRestriction restriction, long timeNanos) {}
 
   private final Scheduler scheduler;
@@ -30,6 +33,11 @@ public final class StalledNodes {
     return report != null && scheduler.nanoTime() - report.timeNanos() < LIFETIME_NANOS
         ? report.restriction()
         : WriteRestriction.NONE;
+  }
+
+  boolean hasRecentStall(long nodeId) {
+    Report report = reportsByNodeId.get(nodeId);
+    return report != null && scheduler.nanoTime() - report.timeNanos() < RECENT_STALL_NANOS;
   }
 
   boolean contains(long nodeId) {
