@@ -5,6 +5,6 @@
 **Cause.** Many programs end each row with a delimiter, so trailing empty fields are ignored.
 
 **Fix.** `EmptyColumnCheck` refuses the file if every row ends that way, and its first component is always an integer while another is not.
-A file of only integers is, byte for byte, a valid one with trailing delimiters, and is read as that.
+[Further shapes](csv-first-rows-and-empty-columns.md) followed.
 
 **Test.** `PointReaderTest.emptyLastColumnDoesNotTurnIdsIntoComponents`. **Cost.** A valid file of that shape must lose its trailing delimiters.

@@ -4,7 +4,7 @@
 
 | Input | Cause | Fix | Sample |
 |---|---|---|---|
-| Space-separated text after a line of spaces | It counted as a row of empty fields | Not for that delimiter | `leadingLineOfSpacesIsNoRow` |
+| Space-separated text after a line of spaces | It counted as a row of empty fields | Only if it has as many spaces as the first row | `leadingLineOfSpacesIsNoRow` |
 | HDF5 with a cycle of soft links | jhdf overflowed its stack | Such a link holds no ids | `link-cycle.h5` |
 | `--dataset x:y/vectors` or `~a/vectors` | The name was split like a file's | It is split at the last slash | `group-names.h5` |
 | Parquet that gzip has compressed as a whole | It was never decompressed | It is, unless it starts as Parquet | `whole.parquet.gz` |

@@ -164,6 +164,8 @@ def write_unusual_parquet_samples() -> None:
     pq.write_table(nested, "nested-id.parquet")
     structs = [{"id": value} for value in range(100, 110)]
     pq.write_table(pa.table({"meta": structs, "vector": list(VECTORS)}), "struct-id.parquet")
+    structs = [{"tile": value} for value in range(100, 110)]
+    pq.write_table(pa.table({"meta": structs, "vector": list(VECTORS)}), "struct-integer.parquet")
     components = pa.Table.from_arrays(list(VECTORS.T.copy()), ["a", "b", "a"])
     pq.write_table(components, "repeated-name.parquet")
     decimals = pa.array([decimal.Decimal(int(value)) for value in IDS], pa.decimal128(20, 0))

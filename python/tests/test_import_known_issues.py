@@ -73,3 +73,11 @@ def test_csv_header_of_decimal_numbers_is_not_stored(node: LocalCluster, tmp_pat
     (tmp_path / "points.csv").write_text("0.5,1.5\n3.25,-4.75\n")
 
     assert "Imported 2 points" not in run_import(node, tmp_path / "points.csv").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/nested-id-and-grouped-digits.md")
+@pytest.mark.parametrize("row", ["1,200;3,400", "1.200\t3.400"])
+def test_csv_of_only_grouped_integers_is_not_read_as_fractions(node: LocalCluster, tmp_path: Path, row: str) -> None:
+    (tmp_path / "points.csv").write_text(row)
+
+    assert "Imported 1 point" not in run_import(node, tmp_path / "points.csv").stdout

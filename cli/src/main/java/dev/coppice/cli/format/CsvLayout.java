@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.math.NumberUtils;
 
 /**
@@ -45,13 +46,18 @@ record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean is
     }
     // Data frames name their columns 0, 1, 2, ... by default.
     List<String> numbers = firstRow.stream().filter(Columns.IS_ID_NAME.negate()).toList();
-    if (options.hasColumnNames() && !firstRow.stream().allMatch(IS_NUMERIC)) {
+    boolean selectsByNumber =
+        options.hasColumnNames()
+            && Stream.of(options.idColumn(), options.vectorColumn())
+                .allMatch(column -> column == null || column.matches("[1-9]\\d*"));
+    if (options.hasColumnNames() && !selectsByNumber && !firstRow.stream().allMatch(IS_NUMERIC)) {
       return true;
     }
     if (!couldBeColumnNumbers(numbers, secondRow) && !couldBeAxisValues(numbers, secondRow)) {
       return false;
     }
-    if (numbers.size() == firstRow.size()) {
+    // An empty field is an unnamed index or a missing value.
+    if (numbers.size() == firstRow.size() || selectsByNumber || firstRow.lastIndexOf("") > 0) {
       throw new IllegalArgumentException(
           "the row %s could be a header or a point; pass --header or --no-header"
               .formatted(Columns.quoteNames(firstRow)));

@@ -16,7 +16,7 @@ final class CsvParser {
   private final RowSpool spool;
   private final CsvRows rows;
   private final CsvNumbers numbers;
-  private final EmptyColumnCheck emptyColumnCheck = new EmptyColumnCheck();
+  private final EmptyColumnCheck emptyColumnCheck;
   private long lineNumber;
   private boolean couldLastColumnBeIds = true;
 
@@ -25,6 +25,7 @@ final class CsvParser {
     this.spool = spool;
     this.rows = rows;
     numbers = new CsvNumbers(rows.getDelimiter());
+    emptyColumnCheck = new EmptyColumnCheck(options);
   }
 
   static void parseRows(BufferedReader input, ReadOptions options, RowSpool spool)
@@ -50,6 +51,7 @@ final class CsvParser {
       return;
     }
     int firstRecordSize = rows.getRecordSize();
+    boolean firstRowHasTrailingDelimiter = rows.hasTrailingDelimiter();
     long firstLineNumber = rows.getLineNumber();
     lineNumber = firstLineNumber;
     boolean followsEmptyRecord = rows.pollSkippedRecord();
@@ -59,6 +61,7 @@ final class CsvParser {
     CsvLayout layout;
     if (commentedHeader.isEmpty() && CsvLayout.isHeader(firstRow, row, options)) {
       layout = CsvLayout.parseHeader(firstRow, row, options);
+      emptyColumnCheck.addHeader(firstRowHasTrailingDelimiter);
     } else {
       layout =
           commentedHeader.isEmpty()
@@ -67,7 +70,7 @@ final class CsvParser {
       checkRowIndex(layout, followsEmptyRecord);
       checkFieldCount(layout, firstRow.size());
       parseDataRow(layout, firstRow);
-      emptyColumnCheck.addRow(layout, firstRow, firstRecordSize);
+      emptyColumnCheck.addRow(layout, firstRow, firstRowHasTrailingDelimiter);
     }
     for (; !row.isEmpty(); row = rows.readRow()) {
       lineNumber = rows.getLineNumber();
@@ -77,7 +80,7 @@ final class CsvParser {
       checkFieldCount(
           layout, rows.getRecordSize() > firstRecordSize ? rows.getRecordSize() : row.size());
       parseDataRow(layout, row);
-      emptyColumnCheck.addRow(layout, row, rows.getRecordSize());
+      emptyColumnCheck.addRow(layout, row, rows.hasTrailingDelimiter());
     }
     emptyColumnCheck.checkRows();
     if (layout.isIdColumnInferred() && couldLastColumnBeIds) {

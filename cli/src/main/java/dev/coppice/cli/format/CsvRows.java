@@ -33,6 +33,7 @@ final class CsvRows {
   private boolean hasSkippedRecord;
   private int lastFieldCount;
   private int recordSize;
+  private boolean hasTrailingDelimiter;
 
   /** Reads up to the first row, which determines the delimiter. */
   CsvRows(BufferedReader input, boolean hasCommentsBetweenRows) throws IOException {
@@ -50,17 +51,20 @@ final class CsvRows {
       line = input.readLine();
     }
     String firstLine = line == null ? "" : line;
-    String unquoted = firstLine.replaceAll("\"[^\"]*\"", "_").strip();
+    String unquoted = firstLine.replaceAll("\"[^\"]*\"", "_");
     delimiter =
         (char)
             DELIMITERS
                 .chars()
-                .filter(value -> unquoted.indexOf(value) >= 0)
+                .filter(value -> unquoted.strip().indexOf(value) >= 0)
                 .findFirst()
                 // A data frame's header starts with the delimiter if its index has no name.
                 .orElse(firstLine.matches("\t(0|\"?\\p{L}.*)") ? '\t' : ',');
+    // A line of spaces is a record only if it has as many delimiters as the first row.
     hasSkippedRecord =
-        delimiter != ' ' && blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
+        delimiter == ' '
+            ? blankLines.contains(" ".repeat(StringUtils.countMatches(unquoted, ' ')))
+            : blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
     hasLeadingBlankLine = !blankLines.isEmpty();
     parser =
         CSVFormat.DEFAULT
@@ -102,6 +106,11 @@ final class CsvRows {
     return recordSize;
   }
 
+  /** Returns whether the last row ends with an empty field, also if the delimiter is a space. */
+  boolean hasTrailingDelimiter() {
+    return hasTrailingDelimiter;
+  }
+
   /** Returns the next row without its trailing empty fields, or an empty list at the end. */
   List<String> readRow() {
     var fields = new ArrayList<String>();
@@ -114,6 +123,7 @@ final class CsvRows {
         }
       }
       recordSize = fields.size();
+      hasTrailingDelimiter = record.get(record.size() - 1).isBlank();
       while (!fields.isEmpty() && fields.getLast().isEmpty()) {
         fields.removeLast();
       }

@@ -142,7 +142,11 @@ final class ParquetParser {
     return field instanceof GroupNode group
         && !group.isList()
         && group.children().stream()
-            .anyMatch(child -> Columns.IS_ID_NAME.test(child.name()) || hasNestedId(child));
+            .anyMatch(
+                child ->
+                    Columns.IS_ID_NAME.test(child.name())
+                        || couldHoldIds(child)
+                        || hasNestedId(child));
   }
 
   /** Byte arrays count, since they may be decimal strings or numbers. */

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ambiguous or unreadable input is refused with its cause. */
 class InputErrorTest {
@@ -47,6 +49,49 @@ class InputErrorTest {
     assertThat(read(path, DEFAULTS).vectors()).containsExactly(1.2f, 3.4f, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1,0.5,NA,2.5", "1,0.5,,2.5", "1,2,,3"})
+  void invalidFirstRowIsNoHeader(String firstRow) throws IOException {
+    Path path = writeCsv(firstRow + "\n2,1.5,1,2.5\n");
+    assertRejected(path, parseOptions("--id-column 1"), "line 1");
+    assertRejected(path, DEFAULTS, "line 1");
+  }
+
+  @Test
+  void columnNumbersSelectFieldsBesideText() throws IOException {
+    Path path = writeCsv("1,\"[0.5,1,2]\",cat\n");
+    assertThat(read(path, parseOptions("--id-column 1 --vector-column 2")).ids())
+        .containsExactly(1);
+  }
+
+  @Test
+  void rejectsAMissingFirstVectorBetweenSpaces() throws IOException {
+    assertRejected(writeCsv("  \n1.5 0.0 0.0\n"), DEFAULTS, "the row index is ambiguous");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "700 0.5 -1.25 ",
+        "700.0,0.5,-1.25,",
+        "7e2,0.5,-1.25,",
+        "0.5,-1.25,700,",
+        "700,5,1,"
+      })
+  void rejectsAPossibleIdBeforeAnEmptyColumn(String row) throws IOException {
+    assertRejected(writeCsv(row), DEFAULTS, "every row ends with an empty field");
+  }
+
+  @Test
+  void headerOrOptionResolvesTrailingDelimiters() throws IOException {
+    long[] ids = {7};
+    float[] vector = {0, 0.5f, 0.25f};
+    assertPoints(read(writeCsv("id,x,y,z,\n7,0,0.5,0.25,\n"), DEFAULTS), ids, vector);
+    assertPoints(read(writeCsv("7,0,0.5,0.25,\n"), parseOptions("--id-column 1")), ids, vector);
+    assertThat(read(writeCsv("700,5,1,\n"), parseOptions("--row-ids")).vectors())
+        .containsExactly(700, 5, 1);
+  }
+
   @Test
   void readsTsvWithAnUnnamedIndexAndOneListColumn() throws IOException {
     for (String name : List.of("vector", "0")) {
@@ -70,5 +115,9 @@ class InputErrorTest {
           .isInstanceOf(UncheckedIOException.class)
           .hasMessageStartingWith(path + ": a read failed");
     }
+  }
+
+  private Path writeCsv(String text) throws IOException {
+    return Files.writeString(directory.resolve("points.csv"), text);
   }
 }

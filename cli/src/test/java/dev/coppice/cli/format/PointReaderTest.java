@@ -250,7 +250,7 @@ class PointReaderTest {
 
   @Test
   void leadingLineOfSpacesIsNoRow() throws IOException {
-    Path path = writeText("a.txt", "  \n1.5 -2 0.25\n4 5e-3 6\n");
+    Path path = writeText("a.txt", "    \n1.5 -2 0.25\n4 5e-3 6\n");
     assertPoints(read(path, DEFAULTS), ROW_INDEXES, VECTORS);
   }
 

@@ -93,6 +93,7 @@ class PythonFilesTest {
     "corrupt.npz, checksum of arr_0.npy",
     "labels.parquet, could hold the ids",
     "struct-id.parquet, could hold the ids",
+    "struct-integer.parquet, could hold the ids",
     "range-index.parquet, the pandas index",
     "null.parquet, row 1: column vector",
     "negative-id.parquet, row 0: id=",
