@@ -5,17 +5,20 @@ import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
 import dev.coppice.cli.format.Json;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
 import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.ClusterStatus.GroupState;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -33,6 +36,9 @@ import picocli.CommandLine.Spec;
     footer = {"  coppice drain db4:7400 --seeds db1:7400", "  coppice drain db4:7400 --cancel"})
 final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** A draining node is shown as UP until its next report, also after it was down. */
+  private static final int MAX_UP_POLL_COUNT = 20;
 
   private record Report(String address, boolean drained) {}
 
@@ -102,17 +108,31 @@ final class DrainCommand implements Callable<Integer> {
       throws InterruptedException {
     Predicate<NodeStatus> isTarget = createNodeFilter(address, initialNodes);
     String previousProgress = "";
+    int upPollCount = 0;
     while (true) {
       ClusterStatus status = client.getStatusSummary();
       checkNoSuccessor(initialNodes, status);
-      long replicaCount =
-          status.nodes().stream().filter(isTarget).mapToLong(NodeStatus::replicaCount).sum();
+      List<NodeStatus> targets = status.nodes().stream().filter(isTarget).toList();
+      long replicaCount = targets.stream().mapToLong(NodeStatus::replicaCount).sum();
       if (status.isDirectoryAvailable() && replicaCount == 0) {
         return;
       }
+      boolean isUp =
+          status.isDirectoryAvailable()
+              && targets.stream().anyMatch(node -> node.state() == NodeState.UP);
+      upPollCount = isUp ? upPollCount + 1 : 0;
+      if (upPollCount > MAX_UP_POLL_COUNT) {
+        throw new CoppiceException(
+            ErrorCode.UNAVAILABLE,
+            "the node at address=%s is not draining, as after --cancel; run 'coppice drain' again to drain it"
+                .formatted(address));
+      }
       String progress =
           "%s has %s left%s"
-              .formatted(address, formatCount(replicaCount, "replica"), describeObstacle(status));
+              .formatted(
+                  address,
+                  formatCount(replicaCount, "replica"),
+                  describeObstacle(client, status, targets));
       if (!progress.equals(previousProgress)) {
         spec.commandLine().getErr().println(progress);
         previousProgress = progress;
@@ -135,13 +155,21 @@ final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  private String describeObstacle(ClusterStatus status) {
+  private String describeObstacle(
+      CoppiceClient client, ClusterStatus status, List<NodeStatus> targets) {
     if (!status.isDirectoryAvailable()) {
       return "; the drain waits for the directory";
     }
     for (Problem problem : status.health().problems()) {
       if (problem.kind() == Kind.GROUPS_UNAVAILABLE) {
-        return "; the replicas of an unavailable group cannot move, and " + problem.message();
+        List<String> groupNames = findUnavailableGroups(client.getStatus(), targets);
+        if (!groupNames.isEmpty()) {
+          // The problem's message describes only one group.
+          boolean isDescribed =
+              groupNames.stream().anyMatch(name -> problem.message().startsWith(name + " "));
+          return "; the replicas of an unavailable group cannot move, and "
+              + (isDescribed ? problem.message() : groupNames.getFirst() + " is unavailable");
+        }
       }
     }
     long otherCount = countOtherNodes(status);
@@ -149,6 +177,19 @@ final class DrainCommand implements Callable<Integer> {
         ? ""
         : "; the drain waits for %d other nodes that are up, but there are %d; start or add a node"
             .formatted(CELL_VOTER_COUNT, otherCount);
+  }
+
+  /** Returns the names of the unavailable groups that have a replica on one of {@code nodes}. */
+  static List<String> findUnavailableGroups(ClusterStatus status, List<NodeStatus> nodes) {
+    List<String> addresses = nodes.stream().map(NodeStatus::address).toList();
+    return Stream.concat(status.cells().stream(), status.idShards().stream())
+        .filter(group -> group.state() == GroupState.UNAVAILABLE)
+        .filter(
+            group ->
+                Stream.concat(group.voters().stream(), group.readReplicas().stream())
+                    .anyMatch(addresses::contains))
+        .map(group -> Ids.formatGroup(group.groupId()))
+        .toList();
   }
 
   private long countOtherNodes(ClusterStatus status) {
