@@ -6,12 +6,14 @@ import dev.coppice.cli.format.Json;
 import dev.coppice.cli.format.PartWriter;
 import dev.coppice.cli.format.PointWriter;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.protocol.cluster.Ids;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import me.tongfei.progressbar.ProgressBar;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -74,8 +76,7 @@ final class ExportCommand implements Callable<Integer> {
     }
     Report report;
     try (CoppiceClient client = connection.connect()) {
-      report =
-          isFile ? new OverloadRetry().runAttempts(() -> exportFile(client)) : exportParts(client);
+      report = isFile ? exportFile(client) : exportParts(client);
     }
     spec.commandLine()
         .getOut()
@@ -114,6 +115,13 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   private Report exportFile(CoppiceClient client) throws IOException {
+    var lastShardIndex = new AtomicInteger(-1);
+    return new OverloadRetry()
+        .runAttempts(() -> writeFile(client, lastShardIndex), lastShardIndex::get);
+  }
+
+  /** Sets {@code lastShardIndex} to the ID shard of each batch that it has written. */
+  private Report writeFile(CoppiceClient client, AtomicInteger lastShardIndex) throws IOException {
     String startedAt = Instant.now().toString();
     try (PointWriter writer = PointWriter.create(output, client.getSettings().dimension());
         ProgressBar progress = startProgress(client)) {
@@ -125,6 +133,10 @@ final class ExportCommand implements Callable<Integer> {
               throw new UncheckedIOException(e);
             }
             progress.stepBy(batch.ids().length);
+            if (batch.ids().length > 0) {
+              lastShardIndex.set(
+                  Ids.findShardIndex(batch.ids()[0], client.getSettings().shardCount()));
+            }
           });
       progress.maxHint(progress.getCurrent());
       return new Report(

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,22 +24,38 @@ final class OverloadRetry {
   }
 
   private final AtomicBoolean isLogged = new AtomicBoolean();
+  private final Duration timeout;
 
-  /** Repeats {@code attempt} until {@link #TIMEOUT} after its first {@code OVERLOADED} error. */
+  OverloadRetry() {
+    this(TIMEOUT);
+  }
+
+  OverloadRetry(Duration timeout) {
+    this.timeout = timeout;
+  }
+
+  /** Repeats {@code attempt} until the timeout after its first {@code OVERLOADED} error. */
   <T> T runAttempts(Attempt<T> attempt) throws IOException {
+    return runAttempts(attempt, () -> 0);
+  }
+
+  /** Also restarts the timeout whenever an attempt fails with a new maximum of {@code progress}. */
+  <T> T runAttempts(Attempt<T> attempt, IntSupplier progress) throws IOException {
     Long deadlineNanos = null;
+    int maxProgress = 0;
     while (true) {
       try {
         return attempt.run();
       } catch (CoppiceException e) {
-        if (deadlineNanos == null) {
-          deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        if (deadlineNanos == null || progress.getAsInt() > maxProgress) {
+          maxProgress = progress.getAsInt();
+          deadlineNanos = System.nanoTime() + timeout.toNanos();
         }
         if (e.getCode() != ErrorCode.OVERLOADED || System.nanoTime() - deadlineNanos > 0) {
           throw e;
         }
         if (!isLogged.getAndSet(true)) {
-          LOGGER.warn("The export waits up to {} s: {}", TIMEOUT.toSeconds(), e.getMessage());
+          LOGGER.warn("The export waits up to {} s: {}", timeout.toSeconds(), e.getMessage());
         }
         LockSupport.parkNanos(RETRY_DELAY.toNanos());
       }
