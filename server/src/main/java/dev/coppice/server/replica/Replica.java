@@ -7,6 +7,7 @@ import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.Outages;
@@ -268,7 +269,9 @@ public final class Replica {
     long[] awaitedNodeIds = getAwaitedNodeIds();
     return awaitedNodeIds.length == 0
         ? GroupCaller.createUnavailableError(groupId)
-        : Outages.createWaitingError(context.map(), groupId, awaitedNodeIds);
+        : new ErrorReply(
+            ErrorCode.UNAVAILABLE,
+            Outages.describeWait(context.map(), groupId, awaitedNodeIds, context.nodeId()));
   }
 
   /**
