@@ -13,7 +13,7 @@ import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.DrainRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.membership.ClusterJoiner;
-import dev.coppice.server.membership.NodeConflictException;
+import dev.coppice.server.runtime.NodeConflictException;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.server.membership.NodeConflictException;
+import dev.coppice.server.runtime.NodeConflictException;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;

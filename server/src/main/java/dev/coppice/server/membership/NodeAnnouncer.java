@@ -10,6 +10,7 @@ import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.message.NodeMessage.Announcement;
 import dev.coppice.server.message.NodeMessage.JoinReply;
 import dev.coppice.server.message.NodeMessage.JoinRequest;
+import dev.coppice.server.runtime.NodeConflictException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;

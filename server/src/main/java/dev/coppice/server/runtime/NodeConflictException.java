@@ -1,4 +1,4 @@
-package dev.coppice.server.membership;
+package dev.coppice.server.runtime;
 
 /** The node must not run in its cluster, for a reason that only an operator can remove. */
 public final class NodeConflictException extends RuntimeException {
