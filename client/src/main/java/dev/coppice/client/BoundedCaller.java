@@ -22,6 +22,11 @@ record BoundedCaller(WriteCaller caller, CompletableFuture<?> result) implements
   }
 
   @Override
+  public boolean mayStopWaitingUndetected() {
+    return caller.mayStopWaitingUndetected();
+  }
+
+  @Override
   public boolean allowsDivision() {
     return caller.allowsDivision();
   }

@@ -1,10 +1,11 @@
 package dev.coppice.client;
 
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -30,10 +31,11 @@ final class OverlappingWrites {
     @Nullable Set<Runnable> listeners;
   }
 
-  private record DividedCall(long callNumber, LongSet ids) {}
+  private record DividedCall(long callNumber, long[] ids) {}
 
   private final Long2ObjectMap<IdState> statesById = new Long2ObjectOpenHashMap<>();
   private final IdentityHashMap<WriteCaller, DividedCall> dividedCalls = new IdentityHashMap<>();
+  private final Long2IntOpenHashMap dividedRowCountsById = new Long2IntOpenHashMap();
   private long lastCallNumber;
 
   long assignCallNumber(WriteCaller caller) {
@@ -43,13 +45,21 @@ final class OverlappingWrites {
 
   /** Gives all parts of a {@link DividedWrite} one number, and tracks the ids of unsent parts. */
   void openDividedCall(WriteCaller caller, long[] ids) {
-    dividedCalls.put(caller, new DividedCall(++lastCallNumber, new LongOpenHashSet(ids)));
+    dividedCalls.put(caller, new DividedCall(++lastCallNumber, ids.clone()));
+    for (long id : ids) {
+      dividedRowCountsById.addTo(id, 1);
+    }
   }
 
   void closeDividedCall(WriteCaller caller) {
-    dividedCalls.remove(caller);
-    for (long id : statesById.keySet().toLongArray()) {
-      removeIfUnused(id, statesById.get(id));
+    for (long id : requireNonNull(dividedCalls.remove(caller)).ids()) {
+      if (dividedRowCountsById.addTo(id, -1) == 1) {
+        dividedRowCountsById.remove(id);
+        IdState state = statesById.get(id);
+        if (state != null) {
+          removeIfUnused(id, state);
+        }
+      }
     }
   }
 
@@ -117,7 +127,6 @@ final class OverlappingWrites {
   }
 
   private boolean isInDividedCall(long id) {
-    return !dividedCalls.isEmpty()
-        && dividedCalls.values().stream().anyMatch(call -> call.ids().contains(id));
+    return dividedRowCountsById.containsKey(id);
   }
 }

@@ -1,0 +1,60 @@
+package dev.coppice.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
+
+import dev.coppice.client.OverlappingWrites.LaterWrite;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+final class OverlappingWritesTest {
+  private static final long[] IDS = {7};
+
+  private final OverlappingWrites overlaps = new OverlappingWrites();
+
+  @Test
+  @Timeout(value = 30, threadMode = SEPARATE_THREAD)
+  void costOfADividedCallDoesNotGrowWithOtherCalls() {
+    var callers = new ArrayList<WriteCaller>();
+    for (long firstId = 0; firstId < 200_000; firstId += 200) {
+      var caller = new WriteFuture();
+      long[] ids = LongStream.range(firstId, firstId + 200).toArray();
+      overlaps.openDividedCall(caller, ids);
+      overlaps.openRows(ids, overlaps.assignCallNumber(caller), true);
+      callers.add(caller);
+    }
+
+    callers.forEach(overlaps::closeDividedCall);
+
+    assertThat(overlaps.findLaterWrite(199_999, 1)).isEqualTo(LaterWrite.OPEN);
+  }
+
+  @Test
+  void idIsTrackedUntilItsLastDividedCallEnds() {
+    var first = new WriteFuture();
+    var second = new WriteFuture();
+    overlaps.openDividedCall(first, IDS);
+    overlaps.openDividedCall(second, new long[] {7, 7});
+    overlaps.openRows(IDS, 2, true);
+    overlaps.closeRow(7, 2, LaterWrite.ACKNOWLEDGED);
+    overlaps.closeDividedCall(second);
+
+    overlaps.openRows(IDS, 1, true);
+    assertThat(overlaps.findLaterWrite(7, 1)).isEqualTo(LaterWrite.ACKNOWLEDGED);
+
+    overlaps.closeRow(7, 1, LaterWrite.ACKNOWLEDGED);
+    overlaps.closeDividedCall(first);
+    overlaps.openRows(IDS, 1, true);
+    assertThat(overlaps.findLaterWrite(7, 1)).isEqualTo(LaterWrite.NONE_OR_REFUSED);
+  }
+
+  @Test
+  void boundedCallerKeepsTheOrderOfItsCaller() {
+    var caller = new BoundedCaller(new WriteFuture(), new CompletableFuture<>());
+
+    assertThat(caller.mayStopWaitingUndetected()).isTrue();
+  }
+}
