@@ -23,13 +23,16 @@ final class OverlappingWritesTest {
       var caller = new WriteFuture();
       long[] ids = LongStream.range(firstId, firstId + 200).toArray();
       overlaps.openDividedCall(caller, ids);
-      overlaps.openRows(ids, overlaps.assignCallNumber(caller), true);
+      long callNumber = overlaps.assignCallNumber(caller);
+      overlaps.openRows(ids, callNumber, true);
+      LongStream.of(ids).forEach(id -> overlaps.closeRow(id, callNumber, LaterWrite.ACKNOWLEDGED));
       callers.add(caller);
     }
 
     callers.forEach(overlaps::closeDividedCall);
 
-    assertThat(overlaps.findLaterWrite(199_999, 1)).isEqualTo(LaterWrite.OPEN);
+    overlaps.openRows(new long[] {199_999}, 1, true);
+    assertThat(overlaps.findLaterWrite(199_999, 1)).isEqualTo(LaterWrite.NONE_OR_REFUSED);
   }
 
   @Test
