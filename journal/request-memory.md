@@ -10,6 +10,7 @@
 | Intents | *W*, and [a reserve](lost-cell-intents-block-writes.md) of *W* | Admission waits |
 | Sessions | 2*W*; 12/8 of that for established clients | Writes are refused |
 | Unflushed rows; retained log entries | *W* each | Writes wait; logs are trimmed |
+| WAL records that are not durable | *W*/2, at least 16 MiB; checkpoints can exceed it | Writes are refused, appends dropped |
 | Unsent replies (direct) | *H*/8; once for nodes, once for clients | The largest queue's connection is closed |
 | Export pages | A third of the above for new exports; 64 cursors | `OVERLOADED` |
 | HTTP bodies, results and responses | *H*/2, at most 512 MiB | 429 or 413 |
@@ -22,5 +23,5 @@ is expected to fail. A model showed the effect on three nodes with 256 MiB heaps
 overwrites and search batches with `k` = 10,000, and one disk was frozen. In some runs a node with a working disk ended with `OutOfMemoryError`.
 
 **Failed attempt.** One shared budget counted requests, sessions, intents, buffers and pending log records. At 11/16 of the heap it shrank the caches and logs and
-refused large HTTP requests, and at 13/16 all. A node still ran out of heap, so it was not adopted. The cause was not found. One candidate is the
-scan replies that a coordinator holds, each with up to 16 MiB of departure records, which that budget did not count.
+refused large HTTP requests, and at 13/16 all. A node still ran out of heap, so it was not adopted. It did not count the buffers of idle scan workers, which
+[a heap dump](idle-scan-buffers-fill-heap.md) showed later. It has not been tried again since they are freed.

@@ -8,8 +8,9 @@ final class QueryScan {
   private final PartQueue parts = new PartQueue();
   private final DeferredRows deferredRows = new DeferredRows();
   private final Shortlist shortlist = new Shortlist();
+  private final NeighborCollector idleCollector = new NeighborCollector(1);
   private float[] query = new float[0];
-  private NeighborCollector collector = new NeighborCollector(1);
+  private NeighborCollector collector = idleCollector;
   private boolean needsSeeding;
   private int blockLimit;
 
@@ -24,6 +25,10 @@ final class QueryScan {
     blockLimit = needsSeeding ? Math.max(MIN_BLOCK_LIMIT, rank / 4) : MAX_BLOCK_LIMIT;
     deferredRows.clear();
     shortlist.reset(rank, query.length);
+  }
+
+  void releaseCollector() {
+    collector = idleCollector;
   }
 
   float[] getQuery() {

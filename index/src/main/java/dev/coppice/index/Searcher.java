@@ -12,7 +12,8 @@ import java.util.List;
 
 /**
  * Scans snapshots for exact nearest neighbors. One instance per thread. Its buffers grow to fit the
- * largest scan so far; after that a search allocates nothing.
+ * largest scan so far; after that a search allocates nothing, unless it has several queries with
+ * hundreds of neighbors each.
  */
 public final class Searcher {
   /** The largest {@code queryCount} of one {@link #search}. */
@@ -78,6 +79,17 @@ public final class Searcher {
     } finally {
       // An idle searcher must not keep deleted files mapped.
       reranker.setViews(List.of());
+      releaseScans(queryCount);
+    }
+  }
+
+  /** No budget covers an idle searcher, so it keeps the large buffers of only one query. */
+  private void releaseScans(int queryCount) {
+    for (int index = 0; index < queryCount; index++) {
+      scans[index].releaseCollector();
+      if (index > 0) {
+        scans[index].getShortlist().releaseLargeBuffers();
+      }
     }
   }
 

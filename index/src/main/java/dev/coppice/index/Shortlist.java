@@ -12,6 +12,9 @@ final class Shortlist {
   /** The most rows of one {@link #addRows}. */
   static final int BATCH_SIZE = 64;
 
+  /** The capacity up to which {@link #releaseLargeBuffers} keeps the buffers: 24 KiB. */
+  private static final int MAX_RETAINED_CAPACITY = 1024;
+
   /** Each key is an estimate and the slot of {@code locations} that holds its row. */
   private long[] keys = LongArrays.EMPTY_ARRAY;
 
@@ -35,6 +38,15 @@ final class Shortlist {
     locations = LongArrays.grow(locations, capacity);
     scratchLocations = LongArrays.grow(scratchLocations, capacity);
     clear();
+  }
+
+  /** Drops the buffers if they are large. The next use must start with {@link #reset}. */
+  void releaseLargeBuffers() {
+    if (keys.length > MAX_RETAINED_CAPACITY) {
+      keys = LongArrays.EMPTY_ARRAY;
+      locations = LongArrays.EMPTY_ARRAY;
+      scratchLocations = LongArrays.EMPTY_ARRAY;
+    }
   }
 
   /** Removes all rows, and keeps the radius. */

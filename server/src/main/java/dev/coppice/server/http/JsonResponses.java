@@ -3,6 +3,7 @@ package dev.coppice.server.http;
 import dev.coppice.client.SearchResult;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.SerializableString;
@@ -56,11 +57,18 @@ public final class JsonResponses {
     return Json.encode(json -> writeResult(json, result));
   }
 
+  /** Empties {@code outcomes}, so that the heap holds each one as objects or as text, not both. */
   static ByteBuf encodeBatch(List<SearchOutcome> outcomes) {
+    var remainingOutcomes = new ArrayDeque<>(outcomes);
+    outcomes.clear();
     return Json.encodeInChunks(
         json -> {
           json.writeStartObject();
-          Json.writeArray(json, "results", outcomes, outcome -> writeOutcome(json, outcome));
+          json.writeArrayPropertyStart("results");
+          while (!remainingOutcomes.isEmpty()) {
+            writeOutcome(json, remainingOutcomes.remove());
+          }
+          json.writeEndArray();
           json.writeEndObject();
         });
   }

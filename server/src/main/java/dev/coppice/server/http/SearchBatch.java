@@ -3,6 +3,8 @@ package dev.coppice.server.http;
 import dev.coppice.client.SearchResult;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -60,7 +62,7 @@ final class SearchBatch {
   static CompletableFuture<List<SearchOutcome>> runSearches(
       Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
     if (searches.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
+      return CompletableFuture.completedFuture(new ArrayList<>());
     }
     var batch = new SearchBatch(cluster, searches, isCancelled, clock);
     batch.startSearches();
@@ -110,7 +112,10 @@ final class SearchBatch {
     outcomes[index] = outcome;
     if (countOutcome(index, isUnavailable(outcome), clock.getAsLong() - searchStartNanos)
         == searches.size()) {
-      completion.complete(List.of(outcomes));
+      var result = new ArrayList<>(List.of(outcomes));
+      // The caller frees each outcome by removing it from the result.
+      Arrays.fill(outcomes, NOT_STARTED);
+      completion.complete(result);
     }
   }
 

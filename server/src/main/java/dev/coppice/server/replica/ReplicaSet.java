@@ -46,7 +46,6 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaSet {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSet.class);
 
-  private static final long MAX_PENDING_WAL_BYTES = 128 << 20;
   private static final int RUN_FENCE_FEATURE_LEVEL = 3;
   private static final int DISK_STALL_NOTICE_LEVEL = 3;
 
@@ -105,7 +104,9 @@ public final class ReplicaSet {
             context.scheduler(),
             context.tuning().writeMemoryBytes(),
             context.tuning().chunkBytes());
-    backpressure = new LogBackpressure(store.getWal(), MAX_PENDING_WAL_BYTES, store::isDiskFull);
+    backpressure =
+        new LogBackpressure(
+            store.getWal(), context.tuning().getMaxPendingWalBytes(), store::isDiskFull);
     contacts = new PeerContacts(context);
     stalledNodes = new StalledNodes(context.scheduler());
     founder = new GroupFounder(this);

@@ -24,6 +24,11 @@ public record NodeTuning(
     int chunkBytes,
     long scrubIntervalNanos,
     long writeMemoryBytes) {
+  /** Returns the size of the WAL records on the heap, not yet durable, that stops new entries. */
+  public long getMaxPendingWalBytes() {
+    return Math.clamp(writeMemoryBytes / 2, 16 << 20, 128 << 20);
+  }
+
   public static NodeTuning createDefault() {
     return createDefault(Runtime.getRuntime().maxMemory());
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.SearchResult;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,12 +17,14 @@ final class JsonResponsesTest {
         new SearchResult.Exact(
             Collections.nCopies(10_000, new SearchResult.Neighbor(-1, 1.234e-37)),
             new SearchResult.Stats(1, 1, 1));
-    List<SearchOutcome> outcomes = Collections.nCopies(2, new SearchOutcome.Success(result));
+    List<SearchOutcome> outcomes =
+        new ArrayList<>(Collections.nCopies(2, new SearchOutcome.Success(result)));
 
     ByteBuf body =
         Response.createJson(JsonResponses.encodeBatch(outcomes)).toMessage(true).content();
 
     assertThat(body.nioBufferCount()).isGreaterThan(body.readableBytes() / (64 << 10));
+    assertThat(outcomes).isEmpty();
     String text = JsonResponses.formatResult(result);
     assertThat(body.toString(UTF_8)).isEqualTo("{\"results\":[%s,%s]}".formatted(text, text));
   }

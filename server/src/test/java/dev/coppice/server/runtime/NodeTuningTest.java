@@ -22,6 +22,15 @@ final class NodeTuningTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {128, 256, 512, 8192})
+  void pendingWalRecordsTakeAtMostAnEighthOfTheHeap(long heapMebibytes) {
+    long heapBytes = heapMebibytes << 20;
+
+    assertThat(NodeTuning.createDefault(heapBytes).getMaxPendingWalBytes())
+        .isLessThanOrEqualTo(heapBytes / 8);
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {96, 128, 256, 512, 8192})
   void walThatAStartReplaysIsWellBelowTheHeap(long heapMebibytes) {
     long heapBytes = heapMebibytes << 20;
