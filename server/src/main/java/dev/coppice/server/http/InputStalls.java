@@ -25,6 +25,9 @@ final class InputStalls {
   private boolean hasPartialRequest;
   private boolean hasPartialTlsRecord;
 
+  /** The first gap within the current TLS record, which has delayed each request in it. */
+  private OptionalLong tlsStallNanos = OptionalLong.empty();
+
   /** Records input of the socket, before it is decrypted or decoded. */
   void recordRead(long nowNanos) {
     if (nowNanos - lastActivityNanos >= MIN_STALL_NANOS) {
@@ -32,6 +35,9 @@ final class InputStalls {
           isIdle()
               ? new Times(OptionalLong.empty(), selectFirstGap(times.idleNanos()))
               : new Times(selectFirstGap(times.stallNanos()), times.idleNanos());
+      if (hasPartialTlsRecord) {
+        tlsStallNanos = selectFirstGap(tlsStallNanos);
+      }
     }
     lastActivityNanos = nowNanos;
   }
@@ -40,8 +46,16 @@ final class InputStalls {
     this.hasPartialTlsRecord = hasPartialTlsRecord;
   }
 
+  /** Records that the read which completed a TLS record has been decoded. */
+  void finishTlsRecord() {
+    tlsStallNanos = OptionalLong.empty();
+  }
+
   void recordRequestBytes() {
     hasPartialRequest = true;
+    if (tlsStallNanos.isPresent() && times.stallNanos().isEmpty()) {
+      times = new Times(tlsStallNanos, times.idleNanos());
+    }
   }
 
   /** Returns the gaps of the request whose last byte was just decoded. */

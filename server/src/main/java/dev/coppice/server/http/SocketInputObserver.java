@@ -25,14 +25,17 @@ final class SocketInputObserver extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     stalls.recordRead(System.nanoTime());
-    if (usesTls) {
-      scanTlsRecords((ByteBuf) bytes);
-      stalls.setHasPartialTlsRecord(headerByteCount > 0);
-    }
+    boolean hasRecordEnd = usesTls && scanTlsRecords((ByteBuf) bytes);
+    stalls.setHasPartialTlsRecord(headerByteCount > 0);
     context.fireChannelRead(bytes);
+    if (hasRecordEnd) {
+      stalls.finishTlsRecord();
+    }
   }
 
-  private void scanTlsRecords(ByteBuf bytes) {
+  /** Returns whether a record ends in {@code bytes}. */
+  private boolean scanTlsRecords(ByteBuf bytes) {
+    boolean hasRecordEnd = false;
     int index = bytes.readerIndex();
     while (index < bytes.writerIndex()) {
       if (headerByteCount < TLS_HEADER_BYTES) {
@@ -47,7 +50,9 @@ final class SocketInputObserver extends ChannelInboundHandlerAdapter {
       }
       if (headerByteCount == TLS_HEADER_BYTES && remainingPayloadBytes == 0) {
         headerByteCount = 0;
+        hasRecordEnd = true;
       }
     }
+    return hasRecordEnd;
   }
 }

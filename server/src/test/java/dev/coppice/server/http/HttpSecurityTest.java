@@ -129,6 +129,40 @@ class HttpSecurityTest {
     }
   }
 
+  @Test
+  void stallOfATlsRecordAppliesToEachOfItsRequests() throws Exception {
+    Credentials.create(directory, List.of());
+    String authorization = createAuthorization(Role.READ_WRITE);
+    try (var server = startServer(TransportSecurity.forNode(directory));
+        var socket = new BufferingSocket(server.getPort());
+        var tlsSocket =
+            (SSLSocket)
+                createTlsFactory().createSocket(socket, "localhost", server.getPort(), true);
+        var connection = new TestConnection(tlsSocket)) {
+      connection.call(DELETE, IDS, authorization);
+      String request = TestConnection.formatRequest(DELETE, IDS, authorization);
+      var buffer = new ByteArrayOutputStream();
+      socket.buffer = buffer;
+      connection.send(request + request);
+      socket.buffer = null;
+
+      socket.getOutputStream().write(buffer.toByteArray(), 0, buffer.size() - 1);
+      Thread.sleep(3000);
+      socket.getOutputStream().write(buffer.toByteArray(), buffer.size() - 1, 1);
+
+      assertThat(connection.readReply().status()).isEqualTo(200);
+      assertThat(connection.readReply().status()).isEqualTo(200);
+      assertThat(getLastStallTimes().stallNanos()).isPresent();
+
+      connection.call(DELETE, IDS, authorization);
+      assertThat(getLastStallTimes().stallNanos()).isEmpty();
+    }
+  }
+
+  private InputStalls.Times getLastStallTimes() {
+    return ((HttpWriteCaller) cluster.lastCaller).request().getStallTimes();
+  }
+
   /** Writes to {@code buffer} instead of the network while that is not null. */
   private static final class BufferingSocket extends Socket {
     OutputStream buffer;
