@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class LocalSenderTest {
   private static final long NOW_MILLIS = 1000;
 
+  private long elapsedMillis;
   private final PauseDetector detector = new PauseDetector(createStoppedScheduler());
 
   LocalSenderTest() {
@@ -38,18 +39,29 @@ final class LocalSenderTest {
 
   @ParameterizedTest
   @CsvSource({
-    "127.0.0.1, true, true, false",
-    "127.0.0.1, true, false, true",
-    "127.0.0.1, false, true, true",
-    "203.0.113.77, true, true, true"
+    "false, 127.0.0.1, true, true, false",
+    "false, 127.0.0.1, true, false, true",
+    "false, 127.0.0.1, false, true, true",
+    "false, 203.0.113.77, true, true, true",
+    "true, 127.0.0.1, true, true, false",
+    "true, 127.0.0.1, true, false, true",
+    "true, 203.0.113.77, true, true, true"
   })
   void localClientUsesNoLeaseIfAnotherMachineCanCommit(
-      String address, boolean isClient, boolean hasOtherMachines, boolean expectsLease) {
+      boolean usesHttp,
+      String address,
+      boolean isClient,
+      boolean hasOtherMachines,
+      boolean expectsLease) {
+    SenderLag lag = usesHttp ? SenderLag.UNKNOWN : SenderLag.ABSENT;
     detector.setHasOtherMachines(hasOtherMachines);
+    InetAddress origin = InetAddress.ofLiteral(address);
 
-    assertThat(
-            detector.recordSendTime(
-                InetAddress.ofLiteral(address), NOW_MILLIS, isClient, SenderLag.ABSENT))
+    // A new HTTP caller uses no lease for 1.1 s.
+    assertThat(detector.recordSendTime(origin, NOW_MILLIS, isClient, lag))
+        .isEqualTo(expectsLease && !usesHttp);
+    elapsedMillis = 1200;
+    assertThat(detector.recordSendTime(origin, NOW_MILLIS + elapsedMillis, isClient, lag))
         .isEqualTo(expectsLease);
   }
 
@@ -96,16 +108,16 @@ final class LocalSenderTest {
     }
   }
 
-  /** Returns a scheduler whose clocks are constant and whose tasks never run. */
-  private static Scheduler createStoppedScheduler() {
+  /** Returns a scheduler whose clocks follow {@code elapsedMillis} and whose tasks never run. */
+  private Scheduler createStoppedScheduler() {
     return (Scheduler)
         Proxy.newProxyInstance(
             Scheduler.class.getClassLoader(),
             new Class<?>[] {Scheduler.class},
             (_, method, _) ->
                 switch (method.getName()) {
-                  case "nanoTime" -> 0L;
-                  case "currentTimeMillis" -> NOW_MILLIS;
+                  case "nanoTime" -> elapsedMillis * 1_000_000;
+                  case "currentTimeMillis" -> NOW_MILLIS + elapsedMillis;
                   default -> null;
                 });
   }
