@@ -342,6 +342,20 @@ final class HttpWriteOrderTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail; see journal/direct-put-with-stale-token-is-unknown.md. */
+  @Test
+  void directPutWithAStaleTokenIsRefused() throws IOException {
+    String host = "Host: 127.0.0.1:" + server.getPort();
+    String token = WriteTokens.HEADER + ": " + WriteTokens.formatToken(new ClockReply(123, 1, 1));
+
+    String error = connection.call("PUT /v1/points", POINTS, host, token).getText();
+
+    assertThat(error).containsAnyOf(REFUSED_ID, UNKNOWN_ID);
+    assertThatThrownBy(
+            () -> assertThat(error).contains(REFUSED_ID), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void malformedTokenIsInvalid() throws IOException {
     assertThat(deleteWithToken("abc").status()).isEqualTo(400);
