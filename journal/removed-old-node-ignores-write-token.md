@@ -28,7 +28,8 @@ connection has its own probe of 200 ms, a relay checks its sender, and a client 
 The tests are `oldGatewayThatAnswersNoProbeDoesNotUndoALaterDelete`, the two after it, and `LocalSenderTest.bindDetectsAListenerThatAcceptsNoConnection`.
 
 **Cost.** In such a cluster without credentials, a Java client of 0.5.0 retries its first write on each connection: for about 0.3 s if the
-removed address does not respond, and for as long as the removed node, or any program other than a member, listens there.
+removed address does not respond, and for as long as anything listens there other than a member that is `UP` or an upgraded node that answers the probe.
+That includes [a paused or cut-off member](paused-successor-blocks-old-client.md).
 
 **Limit.** Without credentials, a gateway passes while nothing listens on its node's advertised address: a port forwarder has stopped, or
 an evicted node is erasing its disk. It then sends the same messages as a Java client of 0.5.0, from the same address

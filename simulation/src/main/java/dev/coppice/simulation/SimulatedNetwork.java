@@ -228,7 +228,9 @@ final class SimulatedNetwork {
 
     @Override
     public boolean mayComeFrom(String address) {
-      return remoteEnd.owner.address.equals(address);
+      // Like a real node, this one knows only whether a process listens on the address.
+      Endpoint listener = endpoints.get(address);
+      return listener != null && listener.process.isAlive();
     }
 
     @Override

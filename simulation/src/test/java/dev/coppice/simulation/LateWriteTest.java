@@ -19,6 +19,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.server.idshard.IdShard;
 import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;
@@ -197,7 +198,9 @@ final class LateWriteTest {
   @Test
   void oldJavaClientWaitsForOneShortProbePerConnection() {
     addRemovedOldNode();
-    dropProbesOfOldNode(new OldNodeStub(cluster));
+    long delayNanos = SECONDS.toNanos(60);
+    cluster.network.addRule(
+        (_, target, _) -> target.equals(OldNodeStub.ADDRESS) ? delayNanos : 0, delayNanos);
     Rpc sender = cluster.createClientRpc();
     String address = ReplicaFinder.findLeader(servers, SHARD_ID).address;
     cluster.await(() -> cluster.call(sender, address, createUnfencedUpsert("first")));
@@ -286,6 +289,39 @@ final class LateWriteTest {
   }
 
   @Test
+  void oldJavaClientWritesWhileTheSuccessorIsPaused() {
+    startSuccessor().process.pauseThread(SECONDS.toNanos(600));
+    cluster.runSeconds(60);
+
+    sendUnfencedUpsert(cluster.createClientRpc(), /* attemptCount= */ 2);
+
+    Optional<float[]> point = getPoint();
+    KnownIssue.expectFailure(() -> assertThat(point).isPresent());
+  }
+
+  @Test
+  void oldGatewayThatRestartsAfterItsSuccessorIsRejected() {
+    startSuccessor().kill();
+    cluster.runSeconds(60);
+
+    sendUnfencedUpsert(new OldNodeStub(cluster).rpc, /* attemptCount= */ 3);
+
+    assertThat(getPoint()).isEmpty();
+  }
+
+  @Test
+  void oldGatewayThatRestartsAfterItsSuccessorAndAnswersNoProbeIsRejected() {
+    startSuccessor().kill();
+    cluster.runSeconds(60);
+    var oldNode = new OldNodeStub(cluster);
+    dropProbesOfOldNode(oldNode);
+
+    sendUnfencedUpsert(oldNode.rpc, /* attemptCount= */ 3);
+
+    assertThat(getPoint()).isEmpty();
+  }
+
+  @Test
   void callerThatStillWaitsOverwritesAConcurrentWrite() {
     cluster.await(() -> first.upsert(IDS, new float[] {0}, null));
     delayFirstClient(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(10));
@@ -357,6 +393,14 @@ final class LateWriteTest {
     var records = List.of(OldNodeStub.RECORD.withState(NodeState.REPLACED));
     server.process.execute(() -> server.node.getContext().map().learnFacts(records));
     cluster.runSeconds(5);
+  }
+
+  /** Starts an upgraded member at the address of a removed node of 0.5.0. */
+  private Server startSuccessor() {
+    addRemovedOldNode();
+    Server successor = cluster.start(OldNodeStub.ADDRESS, ADDRESSES, new InMemoryDisk());
+    cluster.runSeconds(30);
+    return successor;
   }
 
   private static void dropProbesOfOldNode(OldNodeStub oldNode) {
