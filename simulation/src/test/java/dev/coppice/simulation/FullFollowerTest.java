@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.ClusterSettings;
-import dev.coppice.server.runtime.Counters;
-import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
@@ -29,15 +27,15 @@ final class FullFollowerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 0, 16, 256",
-    "1, 20, 16, 256",
-    "2, 100, 16, 256",
-    "3, 400, 16, 256",
-    "4, 100, 6, 3",
-    "4, 100, 5, 4"
+    "0, 0, 16, 256, true",
+    "1, 20, 16, 256, true",
+    "2, 100, 16, 256, true",
+    "3, 400, 16, 256, true",
+    "4, 100, 6, 3, true",
+    "4, 100, 5, 4, true"
   })
   void deletesLeaveSpaceToTruncateTheLog(
-      int seed, int intervalMillis, int shardCount, long writeMemoryMebibytes) {
+      int seed, int intervalMillis, int shardCount, long writeMemoryMebibytes, boolean isServing) {
     List<Server> servers = startCluster(seed, shardCount, writeMemoryMebibytes << 20);
     List<Server> fullServers = servers.subList(0, 2);
     for (Server server : fullServers) {
@@ -56,19 +54,20 @@ final class FullFollowerTest {
       assertThat(fullServers).allMatch(server -> server.disk.getFreeBytes() > RESERVE_BYTES / 16);
     }
 
-    // With a demoted voter this is a known issue of FullDiskTest.
-    if (servers.stream().mapToLong(FullFollowerTest::countOpenDemotions).sum() == 0) {
-      servers.get(2).kill();
-    }
+    servers.get(2).kill();
     cluster.runSeconds(15);
+    if (isServing) {
+      checkService();
+    } else {
+      // See journal/log-rewrite-demotes-current-voter.md.
+      KnownIssue.expectFailure(this::checkService);
+    }
+  }
+
+  private void checkService() {
     cluster.await(() -> client.delete(new long[] {1}, null));
     assertThat(cluster.await(() -> client.get(0))).isPresent();
     assertThat(cluster.await(() -> client.get(1))).isEmpty();
-  }
-
-  private static long countOpenDemotions(Server server) {
-    Counters counters = server.node.getContext().counters();
-    return counters.get(Counter.VOTERS_DEMOTED) - counters.get(Counter.VOTERS_PROMOTED);
   }
 
   private List<Server> startCluster(int seed, int shardCount, long writeMemoryBytes) {
