@@ -27,15 +27,15 @@ final class FullFollowerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 0, 16, 256, true",
-    "1, 20, 16, 256, true",
-    "2, 100, 16, 256, true",
-    "3, 400, 16, 256, true",
-    "4, 100, 6, 3, true",
-    "4, 100, 5, 4, true"
+    "0, 0, 16, 256",
+    "1, 20, 16, 256",
+    "2, 100, 16, 256",
+    "3, 400, 16, 256",
+    "4, 100, 6, 3",
+    "4, 100, 5, 4"
   })
   void deletesLeaveSpaceToTruncateTheLog(
-      int seed, int intervalMillis, int shardCount, long writeMemoryMebibytes, boolean isServing) {
+      int seed, int intervalMillis, int shardCount, long writeMemoryMebibytes) {
     List<Server> servers = startCluster(seed, shardCount, writeMemoryMebibytes << 20);
     List<Server> fullServers = servers.subList(0, 2);
     for (Server server : fullServers) {
@@ -56,15 +56,6 @@ final class FullFollowerTest {
 
     servers.get(2).kill();
     cluster.runSeconds(15);
-    if (isServing) {
-      checkService();
-    } else {
-      // See journal/log-rewrite-demotes-current-voter.md.
-      KnownIssue.expectFailure(this::checkService);
-    }
-  }
-
-  private void checkService() {
     cluster.await(() -> client.delete(new long[] {1}, null));
     assertThat(cluster.await(() -> client.get(0))).isPresent();
     assertThat(cluster.await(() -> client.get(1))).isEmpty();
