@@ -205,6 +205,8 @@ final class IdentityTest {
       ClientCore ownClient = cluster.connect(seeds.subList(1, 3));
       assertThat(cluster.await(() -> ownClient.get(ids[0]))).isPresent();
     }
+    assertThatThrownBy(() -> cluster.connect(seeds.subList(0, 2)))
+        .hasMessageContaining("different clusters");
     assertThatThrownBy(() -> cluster.connect(seeds)).hasMessageContaining("different clusters");
 
     Server joining = cluster.start("b0:1", seeds, new InMemoryDisk());
