@@ -4,6 +4,7 @@ import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
 import dev.coppice.client.ClientOptions;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
@@ -59,12 +60,9 @@ final class ReadinessProbe implements AutoCloseable {
     for (String address : addresses) {
       // The directory may not have noticed a restart, so the node must also answer by itself.
       NodeStats stats = connection.getNodeStatsAsync(address).join();
-      if (status.nodes().stream()
-          .noneMatch(node -> node.nodeId() == stats.nodeId() && isServing(node))) {
-        return Optional.of("node %s is not up".formatted(address));
-      }
-      if (!stats.isRecovered()) {
-        return Optional.of("node %s is recovering".formatted(address));
+      Optional<String> problem = findNodeProblem(status, address, stats);
+      if (problem.isPresent()) {
+        return problem;
       }
     }
     long upCount = status.nodes().stream().filter(node -> node.state() == NodeState.UP).count();
@@ -80,6 +78,28 @@ final class ReadinessProbe implements AutoCloseable {
     }
     connection.search(new float[status.settings().dimension()], 1);
     return Optional.empty();
+  }
+
+  /** Returns why the node that sent {@code stats} from {@code address} is not ready. */
+  static Optional<String> findNodeProblem(ClusterStatus status, String address, NodeStats stats) {
+    Optional<NodeStatus> member =
+        status.nodes().stream()
+            .filter(node -> node.nodeId() == stats.nodeId() && isServing(node))
+            .findAny();
+    if (member.isEmpty()) {
+      return Optional.of("node %s is not up".formatted(address));
+    }
+    if (!stats.isRecovered()) {
+      return Optional.of("node %s is recovering".formatted(address));
+    }
+    // A node that was cut off reports itself as recovered until it learns of its demotion.
+    return Stream.of(status.cells(), status.idShards(), List.of(status.directory()))
+        .flatMap(List::stream)
+        .filter(group -> group.demotedVoters().contains(member.get().address()))
+        .findFirst()
+        .map(
+            group ->
+                "node %s is demoted in %s".formatted(address, Ids.formatGroup(group.groupId())));
   }
 
   private static boolean isServing(NodeStatus node) {
