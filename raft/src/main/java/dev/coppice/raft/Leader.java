@@ -45,7 +45,7 @@ final class Leader {
       long nowNanos) {
     this.replica = replica;
     replication = new Replication(replica, ballot, minQuorumTimeoutNanos);
-    leases = new LeaseTable(replica);
+    leases = new LeaseTable(replica, nowNanos);
     readConfirmer = new ReadConfirmer(replica, replication, leases, localReads);
     removalNotifier = new RemovalNotifier(replica);
     LongStream unprovenVoters =

@@ -21,6 +21,7 @@ final class LeaseTable {
   private static final class Holder {
     long expiryNanos = Long.MIN_VALUE;
     long appliedIndex;
+    boolean mayHoldEarlierLease;
 
     /** The read index of the previous request, which must be applied before the next grant. */
     long requiredIndex;
@@ -39,17 +40,23 @@ final class LeaseTable {
   private final Replica replica;
   private final Map<Long, Holder> holders = new HashMap<>();
   private final long removedHolderExpiryNanos;
+  private final VoterClockTimeout earlierLeaseTimeout;
+  private final VoterClockTimeout removedHolderTimeout;
   private final Map<Long, ClockReading> readingsByVoterId = new HashMap<>();
   private long reportableIndex;
   private boolean needsClockReading;
   private long nextClockRequestNanos = Long.MIN_VALUE;
 
-  LeaseTable(Replica replica) {
+  LeaseTable(Replica replica, long nowNanos) {
     this.replica = replica;
     removedHolderExpiryNanos = replica.leaseHorizon.getRemovedHolderExpiryNanos();
+    earlierLeaseTimeout = createTimeout(replica.leaseHorizon.getExpiryNanos(), nowNanos);
+    removedHolderTimeout = createTimeout(removedHolderExpiryNanos, nowNanos);
     for (long memberId : replica.getConfiguration().getMembers()) {
       if (memberId != replica.memberId) {
-        getHolder(memberId).expiryNanos = replica.leaseHorizon.getExpiryNanos();
+        Holder holder = getHolder(memberId);
+        holder.expiryNanos = replica.leaseHorizon.getExpiryNanos();
+        holder.mayHoldEarlierLease = true;
       }
     }
   }
@@ -72,6 +79,8 @@ final class LeaseTable {
     if (replica.getConfiguration().isVoter(memberId)) {
       readingsByVoterId.put(
           memberId, new ClockReading(response.status().bootId(), response.sentNanos(), nowNanos));
+      earlierLeaseTimeout.recordReading(response.status().bootId(), response.sentNanos());
+      removedHolderTimeout.recordReading(response.status().bootId(), response.sentNanos());
     }
   }
 
@@ -122,6 +131,10 @@ final class LeaseTable {
       replica.scheduleTick(removedHolderExpiryNanos);
       return;
     }
+    if (isPending(removedHolderTimeout)) {
+      needsClockReading = true;
+      return;
+    }
     long index = replica.appliedIndex;
     for (Holder holder : holders.values()) {
       if (holder.appliedIndex >= replica.appliedIndex) {
@@ -154,6 +167,9 @@ final class LeaseTable {
 
   /** Returns whether a lease that has expired on this clock has also done so on another voter's. */
   private boolean confirmExpiry(Holder holder) {
+    if (holder.mayHoldEarlierLease && isPending(earlierLeaseTimeout)) {
+      return false;
+    }
     Map<Long, Long> expiries = holder.expiryNanosByBootId;
     if (expiries == null || readingsByVoterId.isEmpty()) {
       return true;
@@ -173,6 +189,17 @@ final class LeaseTable {
       expiries.put(reading.bootId(), expiryNanos);
     }
     return false;
+  }
+
+  /** A sole voter has no other clock, and a voter that it adds later must not repeat its wait. */
+  private VoterClockTimeout createTimeout(long expiryNanos, long nowNanos) {
+    boolean hasOtherVoter = replica.getConfiguration().voters().length > 1;
+    return new VoterClockTimeout(
+        hasOtherVoter && expiryNanos > nowNanos ? expiryNanos - nowNanos : 0);
+  }
+
+  private boolean isPending(VoterClockTimeout timeout) {
+    return !timeout.isExpired() && !readingsByVoterId.isEmpty();
   }
 
   private Holder getHolder(long memberId) {

@@ -56,13 +56,51 @@ final class FastLeaderClockTest {
   void newLeaderOutwaitsALeaseOfThePreviousTerm() {
     SimulatedGroup group = createGroupWithUnreachableHolder(3);
 
-    expectKnownFailure(group, replaceLeader(group));
+    writeAtLeader(group, replaceLeader(group));
   }
 
   @Test
   void newLeaderOutwaitsARemovedHolder() {
     SimulatedGroup group = createGroupWithUnreachableHolder(3);
     removeHolder(group);
+
+    writeAtLeader(group, replaceLeader(group));
+  }
+
+  @Test
+  void newLeaderOutwaitsALeaseAlthoughItsVoterRestarts() {
+    SimulatedGroup group = createGroupWithUnreachableHolder(3);
+    long leaderId = replaceLeader(group);
+    accelerateClock(group, leaderId);
+    group.scheduler.runFor(100 * MILLISECOND);
+    SimulatedMember voter = group.getMember(leaderId == 2 ? 3 : 2);
+    voter.keepsCommitPosition = true;
+    voter.crash();
+    voter.restart();
+    group.getMember(1).restart();
+
+    group.writeUntilReported(leaderId);
+  }
+
+  @Test
+  void newLeaderWithAnOldVoterOutwaitsALease() {
+    SimulatedGroup group = createGroupWithUnreachableHolder(3);
+    group.getMember(2).reportsClock = false;
+    group.getMember(3).reportsClock = false;
+
+    expectKnownFailure(group, replaceLeader(group));
+  }
+
+  /** Member 2 has missed the lease, and that has expired on the clock of member 3. */
+  @Test
+  void leaderWhoseClockWasFastBeforeItsElectionOutwaitsALease() {
+    SimulatedGroup group = SimulatedGroup.createIdle(1, 3, 1);
+    group.partition(2);
+    group.acquireLease(4);
+    group.network.healLinks();
+    group.partition(1, 4);
+    accelerateClock(group, 3);
+    group.scheduler.runFor(400 * MILLISECOND);
 
     expectKnownFailure(group, replaceLeader(group));
   }
