@@ -10,4 +10,4 @@
 
 **Cost.** Each of those writes can be refused if its ids were written during the stall, or by an earlier request of the same read.
 
-**Limit.** Any other pipelined request of which no byte precedes a gap does not get that gap, whether it is a stall or idle time.
+Any other pipelined request gets an earlier gap [as idle time](pipelined-writes-miss-gap.md).

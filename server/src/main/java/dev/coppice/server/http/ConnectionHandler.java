@@ -45,7 +45,8 @@ import org.slf4j.LoggerFactory;
  * The state of one HTTP/1.1 connection, owned by its I/O thread.
  *
  * <p>Requests run one at a time, so pipelined requests take effect and are answered in order. While
- * one runs, the messages of later ones wait in a queue, and the socket is not read further.
+ * one runs, the messages of later ones wait in a queue, and the socket is read further only to
+ * detect that the caller of a delayed write has closed it.
  */
 final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   /** The user event that closes the connection once its current request is answered. */
@@ -56,6 +57,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   /** A write waits this long for an end of input that the network has delayed together with it. */
   private static final long CLOSE_DETECTION_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** The search for that end of input stops after this many bytes of pipelined requests. */
+  private static final long MAX_READ_AHEAD_BYTES = 32 << 10;
 
   private static final Pattern SEND_TIME = Pattern.compile("[0-9]{1,15}");
   private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?#]*)/?(.*)");
@@ -96,6 +100,11 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private long deadlineNanos;
   private long bodyDeadlineNanos;
   private long lastReadNanos;
+  private long closeDetectionStartNanos = System.nanoTime();
+
+  /** The input since {@link #queuedMessages} was last empty. */
+  private long readAheadBytes;
+
   private @Nullable Future<?> deadlineTimer;
   private @Nullable HttpRequest head;
   private @Nullable Route route;
@@ -148,6 +157,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
         lastReadNanos = System.nanoTime();
+        readAheadBytes += ((ByteBuf) bytes).readableBytes();
         if (state == State.IDLE) {
           setState(State.READING_HEADERS, limits.progressTimeout());
         }
@@ -229,11 +239,40 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     if (isInputClosed && request != null) {
       request.markInputClosed();
     }
-    context.channel().config().setAutoRead(queuedMessages.isEmpty());
+    updateAutoRead(context);
     // After a half-close, the requests that arrived completely are still answered.
     if (isInputClosed && state != State.PROCESSING && state != State.WRITING) {
       close(context);
     }
+  }
+
+  private void updateAutoRead(ChannelHandlerContext context) {
+    boolean isReading = queuedMessages.isEmpty();
+    if (isReading) {
+      readAheadBytes = 0;
+    } else if (state == State.PROCESSING && request != null && needsCloseDetection(request)) {
+      isReading = readAheadBytes < MAX_READ_AHEAD_BYTES;
+      if (!isReading) {
+        request.markCloseUndetectable();
+      }
+    }
+    context.channel().config().setAutoRead(isReading);
+  }
+
+  private static boolean needsCloseDetection(Request request) {
+    return request.getRoute().isWrite()
+        && request.getWriteToken() == null
+        && request.getStallTimes().idleNanos().isPresent();
+  }
+
+  /** Returns how long {@code write} must wait. Writes that were read together share one wait. */
+  private long startCloseDetection(Request write) {
+    if (write.getReadNanos() - closeDetectionStartNanos < 0
+        && readAheadBytes < MAX_READ_AHEAD_BYTES) {
+      return 0;
+    }
+    closeDetectionStartNanos = System.nanoTime();
+    return CLOSE_DETECTION_NANOS;
   }
 
   private void handleMessage(ChannelHandlerContext context, HttpObject message) {
@@ -323,15 +362,13 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
     if (content instanceof LastHttpContent) {
       state = State.PROCESSING;
-      if (currentRequest.getRoute().isWrite()
-          && currentRequest.getWriteToken() == null
-          && currentRequest.getStallTimes().idleNanos().isPresent()) {
+      if (needsCloseDetection(currentRequest)) {
         var _ =
             context
                 .executor()
                 .schedule(
                     () -> processRequest(context, currentRequest),
-                    CLOSE_DETECTION_NANOS,
+                    startCloseDetection(currentRequest),
                     NANOSECONDS);
       } else {
         processRequest(context, currentRequest);

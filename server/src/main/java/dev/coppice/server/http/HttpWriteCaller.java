@@ -9,8 +9,8 @@ import java.util.OptionalLong;
 /**
  * The sender of an HTTP write. An open connection does not show that it still waits, because a
  * proxy can keep one open. So it counts as waiting only until its write token was issued or,
- * without a token, until the request stalled or was read. If it has closed the connection, the idle
- * time before the request counts as a stall too.
+ * without a token, until the request stalled or was read. If it may have closed the connection, the
+ * idle time before the request counts as a stall too.
  *
  * @param tokenNanos the {@link System#nanoTime} at or after which the request's token was issued
  */
@@ -26,7 +26,8 @@ record HttpWriteCaller(Request request, OptionalLong tokenNanos) implements Writ
 
   @Override
   public long getNanosSinceWaiting() {
-    boolean isOpen = !request.isCancelled() && !request.isInputClosed();
+    boolean isOpen =
+        !request.isCancelled() && !request.isInputClosed() && !request.isCloseUndetectable();
     InputStalls.Times times = request.getStallTimes();
     long inputNanos = times.stallNanos().orElse(request.getReadNanos());
     long waitingNanos =

@@ -33,6 +33,7 @@ final class Request {
   private volatile boolean isProxiedPut;
   private volatile boolean isDelayed;
   private volatile boolean isInputClosed;
+  private volatile boolean isCloseUndetectable;
   private volatile long readNanos;
   private volatile InputStalls.Times stallTimes = InputStalls.Times.NONE;
 
@@ -131,6 +132,15 @@ final class Request {
   /** Returns the {@link System#nanoTime} at which the end of the request left the socket. */
   long getReadNanos() {
     return readNanos;
+  }
+
+  boolean isCloseUndetectable() {
+    return isCloseUndetectable;
+  }
+
+  /** Records that unread input may hide the end of the input. */
+  void markCloseUndetectable() {
+    isCloseUndetectable = true;
   }
 
   InputStalls.Times getStallTimes() {
