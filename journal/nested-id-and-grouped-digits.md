@@ -12,6 +12,6 @@
 **Tests.** `InputErrorTest`, and `struct-id.parquet` and `struct-integer.parquet` in `PythonFilesTest`.
 
 **Cost.** JSON Lines without ids, but with an integer in a nested object, need `--row-ids`. A file with `;` whose fractions all look like
-`1.200` is refused. If every value looks grouped, `1,200` between semicolons and `1.200` between tabs remain fractions, because
-valid files look the same; `test_import_known_issues.py` shows that. A Parquet file without ids, but with an integer or a string in a struct,
+`1.200` is refused. `1,200` between semicolons and `1.200` between tabs [followed later](csv-grouped-digits-in-every-value.md).
+A Parquet file without ids, but with an integer or a string in a struct,
 needs `--row-ids`.

@@ -68,16 +68,8 @@ def test_parquet_column_of_over_2_gibibytes_is_read(node: LocalCluster, tmp_path
     assert "Column chunk too large" not in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a valid point; see journal/csv-rows-misread.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/csv-header-of-decimal-numbers.md")
 def test_csv_header_of_decimal_numbers_is_not_stored(node: LocalCluster, tmp_path: Path) -> None:
     (tmp_path / "points.csv").write_text("0.5,1.5\n3.25,-4.75\n")
 
     assert "Imported 2 points" not in run_import(node, tmp_path / "points.csv").stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/nested-id-and-grouped-digits.md")
-@pytest.mark.parametrize("row", ["1,200;3,400", "1.200\t3.400"])
-def test_csv_of_only_grouped_integers_is_not_read_as_fractions(node: LocalCluster, tmp_path: Path, row: str) -> None:
-    (tmp_path / "points.csv").write_text(row)
-
-    assert "Imported 1 point" not in run_import(node, tmp_path / "points.csv").stdout

@@ -15,7 +15,6 @@ final class CsvNumbers {
   private final char delimiter;
   private boolean hasPoint;
   private boolean hasComma;
-  private boolean hasInteger;
   private boolean hasFraction;
   private @Nullable String ambiguousNumber;
 
@@ -23,16 +22,17 @@ final class CsvNumbers {
     this.delimiter = delimiter;
   }
 
-  float parseComponent(String text) {
+  /** A spreadsheet groups no digits in a field that holds a list. */
+  float parseComponent(String text, boolean isListElement) {
     if (delimiter != ';' && delimiter != '\t') {
       return TextValues.parseComponent(text);
     }
-    if (!text.contains(".") && !text.contains(",")) {
-      hasInteger = true;
-    } else if (!hasFraction && COULD_BE_GROUPED.test(text)) {
-      ambiguousNumber = text;
-    } else {
-      hasFraction = true;
+    if (!hasFraction && (text.contains(".") || text.contains(","))) {
+      if (!COULD_BE_GROUPED.test(text)) {
+        hasFraction = true;
+      } else if (!isListElement) {
+        ambiguousNumber = text;
+      }
     }
     hasPoint |= text.contains(".");
     hasComma |= text.contains(",") && delimiter == ';';
@@ -46,11 +46,9 @@ final class CsvNumbers {
 
   /** Throws if the file, which has been parsed to its end, could consist of grouped integers. */
   void checkDigitGrouping() {
-    // The locales that delimit with ';' group digits with '.'.
-    boolean suggestsGrouping = hasInteger || (delimiter == ';' && hasPoint);
-    if (ambiguousNumber != null && suggestsGrouping && !hasFraction) {
+    if (ambiguousNumber != null && !hasFraction) {
       throw new IllegalArgumentException(
-          "%s could be a fraction or an integer with digit grouping; save the file without grouping, or with the delimiter ','"
+          "%s could be a fraction or an integer with digit grouping; save the file without grouping, or, for fractions, append a 0 to that value"
               .formatted(TextValues.quote(ambiguousNumber)));
     }
   }

@@ -17,7 +17,9 @@ final class CsvParser {
   private final CsvRows rows;
   private final CsvNumbers numbers;
   private final EmptyColumnCheck emptyColumnCheck;
+  private final NumericHeaderCheck numericHeaderCheck = new NumericHeaderCheck();
   private long lineNumber;
+  private boolean hasListField;
   private boolean couldLastColumnBeIds = true;
 
   private CsvParser(ReadOptions options, RowSpool spool, CsvRows rows) {
@@ -61,12 +63,14 @@ final class CsvParser {
     CsvLayout layout;
     if (commentedHeader.isEmpty() && CsvLayout.isHeader(firstRow, row, options)) {
       layout = CsvLayout.parseHeader(firstRow, row, options);
-      emptyColumnCheck.addHeader(firstRowHasTrailingDelimiter);
+      emptyColumnCheck.addHeader(layout, firstRowHasTrailingDelimiter);
     } else {
-      layout =
-          commentedHeader.isEmpty()
-              ? CsvLayout.inferFromRow(firstRow, options)
-              : CsvLayout.parseHeader(commentedHeader, firstRow, options);
+      if (commentedHeader.isEmpty()) {
+        layout = CsvLayout.inferFromRow(firstRow, options);
+      } else {
+        layout = CsvLayout.parseHeader(commentedHeader, firstRow, options);
+        emptyColumnCheck.addHeader(layout, rows.getLeadingComment().matches(".*[;|,]"));
+      }
       checkRowIndex(layout, followsEmptyRecord);
       checkFieldCount(layout, firstRow.size());
       parseDataRow(layout, firstRow);
@@ -83,8 +87,11 @@ final class CsvParser {
       emptyColumnCheck.addRow(layout, row, rows.hasTrailingDelimiter());
     }
     emptyColumnCheck.checkRows();
+    lineNumber = firstLineNumber;
+    if (options.hasHeader() == null && layout.header().isEmpty() && !hasListField) {
+      numericHeaderCheck.checkFirstRow(rows.isOnlyFirstRowQuoted());
+    }
     if (layout.isIdColumnInferred() && couldLastColumnBeIds) {
-      lineNumber = firstLineNumber;
       throw new IllegalArgumentException(
           "the first and the last column could both hold the ids; pass --id-column 1 or --id-column %d"
               .formatted(firstRow.size()));
@@ -130,8 +137,11 @@ final class CsvParser {
     for (int column = 0; column < fields.size(); column++) {
       try {
         if (column != layout.idColumn()) {
-          for (String text : layout.splitComponents(column, fields.get(column))) {
-            vector.add(numbers.parseComponent(text));
+          String[] components = layout.splitComponents(column, fields.get(column));
+          boolean isList = components.length > 1;
+          hasListField |= isList;
+          for (String text : components) {
+            vector.add(numbers.parseComponent(text, isList));
           }
         } else if (!options.ignoresIds()) {
           id = OptionalLong.of(TextValues.parseId(fields.get(column)));
@@ -146,6 +156,7 @@ final class CsvParser {
           "the id in column %d is missing".formatted(layout.idColumn() + 1));
     }
     spool.addRow(id, vector);
+    numericHeaderCheck.addRow(vector);
     float lastValue = vector.getFloat(vector.size() - 1);
     couldLastColumnBeIds &= lastValue >= 0 && lastValue == Math.rint(lastValue);
   }

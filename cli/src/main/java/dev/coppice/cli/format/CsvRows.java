@@ -34,6 +34,7 @@ final class CsvRows {
   private int lastFieldCount;
   private int recordSize;
   private boolean hasTrailingDelimiter;
+  private boolean isOnlyFirstRowQuoted;
 
   /** Reads up to the first row, which determines the delimiter. */
   CsvRows(BufferedReader input, boolean hasCommentsBetweenRows) throws IOException {
@@ -66,6 +67,7 @@ final class CsvRows {
             ? blankLines.contains(" ".repeat(StringUtils.countMatches(unquoted, ' ')))
             : blankLines.stream().anyMatch(blank -> blank.indexOf(delimiter) >= 0);
     hasLeadingBlankLine = !blankLines.isEmpty();
+    isOnlyFirstRowQuoted = firstLine.strip().startsWith("\"") && firstLine.strip().endsWith("\"");
     parser =
         CSVFormat.DEFAULT
             .builder()
@@ -109,6 +111,11 @@ final class CsvRows {
   /** Returns whether the last row ends with an empty field, also if the delimiter is a space. */
   boolean hasTrailingDelimiter() {
     return hasTrailingDelimiter;
+  }
+
+  /** Returns whether the first row is within quotes, and no later line that was read has any. */
+  boolean isOnlyFirstRowQuoted() {
+    return isOnlyFirstRowQuoted;
   }
 
   /** Returns the next row without its trailing empty fields, or an empty list at the end. */
@@ -194,6 +201,7 @@ final class CsvRows {
           commentLineNumbers.add(lineNumber);
           line = "";
         }
+        isOnlyFirstRowQuoted = isOnlyFirstRowQuoted && !line.contains("\"");
         text = line + "\n";
         position = 0;
       }

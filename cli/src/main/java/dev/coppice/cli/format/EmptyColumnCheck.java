@@ -19,9 +19,11 @@ final class EmptyColumnCheck {
     this.options = options;
   }
 
-  /** A header with a trailing delimiter shows that the empty column is no component. */
-  void addHeader(boolean hasTrailingDelimiter) {
-    couldLackComponent = !hasTrailingDelimiter;
+  /** A header that names the id column, and has a trailing delimiter too, leaves no ambiguity. */
+  void addHeader(CsvLayout layout, boolean hasTrailingDelimiter) {
+    boolean namesIdColumn =
+        layout.idColumn() != Columns.NONE && !layout.header().get(layout.idColumn()).isEmpty();
+    couldLackComponent = !(namesIdColumn && hasTrailingDelimiter);
   }
 
   /** Adds a valid row. {@code fields} excludes its trailing empty fields. */

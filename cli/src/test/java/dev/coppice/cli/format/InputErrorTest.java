@@ -40,13 +40,35 @@ class InputErrorTest {
     assertThat(read(path, DEFAULTS).ids()).containsExactly(8);
   }
 
-  @Test
-  void rejectsDigitGroupingInEveryValue() throws IOException {
-    Path path = Files.writeString(directory.resolve("points.csv"), "1.200;3.400;2.000\n");
-    assertRejected(path, DEFAULTS, "could be a fraction or an integer");
+  @ParameterizedTest
+  @ValueSource(strings = {"1.200;3.400;2.000", "1,200;3,400;2,000", "1.200\t3.400\t2.000"})
+  void rejectsDigitGroupingInEveryValue(String row) throws IOException {
+    assertRejected(writeCsv(row), DEFAULTS, "could be a fraction or an integer");
 
-    Files.writeString(path, "1,200;3,400;2,000\n");
-    assertThat(read(path, DEFAULTS).vectors()).containsExactly(1.2f, 3.4f, 2);
+    assertThat(read(writeCsv(row + "0"), DEFAULTS).vectors()).containsExactly(1.2f, 3.4f, 2);
+  }
+
+  @Test
+  void listElementsHaveNoDigitGrouping() throws IOException {
+    Path path = writeCsv("id\tvector\n7\t[1.200, 3.400, 2.000]\n");
+    assertPoints(read(path, DEFAULTS), new long[] {7}, new float[] {1.2f, 3.4f, 2});
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"0.5\",\"2.5\",\"1.5\"", "0.25,0.5,0.75", "400.3,400.2,400.1"})
+  void numericFirstRowThatDiffersFromAllOthersNeedsAnOption(String firstRow) throws IOException {
+    Path path = writeCsv(firstRow + "\n" + "3.25,-4.75,1\n".repeat(16));
+
+    assertRejected(path, DEFAULTS, "line 1: only this row is");
+    assertThat(read(path, parseOptions("--header")).ids()).hasSize(16);
+    assertThat(read(path, parseOptions("--no-header")).ids()).hasSize(17);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"0.5\",\"2.5\",\"1.5\"", "0.25,0.5,0.75"})
+  void numericFirstRowThatResemblesAnotherIsAPoint(String row) throws IOException {
+    Path path = writeCsv(row + "\n" + "3.25,-4.75,1\n".repeat(16) + row);
+    assertThat(read(path, DEFAULTS).ids()).hasSize(18);
   }
 
   @ParameterizedTest
@@ -76,7 +98,11 @@ class InputErrorTest {
         "700.0,0.5,-1.25,",
         "7e2,0.5,-1.25,",
         "0.5,-1.25,700,",
-        "700,5,1,"
+        "700,5,1,",
+        "tile,x,y,\n700,0.5,-1.25,",
+        "x,y,tile,\n0.5,-1.25,700,",
+        "# tile,x,y,\n700,0.5,-1.25,",
+        ",tile,x,y,\n0,700,0.5,-1.25,"
       })
   void rejectsAPossibleIdBeforeAnEmptyColumn(String row) throws IOException {
     assertRejected(writeCsv(row), DEFAULTS, "every row ends with an empty field");
@@ -87,6 +113,7 @@ class InputErrorTest {
     long[] ids = {7};
     float[] vector = {0, 0.5f, 0.25f};
     assertPoints(read(writeCsv("id,x,y,z,\n7,0,0.5,0.25,\n"), DEFAULTS), ids, vector);
+    assertPoints(read(writeCsv("# id,x,y,z,\n7,0,0.5,0.25,\n"), DEFAULTS), ids, vector);
     assertPoints(read(writeCsv("7,0,0.5,0.25,\n"), parseOptions("--id-column 1")), ids, vector);
     assertThat(read(writeCsv("700,5,1,\n"), parseOptions("--row-ids")).vectors())
         .containsExactly(700, 5, 1);
