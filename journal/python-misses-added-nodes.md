@@ -11,3 +11,4 @@ waits for it. An unchanged list keeps its order, and so its connections. A known
 
 **Cost.** By calculation, 2,000 busy clients request 2.5 summaries per second from 400 nodes, and 100 from 10 or fewer. An idle client still
 learns nothing: a permanent thread would make every `fork` one of a multi-threaded process.
+`test_idle_client_discovers_added_node` shows that, and is expected to fail.

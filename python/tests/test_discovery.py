@@ -86,6 +86,18 @@ def test_client_without_failures_discovers_added_node(
     assert client.get(1) is not None
 
 
+@pytest.mark.xfail(strict=True, raises=coppice.CoppiceError, reason="see journal/python-misses-added-nodes.md")
+def test_idle_client_discovers_added_node(nodes: list[ScriptedNode], monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("coppice._client._MIN_PERIODIC_DISCOVERY_INTERVAL_S", 0.05)
+    monkeypatch.setattr("coppice._client._PERIODIC_DISCOVERY_INTERVAL_PER_NODE_S", 0.05)
+    seed, added = nodes
+    client = coppice.Client(seed.url, timeout_s=1)
+    seed.states_by_url[added.url] = "UP"
+    time.sleep(1)
+    seed.stop_server()
+    assert client.get(1) is not None
+
+
 def test_call_does_not_wait_for_refresh(nodes: list[ScriptedNode], clock: OffsetClock) -> None:
     client = coppice.Client(nodes[0].url)
     clock.offset_s += 21

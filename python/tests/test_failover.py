@@ -213,6 +213,19 @@ def test_partial_result_is_replaced_although_the_other_nodes_failed_recently(sta
     assert not any(client.search(np.zeros(1024), allow_partial=True).partial for _ in range(6))
 
 
+def test_partial_result_is_replaced_although_the_node_with_the_oldest_failure_is_silent(
+    start_node: NodeFactory,
+) -> None:
+    isolated, paused, returned = (start_node(OWN_ID) for _ in range(3))
+    client = coppice.Client([isolated.url, paused.url, returned.url])
+    for node in (paused, returned):
+        client._transport.record_failure(node.url)
+    paused.is_running.clear()
+    isolated.is_isolated = True
+
+    assert not client.search(np.zeros(1024), allow_partial=True).partial
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/query-waits-beyond-limit.md")
 def test_partial_result_waits_only_once_for_a_lost_cell(start_node: NodeFactory) -> None:
     nodes = [start_node(OWN_ID) for _ in range(2)]

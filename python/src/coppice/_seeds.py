@@ -6,9 +6,7 @@ from functools import partial
 
 from coppice._errors import InvalidArgumentError
 from coppice._tasks import StopFlag, run_tasks
-from coppice._transport import Failure, Transport
-
-_MAX_CONCURRENT_PROBES = 64
+from coppice._transport import MAX_CONCURRENT_PROBES, Failure, Transport
 
 
 def find_cluster_id(transport: Transport, urls: Sequence[str]) -> str:
@@ -27,7 +25,7 @@ def find_cluster_id(transport: Transport, urls: Sequence[str]) -> str:
     answers: dict[str, str] = {}
     for _ in transport.generate_attempts():
         pending_urls = [url for url in urls if url not in answers]
-        replies = run_tasks([partial(fetch_cluster_id, url) for url in pending_urls], _MAX_CONCURRENT_PROBES)
+        replies = run_tasks([partial(fetch_cluster_id, url) for url in pending_urls], MAX_CONCURRENT_PROBES)
         answers |= {url: reply for url, reply in zip(pending_urls, replies, strict=True) if isinstance(reply, str)}
         failures = [reply for reply in replies if isinstance(reply, Failure)]
         if len(set(answers.values())) > 1:

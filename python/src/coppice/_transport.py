@@ -17,8 +17,10 @@ import urllib3
 
 from coppice._connections import LIVENESS_CHECK, LivenessCheck, create_pools, split_body
 from coppice._errors import STALE_TOKEN_CODE, TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
+from coppice._tasks import StopFlag, run_tasks
 
 JSON_MEDIA_TYPE = "application/json"
+MAX_CONCURRENT_PROBES = 64
 
 # A node answers within this time, even if its answer is an error.
 NODE_TIMEOUT_S = 10.0
@@ -193,14 +195,22 @@ class Transport:
         return self._random.choice(other_urls) if other_urls else None
 
     def find_returned_url(self, url: str) -> str | None:
-        """Returns the node other than `url` whose failure is the oldest, if it answers a probe."""
+        """Returns a node other than `url` that answers a probe. Those with the oldest failures are probed first."""
         with self._lock:
             other_urls = [other for other in self._urls if other != url and not self._is_foreign(other)]
-            other_url = min(other_urls, key=lambda other: self._failure_times.get(other, -math.inf), default=None)
-        if other_url and isinstance(self._probe_node(other_url, _MIN_LIVENESS_INTERVAL_S), Failure):
-            self.record_failure(other_url)
-            return None
-        return other_url
+            other_urls.sort(key=lambda other: self._failure_times.get(other, -math.inf))
+
+        def probe_url(other_url: str, stop: StopFlag) -> str | None:
+            if stop.is_set():
+                return None
+            if isinstance(self._probe_node(other_url, _MIN_LIVENESS_INTERVAL_S), Failure):
+                self.record_failure(other_url)
+                return None
+            stop.set()
+            return other_url
+
+        returned_urls = run_tasks([partial(probe_url, other_url) for other_url in other_urls], MAX_CONCURRENT_PROBES)
+        return next(filter(None, returned_urls), None)
 
     def _probe_node(self, url: str, timeout_s: float) -> urllib3.BaseHTTPResponse | Failure:
         request = partial(self._pools.request, "GET", url + "/healthz", timeout=timeout_s, redirect=False)
