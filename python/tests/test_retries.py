@@ -161,6 +161,19 @@ def test_later_batch_outlasts_nodes_that_reach_no_shard(server: ScriptedServer, 
     assert failure.value.refused_ids.tolist() == [0]
 
 
+@pytest.mark.parametrize("lists_ids", [False, True])
+def test_outcome_lists_every_unwritten_id_after_an_overloaded_batch(server: ScriptedServer, lists_ids: bool) -> None:
+    """The third batch is sent only if the failure of the second concerns its ids."""
+    id_fields = {"refused_ids": list(map(str, range(10_000, 20_000))), "unknown_ids": []} if lists_ids else {}
+    error = {"code": "OVERLOADED", "message": "scripted", **id_fields}
+    server.replies_by_sequence[2] = [(429, json.dumps({"error": error}).encode())]
+    with pytest.raises(coppice.WriteError) as failure:
+        server.connect_client().delete(np.arange(20_001))
+    assert (failure.value.code, failure.value.unknown_ids.tolist()) == ("OVERLOADED", [])
+    assert failure.value.refused_ids.tolist() == list(range(10_000, 20_000 if lists_ids else 20_001))
+    assert server.get_requests()[-1]["sequence"] == (3 if lists_ids else 2)
+
+
 def test_rows_are_sent_after_a_last_attempt_without_an_answer(server: ScriptedServer) -> None:
     server.replies_by_sequence[1] = [create_write_error([0], []), NO_ANSWER]
     with pytest.raises(coppice.WriteError) as failure:

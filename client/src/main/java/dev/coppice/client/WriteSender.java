@@ -177,7 +177,9 @@ final class WriteSender {
     private void recordResult(ShardWrite.Result result) {
       refusedIds.addAll(LongArrayList.wrap(result.refusedIds()));
       unknownIds.addAll(LongArrayList.wrap(result.unknownIds()));
-      hasShardReply |= result.hasShardReply();
+      hasShardReply |=
+          result.hasShardReply()
+              || (result.error() != null && result.error().code() == ErrorCode.OVERLOADED);
       // Any other error outranks a stale fence, for which a retry needs no backoff.
       if (result.error() != null && (error == null || !result.isStale())) {
         error = result.error();

@@ -105,6 +105,21 @@ final class WriteSenderTest implements Transport, Connection {
   }
 
   @Test
+  void overloadCountsAsAShardReply() throws InterruptedException {
+    long[] ids = {FIRST_ID};
+    long deadlineNanos = loop.nanoTime() + Duration.ofSeconds(3).toNanos();
+    var result = loop.call(() -> sender.write(ids, new float[1], null, caller, deadlineNanos));
+    while (!result.isDone()) {
+      Envelope request = requests.poll(10, TimeUnit.MILLISECONDS);
+      if (request != null) {
+        answerRequest(request, new ErrorReply(ErrorCode.OVERLOADED, ""));
+      }
+    }
+
+    assertThat(getFailure(result).hasShardReply()).isTrue();
+  }
+
+  @Test
   void keepsSequenceOpenUntilItsWriteEnds() throws InterruptedException {
     var slowResult = upsert(null, FIRST_ID);
     Envelope slowEnvelope = requests.take();
