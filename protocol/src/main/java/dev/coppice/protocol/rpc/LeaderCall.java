@@ -6,7 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.PingReply;
+import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Backoff;
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * first. A call to a dead group therefore ends as certainly not applied, not as unknown.
  *
  * <p>A group can be healthy while this process's links to some of its voters are cut. Every second
- * attempt for an unresponsive leader or voter therefore passes through a third node.
+ * attempt for an unresponsive leader or voter therefore passes through a third node. For a write,
+ * that node must have answered since the call began.
  */
 final class LeaderCall {
   static final long MAX_ATTEMPT_NANOS = SECONDS.toNanos(4);
@@ -33,6 +37,7 @@ final class LeaderCall {
   private final GroupCaller caller;
   private final long groupId;
   private final Supplier<Message> createRequest;
+  private final long startNanos;
   private final long deadlineNanos;
 
   /** How long after the deadline an attempt may continue while its frames are in transit. */
@@ -58,7 +63,7 @@ final class LeaderCall {
 
   private boolean wasLastAttemptRelayed;
 
-  /** The node that named the hinted leader, and that is therefore likely to reach it. */
+  /** The next relay: a node that has named the hinted leader, or has just answered a ping. */
   private @Nullable String hintSourceAddress;
 
   private @Nullable ErrorReply lastOverload;
@@ -75,6 +80,7 @@ final class LeaderCall {
     this.caller = caller;
     this.groupId = groupId;
     this.createRequest = createRequest;
+    this.startNanos = startNanos;
     this.deadlineNanos = deadlineNanos;
     this.transferGraceNanos = transferGraceNanos;
     this.isAbandoned = isAbandoned;
@@ -123,8 +129,38 @@ final class LeaderCall {
     String relayAddress =
         requireNonNullElseGet(hintSourceAddress, caller.synchronizer::chooseAnyAddress);
     hintSourceAddress = null;
-    sendRequest(nodeId, relayAddress, request, remainingNanos);
+    if (request instanceof RelayedWrite && !hasUnansweredAttempt && !hasAnswered(relayAddress)) {
+      pingRelay(relayAddress, remainingNanos);
+    } else {
+      sendRequest(nodeId, relayAddress, request, remainingNanos);
+    }
     return true;
+  }
+
+  /** Returns whether the node is responsive, and has answered since {@code startNanos}. */
+  private boolean hasAnswered(String address) {
+    PeerState peer = caller.rpc.getPeer(address);
+    return caller.rpc.isLocal(address)
+        || (peer.isConnected
+            && peer.lastReceiveNanos >= startNanos
+            && !peer.isUnresponsive(caller.scheduler.nanoTime()));
+  }
+
+  /** Repeats the attempt through {@code address} if that answers. A lost ping applies nothing. */
+  private void pingRelay(String address, long remainingNanos) {
+    caller.rpc.call(
+        address,
+        new PingRequest(),
+        Math.min(remainingNanos, MAX_ATTEMPT_NANOS),
+        reply -> {
+          if (reply instanceof PingReply) {
+            hintSourceAddress = address;
+            wasLastAttemptRelayed = false;
+            startAttempt();
+          } else {
+            retryAfterBackoff();
+          }
+        });
   }
 
   private void sendRequest(long nodeId, String address, Message request, long remainingNanos) {
