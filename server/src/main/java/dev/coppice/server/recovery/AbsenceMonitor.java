@@ -98,7 +98,7 @@ final class AbsenceMonitor {
     }
     long probeNanos = caller.context.nanoTime();
     var _ =
-        NodeFinder.findNode(caller, node.address(), probeNanos)
+        NodeFinder.probeAddress(caller, node.address())
             .whenComplete(
                 (found, failure) -> {
                   Absence absence = absencesByNodeId.get(node.nodeId());

@@ -18,15 +18,23 @@ import java.util.concurrent.CompletableFuture;
 /** Finds the member of this cluster that runs at an address. */
 final class NodeFinder {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long START_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private NodeFinder() {}
 
   /**
-   * Merges the member's map, and yields its record. Fails if a member is still starting at {@code
-   * deadlineNanos}, because it must not be evicted.
+   * Merges the member's map, and yields its record. A silent address counts as absent at {@code
+   * deadlineNanos}. Fails if a member is still starting then, and after {@link
+   * #START_TIMEOUT_NANOS}, because it must not be evicted.
    */
   static CompletableFuture<Optional<NodeRecord>> findNode(
       RecoveryCaller caller, String address, long deadlineNanos) {
+    return findNode(
+        caller, address, deadlineNanos, caller.context.nanoTime() + START_TIMEOUT_NANOS);
+  }
+
+  private static CompletableFuture<Optional<NodeRecord>> findNode(
+      RecoveryCaller caller, String address, long deadlineNanos, long startDeadlineNanos) {
     var inspect = new InspectNode(caller.context.map().getVersion(), new long[0]);
     return caller
         .callAddress(address, 0, inspect, deadlineNanos)
@@ -35,11 +43,26 @@ final class NodeFinder {
                 (reply instanceof RedirectReply
                         ? isNonMember(caller, address)
                         : completedFuture(reply instanceof NoReply))
-                    .thenApply(
-                        isAbsent ->
-                            isAbsent
-                                ? Optional.empty()
-                                : Optional.of(caller.mergeInspection(address, reply).node())));
+                    .thenCompose(
+                        isAbsent -> {
+                          if (isAbsent) {
+                            return completedFuture(Optional.empty());
+                          }
+                          CompletableFuture<Message> lastReply =
+                              reply instanceof RedirectReply
+                                      && caller.context.nanoTime() < startDeadlineNanos
+                                  ? caller.callAddress(address, 0, inspect, startDeadlineNanos)
+                                  : completedFuture(reply);
+                          return lastReply.thenApply(
+                              last -> Optional.of(caller.mergeInspection(address, last).node()));
+                        }));
+  }
+
+  /** Like {@link #findNode}, but makes one attempt, and fails at once if a member is starting. */
+  static CompletableFuture<Optional<NodeRecord>> probeAddress(
+      RecoveryCaller caller, String address) {
+    long nowNanos = caller.context.nanoTime();
+    return findNode(caller, address, nowNanos, nowNanos);
   }
 
   /** Yields whether the node belongs to another cluster, or has no data of any. */
