@@ -31,7 +31,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 |---|---|---|
 | B1 | One of 1,001 nodes halted | The [likely cause](read-replicas-halt-leader.md) and the [lost trace](fatal-error-trace-lost.md) are fixed: `AppendBudgetTest`, `FatalErrorIT`. Not rerun at that size. |
 | B2 | A read error or failed sync stops the node | Intended, and [now also for segments](failed-segment-sync.md): `DiskSegmentStorageTest.onlyAFailedSyncIsNotRetriable`. An inaccessible mapped page does the same. When the segments of one of three running nodes were truncated, it stopped with `SIGBUS` and left `fatal-error.log`; every search stayed exact, and a delete succeeded. |
-| B3 | Diverged histories halt a group, or a node exits | The halt is intended: `RestartRuleTest.divergedGroupsHaltAndTheirNodesKeepRunning`, `ShardRollbackTest`. A node exits if both histories used one term. The setting `--trust-disks` prevents that with random terms: `RepeatedTermTest`. Open for `recover --trust-disks` on restored disks: XFAIL `RepeatedTermTest.nodeOfAnotherHistoryKeepsRunningAfterRecoverHasTrustedRestoredDisks`. |
+| B3 | Diverged histories halt a group, or a node exits | The halt is intended: `RestartRuleTest.divergedGroupsHaltAndTheirNodesKeepRunning`, `ShardRollbackTest`. A node exits if both histories used one term. The setting `--trust-disks` prevents that with random terms: `RepeatedTermTest`. [Fixed](trusted-disks-repeat-term.md) for `recover --trust-disks` on restored disks too: `RepeatedTermTest.nodeOfAnotherHistoryKeepsRunningAfterRecoverHasTrustedRestoredDisks`. |
 | B4 | A lost disk and a restart stop a group | [Fixed](live-majority-waits.md): `LiveMajorityTest.servesAfterOneLosesItsDiskAndAnotherRestarts`. Open after a reboot: XFAIL `LiveMajorityTest.servesAfterOneFailsAndAnotherReboots`. |
 | B5 | A live majority waits for an absent node | Fixed as B4: `LiveMajorityTest.servesAfterAllStopAndTwoRestart`. [Open](returned-voter-cannot-restore-majority.md) with a demoted voter: XFAIL `LiveMajorityTest.servesAfterADemotedVoterReturnsInsteadOfAnActiveOne`, and `LiveMajorityTest.servesAfterAllStopForAMinuteAndTwoRestart`, which served in 0.5.0 if the absent voter was demoted. |
 | B6 | Two empty disks, or an old and an empty one | [Intended](live-majority-waits.md#what-remains), as no intact majority remains: `RestartRuleTest.oldAndEmptyDiskTogetherStopTheirGroups`. The audit's run was not repeated. |

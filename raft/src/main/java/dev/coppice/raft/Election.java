@@ -95,6 +95,11 @@ final class Election {
     areTermsRandom = true;
   }
 
+  /** Exceeds the number of elections that a lost history without random terms can have had. */
+  long drawTermIncrement() {
+    return random.nextLong(MAX_RANDOM_TERM_INCREMENT, 2 * MAX_RANDOM_TERM_INCREMENT);
+  }
+
   void probeLeader() {
     isProbing = true;
   }

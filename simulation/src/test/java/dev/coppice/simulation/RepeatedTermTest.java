@@ -1,7 +1,6 @@
 package dev.coppice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.RecoveryOptions;
@@ -9,9 +8,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,17 +25,13 @@ final class RepeatedTermTest {
         .isTrue();
   }
 
-  /** Only the setting randomizes terms, not the flag of {@code recover}. */
-  @Test
-  void nodeOfAnotherHistoryKeepsRunningAfterRecoverHasTrustedRestoredDisks() {
-    Throwable failure =
-        catchThrowable(
-            () ->
-                IntStream.range(0, 8)
-                    .forEach(seed -> joinHistories(seed, /* isDiskTrusted= */ false)));
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void nodeOfAnotherHistoryKeepsRunningAfterRecoverHasTrustedRestoredDisks(int seed) {
+    Server server = joinHistories(seed, /* isDiskTrusted= */ false);
 
-    KnownIssue.expectFailure(() -> assertThat(failure).isNull());
-    assertThat(failure).hasMessageContaining("two open intents");
+    assertThat(ReplicaFinder.findReplica(server, Ids.getShardGroupId(0)).orElseThrow().isHalted())
+        .isTrue();
   }
 
   /** Returns the node of the first history after it has met the second, and restarted. */
@@ -69,7 +62,7 @@ final class RepeatedTermTest {
     startCopies(cluster, founders.subList(0, 2));
     ClientCore secondClient = cluster.connect(ADDRESSES);
     if (!isDiskTrusted) {
-      var options = new RecoveryOptions(false, /* trustsDisks= */ true, false);
+      var options = new RecoveryOptions(false, /* trustsDisks= */ true, true);
       cluster.await(() -> secondClient.recoverGroups(options, _ -> {}));
     }
     for (long id = 20; id >= 0; id--) {

@@ -174,15 +174,15 @@ public final class ReplicaSet {
   }
 
   /**
-   * Calls {@link Replica#trustDisk} on the recovering replicas that have no leader, and returns
-   * their count. One with an old log may not know that its group waits.
+   * Calls {@link RaftNode#trustRestoredDisk} on the recovering replicas that have no leader, and
+   * returns their count. One with an old log may not know that its group waits.
    */
   public int trustDisks(long[] groupIds) {
     int count = 0;
     for (long groupId : groupIds) {
       Replica replica = replicas.get(groupId);
       if (replica != null && replica.isRecovering() && replica.getLeaderNodeId() == 0) {
-        replica.trustDisk();
+        replica.updateRaft(RaftNode::trustRestoredDisk);
         count++;
       }
     }
