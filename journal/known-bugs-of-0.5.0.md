@@ -13,7 +13,7 @@ journal, the code and the tests of 0.6.0. Bugs that were shown on real processes
 | A4 | `recover` during a partition | [Open](recover-during-partition.md); the writes are kept and reported: XFAIL `UndetectableFaultTest.writeOfTheMajoritySurvivesARecoveryOfTheMinority`. A run on both sides was not examined. |
 | A5 | Two voters win one term | [Fixed](both-voters-replaced-across-partition.md): `ErasedVoterTest` |
 | A6 | A memory snapshot or running clone | [Partly fixed](memory-snapshot-restores-sync-position.md): `LiveMajorityTest.resumedMemorySnapshotLosesNoWrite`. XFAIL `LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed` and `LiveMajorityTest.secondInstanceOfARunningNodeLosesNoWrite`. |
-| A7 | `recover` loses what survivors lack | [Fixed](stale-shard-overrides-current-cell.md) for what a present disk has: `RecoveryStepTest`. A halted shard [needs consent](halted-shard-rebuilt-without-consent.md): `RecoverySourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`. Open for what none has: XFAIL `RecoveryIntentTest.exportedWriteThatNoSurvivorHasIsKept`. |
+| A7 | `recover` loses what survivors lack | [Fixed](stale-shard-overrides-current-cell.md) for what a present disk has: `RecoveryStepTest`. A halted shard [needs consent](halted-shard-rebuilt-without-consent.md): `RecoverySourceTest.haltedShardThatDiffersFromTheCellsNeedsConsent`. [No read returns](export-returns-unfinished-write.md) a write that a lossless rebuild undoes: `RecoveryIntentTest`. |
 | A8 | A hidden pause gives stale reads | [Fixed](hidden-pause-stale-read.md): `PauseTest`. Open for a sender that was paused too: XFAIL `UndetectableFaultTest.pauseThatIsHiddenFromANodeAndItsClientCausesNoStaleRead`. |
 | A9 | Clock rates over 5% apart | Fixed for one fast leader, and for drift that was measured before the grant: `ClockRateTest`. Open for two fast voters, or across a change of leader. No real suspend was tested. |
 | A10 | A delayed plain HTTP write overwrites | [Fixed](delayed-plain-write.md) with the token, and open without: XFAIL cases of `test_delayed_http_upsert_does_not_undo_a_delete` |

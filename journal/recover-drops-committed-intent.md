@@ -14,15 +14,15 @@ that one of several equal logs may be the only one to know of a commit. It now r
 
 That left writes of whose commit no present replica knows. A read therefore waits until a cell has each open intent that it reflects
 (`IntentBarrier`). A follower asks the leader, because a completion is logged up to 500 ms after the acknowledgment. A get fails if the cell
-is unavailable, or after 3 s. An export goes on in those cases, provided that the shard still has its majority.
+is unavailable, or after 3 s. An export went on in those cases, until a [later fix](export-returns-unfinished-write.md).
 
 **Rejected.** Returning the old value: no replica knows whether an earlier leader has acknowledged the write, or a search has returned it.
 
-**What remains.** For the same reason, an export that works without the cell must return the write. That write is still undone if the
+**What remains.** A write that no read has returned is still undone if the
 shard is rebuilt before the cell has it, and no present replica knows of its commit, or a node runs 0.5.0. Intents from before an earlier rebuild are ignored, because no watermark need cover
 them; so are those of a shard that 0.5.0 has rebuilt, or that has had 1,000 membership changes.
 
-**Tests.** `RecoveryIntentTest`, whose `exportedWriteThatNoSurvivorHasIsKept` is an expected failure, and `RowSelectionTest.committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow`.
+**Tests.** `RecoveryIntentTest` and `RowSelectionTest.committedMoveIsKeptAlthoughAnAvailableCellHasItsOldRow`.
 
 **Cost.** One call per survivor of a lost shard, and one cell write per open intent. A get waits for a concurrent write of its id, and needs a second
 hop on a follower for up to 500 ms after one. It fails while that write's cell is lost, also if the write was acknowledged just before

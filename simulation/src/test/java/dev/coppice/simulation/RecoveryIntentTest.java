@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An ID shard is rebuilt after a read of a write that its cell has not received. */
+/** An ID shard is rebuilt after a write that its cell has not received. */
 final class RecoveryIntentTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1", "a3:1", "a4:1");
   private static final long[] IDS = {7};
@@ -151,17 +151,56 @@ final class RecoveryIntentTest {
     assertThat(getVector()).isEmpty();
   }
 
-  /** An export does not need the cells, and cannot know whether a search has returned the write. */
   @Test
-  void exportedWriteThatNoSurvivorHasIsKept() {
+  void exportReturnsNoWriteThatNoSurvivorHas() {
     List<Server> survivors = isolateShardSurvivors();
     sendUnfinishedWrite(() -> client.upsert(IDS, new float[] {2}, null));
-    assertThat(exportVectors()).containsExactly(2);
+
+    checkExportIsRefused(ReplicaFinder.findLeader(servers, SHARD));
 
     recoverFrom(survivors);
+    assertThat(getVector()).isEmpty();
+  }
 
-    float[] vector = getVector();
-    KnownIssue.expectFailure(() -> assertThat(vector).containsExactly(2));
+  @Test
+  void everyReplicaRefusesExportsUntilTheCellHasTheWrite() {
+    sendUnfinishedWrite(() -> client.upsert(IDS, new float[] {2}, null));
+    Server follower =
+        servers.stream()
+            .filter(server -> ReplicaFinder.findReplica(server, SHARD).isPresent())
+            .filter(server -> !server.equals(ReplicaFinder.findLeader(servers, SHARD)))
+            .findFirst()
+            .orElseThrow();
+    checkExportIsRefused(follower);
+
+    cluster.events.runFor(DROP_NANOS);
+
+    assertThat(((ExportReply) call(follower.address, new ExportRequest(0, 0))).vectors())
+        .containsExactly(2);
+  }
+
+  /** Each write takes 1 s, and a new one starts every 100 ms, so the shard is never idle. */
+  @Test
+  void exportWaitsForNoLaterWrite() {
+    cluster.network.addRule(
+        (_, _, type) -> type.equals("CellWrite") ? SECONDS.toNanos(1) : 0, DROP_NANOS);
+    LongStream.range(0, 200)
+        .forEach(
+            id ->
+                cluster.clientProcess.schedule(
+                    MILLISECONDS.toNanos(100 * id),
+                    () -> {
+                      var _ = client.upsert(new long[] {id}, new float[] {2}, null);
+                    }));
+    cluster.runSeconds(5);
+    Server leader = ReplicaFinder.findLeader(servers, SHARD);
+    assertThat(getShard(leader).hasUnfinishedWork()).isTrue();
+
+    Message reply = call(leader.address, new ExportRequest(0, 0));
+
+    assertThat(reply)
+        .isInstanceOfSatisfying(ExportReply.class, page -> assertThat(page.ids()).contains(0));
+    assertThat(getShard(leader).hasUnfinishedWork()).isTrue();
   }
 
   /** The cost of {@link #getReturnsNoWriteThatNoSurvivorHas}. */
@@ -243,7 +282,7 @@ final class RecoveryIntentTest {
   /** {@code expectedVector} is empty if the id is absent after the write. */
   private void checkWriteSurvives(Supplier<CompletableFuture<?>> write, float[] expectedVector) {
     sendUnfinishedWrite(write);
-    assertThat(exportVectors()).isEqualTo(expectedVector);
+    checkExportIsRefused(ReplicaFinder.findLeader(servers, SHARD));
     haltShard();
 
     runRecovery(ADDRESSES.getFirst(), /* acceptsDataLoss= */ false);
@@ -260,9 +299,11 @@ final class RecoveryIntentTest {
     assertThat(hasFailed).isTrue();
   }
 
-  private float[] exportVectors() {
-    String address = ReplicaFinder.findLeader(servers, SHARD).address;
-    return ((ExportReply) call(address, new ExportRequest(0, 0))).vectors();
+  private void checkExportIsRefused(Server server) {
+    assertThat(call(server.address, new ExportRequest(0, 0)))
+        .isInstanceOfSatisfying(
+            ErrorReply.class,
+            error -> assertThat(error.message()).contains("has an unfinished write"));
   }
 
   private void runRecovery(String address, boolean acceptsDataLoss) {

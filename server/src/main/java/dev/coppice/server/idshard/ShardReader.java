@@ -145,8 +145,6 @@ public final class ShardReader {
       var shard = (IdShard) replica.getMachine();
       Snapshot snapshot = shard.getRows().acquireSnapshot();
       openPageCount++;
-      Consumer<Boolean> onDone = isReady -> finishWait(isReady, replica, snapshot, request);
-      // An export must work without the cells. It then needs the shard to have kept its majority.
       var barrier =
           new IntentBarrier(
               context.scheduler(),
@@ -154,21 +152,31 @@ public final class ShardReader {
               shard.getOpenIntents(),
               isApplied -> {
                 if (isApplied) {
-                  onDone.accept(true);
+                  openPageCount--;
+                  readPage(snapshot, snapshot.openCursor(), request);
                 } else {
-                  replica.read(onDone);
+                  replica.read(
+                      hasMajority -> refuseExport(hasMajority, replica, snapshot, request));
                 }
               });
       context.scheduler().defer(barrier::start);
     }
   }
 
-  private void finishWait(boolean isReady, Replica replica, Snapshot snapshot, Request request) {
+  /**
+   * Clients retry {@code OVERLOADED} and keep its message, whereas they report a repeated {@code
+   * UNAVAILABLE} as the loss of the shard's majority.
+   */
+  private void refuseExport(
+      boolean hasMajority, Replica replica, Snapshot snapshot, Request request) {
     openPageCount--;
-    if (isReady) {
-      readPage(snapshot, snapshot.openCursor(), request);
+    snapshot.release();
+    if (hasMajority) {
+      request.replyError(
+          ErrorCode.OVERLOADED,
+          "%s has an unfinished write, whose cell is unavailable or has not answered in time"
+              .formatted(Ids.formatGroup(replica.getGroupId())));
     } else {
-      snapshot.release();
       request.reply(replica.createReadFailure());
     }
   }
