@@ -10,3 +10,7 @@ The node then led the directory, but a replaced node has no address, so not even
 
 **Tests.** `ReturnedDiskTest.returnedNodeIsNotRecoveredWhileItIsListedAsReplaced` and `returnedNodeThatLeadsTheDirectoryAdmitsItself`.
 **Cost.** Such a node is ready only after the directory has marked the interim node as down.
+
+**The second test hung at 5 of 40 seeds.** It waited until the returned node was an active voter in that node's own map, which could still be the
+map from before its replacement. It then restarted the only running voter of two, which is a known wait (`KnownWaitTest`). It now reads the
+other node's map, and passes at all 40. The nodes did not change.

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ReturnedDiskTest {
   private static final List<String> ADDRESSES = List.of("a0:1", "a1:1", "a2:1");
 
-  private final ManualCluster cluster = new ManualCluster(1);
+  private ManualCluster cluster = new ManualCluster(1);
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
@@ -50,12 +50,16 @@ final class ReturnedDiskTest {
     assertThat(getOwnState(returned)).isEqualTo(NodeState.UP);
   }
 
-  @Test
-  void returnedNodeThatLeadsTheDirectoryAdmitsItself() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 14})
+  void returnedNodeThatLeadsTheDirectoryAdmitsItself(int seed) {
+    cluster = new ManualCluster(seed);
     List<Server> servers = returnBeforeTheInterimNodeIsDown();
     Server other = servers.getFirst();
     Server returned = servers.getLast();
-    cluster.waitUntil(() -> returned.node.isReady() && isActiveVoterOfAllGroups(returned));
+    // The returned node's own map may be the one from before its replacement.
+    ClusterMap map = other.node.getContext().map();
+    cluster.waitUntil(() -> returned.node.isReady() && isActiveVoterOfAllGroups(returned, map));
     other.process.execute(other.node::handOverLeadership);
     cluster.events.runFor(MILLISECONDS.toNanos(500));
     assertThat(getOwnState(returned)).isEqualTo(NodeState.REPLACED);
@@ -82,8 +86,8 @@ final class ReturnedDiskTest {
     return List.of(servers.getFirst(), cluster.start(original.address, ADDRESSES, original.disk));
   }
 
-  private static boolean isActiveVoterOfAllGroups(Server server) {
-    return server.node.getContext().map().getActivePlacements().stream()
+  private static boolean isActiveVoterOfAllGroups(Server server, ClusterMap map) {
+    return map.getActivePlacements().stream()
         .allMatch(
             placement ->
                 Arrays.stream(placement.getActiveVoterNodeIds())
