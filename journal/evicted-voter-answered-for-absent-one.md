@@ -12,5 +12,5 @@ that was lost when C started at another address.
 **Test.** `DemotedVoterTest.otherNodeAtTheRecoveredNodesAddressDoesNotEndTheWait`.
 
 **Cost.** If C has lost its disk and no node has a [membership lease](evicted-nodes-acknowledge-lost-writes.md), an empty node at C's address
-no longer ends the wait, because A and B cannot tell that from a move of C. `recover --yes` ends it
+no longer ends the wait, because A and B cannot tell that from a move of C. `recover --yes --accept-data-loss` ends it
 (`restartedVotersServeOnceTheDemotedOneIsReplaced`, whose first assertion is expected to fail).

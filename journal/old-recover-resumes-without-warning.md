@@ -10,5 +10,4 @@
 
 **Cost.** An added component. The old command cannot resume groups that nobody has evicted either.
 
-**Limit.** The current command warns, and resumes with `--yes` alone. The present nodes cannot tell whether they were evicted, so a flag
-would be [demanded of every intact majority](recover-demands-trust-in-intact-disks.md).
+The current command at first only warned. It now [needs `--accept-data-loss`](recover-resumes-evicted-nodes.md).

@@ -10,9 +10,9 @@ replica of the group. It trusts no disk and evicts no node, so Raft's quorum rul
 
 **Rejected.** A rebuild: it takes 30 s, evicts the absent node, and makes the ID shards refuse writes for two minutes.
 
-**Tests.** `LiveMajorityTest`: `recoveryResumesAnIntactMajorityWithoutFlags`, `recoveryWithoutFlagsRefusesAMajorityWithARestoredDisk` and
+**Tests.** `LiveMajorityTest`: `recoveryResumesAnIntactMajorityWithoutTrustInItsDisks`, `recoveryWithoutFlagsRefusesAMajorityWithARestoredDisk` and
 `evictedMajorityKeepsItsDataAfterASecondRecovery`.
 
 **Cost.** If `recover` has already evicted the two from the absent node, a second `recover` on them now needs no flag either. No present disk shows
 that, and the flag only asserted that none was restored. The plan warns of it. The two then serve old points until that node returns, and keep
-their writes as [diverged data](recover-during-partition.md).
+their writes as [diverged data](recover-during-partition.md). A [later fix](recover-resumes-evicted-nodes.md) therefore requires `--accept-data-loss`.

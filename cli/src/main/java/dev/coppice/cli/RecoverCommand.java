@@ -92,7 +92,7 @@ final class RecoverCommand implements Callable<Integer> {
         : "Nothing was changed. To carry out this plan, add --yes%s%s."
             .formatted(
                 hasAction(report, Action.TRUST_DISKS) ? " --trust-disks" : "",
-                report.isDataAtRisk() ? " --accept-data-loss" : "");
+                report.isDataAtRisk() || report.mayBeEvicted() ? " --accept-data-loss" : "");
   }
 
   void printProgress(RecoveryReport report) {
@@ -127,12 +127,12 @@ final class RecoverCommand implements Callable<Integer> {
       out.println(
           "Releasing a group can lose writes if a present voter's disk was restored from a copy.");
     }
-    if (report.groups().stream()
-        .anyMatch(group -> group.action() == Action.WAIT && group.isWaiting())) {
+    if (report.mayBeEvicted()) {
       out.println(
           """
-          If `coppice recover` has run on an absent node, start that node instead: a resumed group
-          would serve old points, and its new writes would be set aside when that node returns.\
+          DATA AT RISK if `coppice recover` has run on an absent node, which the present nodes
+          cannot rule out. If it has, start that node instead: these groups would serve old points,
+          and their new writes would be set aside when that node returns.\
           """);
     }
     if (isRebuilt(report, Ids::isShard)) {

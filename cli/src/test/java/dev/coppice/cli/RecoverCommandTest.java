@@ -22,7 +22,14 @@ final class RecoverCommandTest {
     for (Action action : List.of(Action.REBUILD, Action.REBUILD, Action.WAIT, Action.WAIT)) {
       var group = new UnavailableGroup(1, action, "", /* isWaiting= */ action == Action.WAIT);
       command.printProgress(
-          new RecoveryReport(State.PLANNING, List.of("a:1"), List.of(group), false, List.of(), ""));
+          new RecoveryReport(
+              State.PLANNING,
+              List.of("a:1"),
+              List.of(group),
+              false,
+              List.of(),
+              "",
+              /* mayBeEvicted= */ group.isWaiting()));
     }
 
     assertThat(output.toString())

@@ -75,6 +75,7 @@ final class RecoveryScripts {
   private int remainingFaultCount;
   private boolean trustsDisks;
   private boolean isDataAtRisk;
+  private boolean mayBeEvicted;
 
   private RecoveryScripts(Simulation simulation) {
     this.simulation = simulation;
@@ -439,7 +440,7 @@ final class RecoveryScripts {
     SimulatedMachine coordinator = events.chooseElement(candidates);
     long runId = random.nextLong();
     simulation.environment.writeTrace("recover address=" + coordinator.getAddress());
-    boolean acceptsDataLoss = isDataAtRisk;
+    boolean acceptsDataLoss = isDataAtRisk || mayBeEvicted;
     Message request = new RecoverRequest(runId, false, trustsDisks, acceptsDataLoss);
     long deadlineNanos = events.getNowNanos() + RUN_TIMEOUT_NANOS;
     long startNanos = events.getNowNanos();
@@ -449,7 +450,9 @@ final class RecoveryScripts {
       if (!(call(coordinator, request) instanceof RecoverReply(RecoveryReport report))) {
         return null;
       }
-      if (report.isDataAtRisk() && !acceptsDataLoss && !report.steps().isEmpty()) {
+      if ((report.isDataAtRisk() || report.mayBeEvicted())
+          && !acceptsDataLoss
+          && !report.steps().isEmpty()) {
         throw new AssertionError("a recovery risks data without consent: " + report);
       }
       // The refused run before the first such run has seen the disks before any change.
@@ -469,6 +472,7 @@ final class RecoveryScripts {
 
   private void recordPlan(RecoveryReport report) {
     isDataAtRisk |= report.isDataAtRisk();
+    mayBeEvicted |= report.mayBeEvicted();
     for (UnavailableGroup group : report.groups()) {
       boolean isRebuilt = group.action() == Action.REBUILD;
       trustsDisks |= group.action() == Action.TRUST_DISKS;

@@ -117,7 +117,7 @@ final class DemotedVoterTest {
     KnownIssue.expectFailure(
         () -> assertThat(restarted).allMatch(server -> server.node.isRecovered()));
 
-    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, false));
+    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, true));
     cluster.waitUntilRecovered(restarted);
   }
 
@@ -139,7 +139,7 @@ final class DemotedVoterTest {
               }
             });
 
-    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, false));
+    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, true));
 
     cluster.waitUntilRecovered(restarted);
   }
@@ -162,7 +162,7 @@ final class DemotedVoterTest {
   @Test
   void restartedVotersServeOnceTheirDisksAreTrusted() {
     List<Server> restarted = restartActiveVoters();
-    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, true, false));
+    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, true, true));
     cluster.waitUntilRecovered(restarted);
   }
 

@@ -262,7 +262,8 @@ final class LiveMajorityTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
-  void recoveryResumesAnIntactMajorityWithoutFlags(boolean isThirdDemoted, boolean isReboot) {
+  void recoveryResumesAnIntactMajorityWithoutTrustInItsDisks(
+      boolean isThirdDemoted, boolean isReboot) {
     third.kill();
     cluster.runSeconds(isThirdDemoted ? 20 : 0);
     upsertPoint(first, 3);
@@ -274,9 +275,10 @@ final class LiveMajorityTest {
     restartServer(first);
     Server restarted = restartServer(second);
 
-    RecoveryReport report = runRecovery(restarted, /* acceptsDataLoss= */ false);
+    RecoveryReport report = runRecovery(restarted, /* acceptsDataLoss= */ true);
 
     assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);
+    assertThat(report.isDataAtRisk()).isFalse();
     assertThat(report.groups()).isNotEmpty().allMatch(UnavailableGroup::isWaiting);
     checkService(restarted);
     Server returned = restartServer(third);
@@ -290,13 +292,14 @@ final class LiveMajorityTest {
     var larger = new ManualCluster(1);
     List<String> addresses = restartWithoutCellMajority(larger).presentAddresses();
 
-    var request = new RecoverRequest(1, false, false, false);
+    var request = new RecoverRequest(1, false, false, /* acceptsDataLoss= */ true);
     larger.startRecovery(addresses.getFirst(), request);
     larger.runSeconds(60);
     RecoveryReport report =
         ((RecoverReply) larger.await(() -> larger.call(addresses.getFirst(), request))).report();
 
     assertThat(report.state()).as("%s", report).isEqualTo(State.SUCCEEDED);
+    assertThat(report.isDataAtRisk()).isFalse();
     assertThat(report.groups())
         .extracting(UnavailableGroup::action)
         .contains(Action.WAIT, Action.REBUILD);
@@ -372,11 +375,38 @@ final class LiveMajorityTest {
         .allMatch(Replica::isRecovering);
   }
 
-  /** The operator must not recover both sides, which neither side can detect. */
+  /** The plan resumes the groups, or releases them if {@code isReboot}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryRefusesAnEvictedMajorityUnlessDataLossIsAccepted(boolean isReboot) {
+    List<Server> evicted = restartEvictedMajority();
+    if (isReboot) {
+      evicted.forEach(Server::kill);
+      evicted.forEach(server -> server.disk.eraseCommitPositions());
+      evicted = evicted.stream().map(this::restartServer).toList();
+    }
+    String address = evicted.getFirst().address;
+
+    cluster.startRecovery(address, new RecoverRequest(1, false, /* trustsDisks= */ true, false));
+    cluster.runSeconds(40);
+
+    RecoveryReport report = pollRecovery(cluster, address);
+    assertThat(report.groups())
+        .extracting(UnavailableGroup::action)
+        .containsOnly(isReboot ? Action.TRUST_DISKS : Action.WAIT);
+    assertThat(report.state()).isEqualTo(State.FAILED);
+    assertThat(report.error()).contains("evicted", "--accept-data-loss", "Nothing was changed");
+    assertThat(evicted)
+        .flatMap(server -> server.node.getReplicas())
+        .isNotEmpty()
+        .allMatch(Replica::isRecovering);
+  }
+
+  /** The operator accepts the loss although the absent node has run a recovery. */
   @Test
   void evictedMajorityKeepsItsDataAfterASecondRecovery() {
     List<Server> evicted = restartEvictedMajority();
-    runRecovery(evicted.getFirst(), /* acceptsDataLoss= */ false);
+    runRecovery(evicted.getFirst(), /* acceptsDataLoss= */ true);
     upsertPoint(evicted.getFirst(), 2);
 
     Server recovered = restartServer(third);
@@ -489,7 +519,7 @@ final class LiveMajorityTest {
     var larger = new ManualCluster(1);
     PartialRestart restart = restartWithoutCellMajority(larger);
     String address = restart.presentAddresses().getFirst();
-    larger.startRecovery(address, new RecoverRequest(1, false, false, false));
+    larger.startRecovery(address, new RecoverRequest(1, false, false, true));
     larger.runSeconds(25);
     while (pollRecovery(larger, address).state() == State.PLANNING) {
       larger.events.runFor(MILLISECONDS.toNanos(5));
@@ -602,7 +632,9 @@ final class LiveMajorityTest {
     assertThat(cluster.await(() -> client.get(id))).isEmpty();
     recovered.kill();
     Server isolated = evicted.stream().map(this::restartServer).toList().getFirst();
-    assertThat(runRecovery(isolated, /* acceptsDataLoss= */ false).error()).isEmpty();
+    RecoveryReport report = runRecovery(isolated, /* acceptsDataLoss= */ true);
+    assertThat(report.error()).isEmpty();
+    assertThat(report.isDataAtRisk()).isFalse();
     ClientCore reader = cluster.connect(List.of(isolated.address));
     assertThat(cluster.await(() -> reader.get(id))).isPresent();
   }

@@ -12,6 +12,8 @@ import java.util.List;
  *     differs from the cells
  * @param steps what the recovery has done so far
  * @param error why the state is {@code FAILED}; otherwise empty
+ * @param mayBeEvicted a recovery on an absent node may have evicted the present nodes, so the plan
+ *     may start a second history. Like {@code isDataAtRisk}, it needs consent to data loss.
  */
 public record RecoveryReport(
     State state,
@@ -19,7 +21,18 @@ public record RecoveryReport(
     List<UnavailableGroup> groups,
     boolean isDataAtRisk,
     List<String> steps,
-    String error) {
+    String error,
+    @Added boolean mayBeEvicted) {
+  public RecoveryReport(
+      State state,
+      List<String> absentNodes,
+      List<UnavailableGroup> groups,
+      boolean isDataAtRisk,
+      List<String> steps,
+      String error) {
+    this(state, absentNodes, groups, isDataAtRisk, steps, error, false);
+  }
+
   /** The states of a recovery. The plan is empty while it is {@code PLANNING}. */
   public enum State {
     PLANNING,

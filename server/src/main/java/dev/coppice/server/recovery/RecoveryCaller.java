@@ -22,10 +22,8 @@ import dev.coppice.server.message.RecoveryCall.ReadRows;
 import dev.coppice.server.message.RecoveryResult;
 import dev.coppice.server.message.RecoveryResult.Applied;
 import dev.coppice.server.message.RecoveryResult.NodeInspection;
-import dev.coppice.server.message.RecoveryResult.ReplicaState;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -112,10 +110,10 @@ final class RecoveryCaller {
   }
 
   /** Merges the node's map, and yields the state of its replicas of {@code groupIds}. */
-  CompletableFuture<List<ReplicaState>> inspectNode(NodeRecord node, long[] groupIds) {
+  CompletableFuture<NodeInspection> inspectNode(NodeRecord node, long[] groupIds) {
     var call = new InspectNode(context.map().getVersion(), groupIds);
     return callAddress(node.address(), 0, call, createDeadline())
-        .thenApply(reply -> mergeInspection(node.address(), reply).replicas());
+        .thenApply(reply -> mergeInspection(node.address(), reply));
   }
 
   NodeInspection mergeInspection(String address, Message reply) {

@@ -98,6 +98,9 @@ final class RecoveryRun {
         return "has another action for " + Ids.formatGroup(group.groupId());
       }
     }
+    if (next.mayBeEvicted() && !previous.mayBeEvicted()) {
+      return "uses nodes that may have been evicted";
+    }
     if (!next.isDataAtRisk()) {
       return null;
     }
@@ -132,7 +135,13 @@ final class RecoveryRun {
             .sorted()
             .toList();
     return new RecoveryReport(
-        state, absentAddresses, plan.getGroups(), plan.isDataAtRisk(), List.copyOf(steps), error);
+        state,
+        absentAddresses,
+        plan.getGroups(),
+        plan.isDataAtRisk(),
+        List.copyOf(steps),
+        error,
+        plan.mayBeEvicted());
   }
 
   private CompletableFuture<Void> executeSteps(Survey survey) {
@@ -157,6 +166,12 @@ final class RecoveryRun {
                   ? "a cell and an ID shard are both lost; start the absent nodes, or"
                   : "a halted ID shard may have writes that the cells lack; to discard them,")
               + " pass --accept-data-loss. Nothing was changed");
+    }
+    if (survey.mayBeEvicted() && !request.acceptsDataLoss()) {
+      throw RecoveryCaller.createFailure(
+          "a recovery on an absent node may have evicted the present nodes; start the absent nodes,"
+              + " or, if no recovery has run on them, pass --accept-data-loss. Nothing was"
+              + " changed");
     }
     if (survey.areBothKindsLost() && !survey.findOutdatedAddresses().isEmpty()) {
       throw RecoveryCaller.createFailure(

@@ -15,6 +15,7 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.status.RecoveryReport.Action;
 import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
 import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.RecoveryResult.NodeInspection;
 import dev.coppice.server.message.RecoveryResult.ReplicaState;
 import dev.coppice.server.recovery.RowReader.DamagedSourceException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -71,6 +72,7 @@ final class Survey {
   private List<UnavailableGroup> groups = List.of();
   private boolean mayShardsDiffer;
   private boolean mayBothKindsLackWrites;
+  private boolean hasLeaseHolder;
 
   private Survey(RecoveryCaller caller, AbsenceMonitor absences) {
     this.absences = absences;
@@ -154,6 +156,17 @@ final class Survey {
 
   boolean isDataAtRisk() {
     return mayShardsDiffer || mayBothKindsLackWrites;
+  }
+
+  /**
+   * Returns whether the plan lets groups serve on nodes that a recovery on an absent node may have
+   * evicted. No disk shows that eviction, so only a present node's membership lease rules it out.
+   */
+  boolean mayBeEvicted() {
+    return getResumableGroupIds().length > 0
+        || (!hasLeaseHolder
+            && groups.stream().anyMatch(group -> group.action() != Action.WAIT)
+            && absentNodes.stream().anyMatch(node -> node.state() != NodeState.REPLACED));
   }
 
   /** A release that cannot merge halted replicas needs every group of the kind to be available. */
@@ -342,11 +355,12 @@ final class Survey {
     return caller.forEach(
         getPresentNodes(),
         node ->
-            caller.inspectNode(node, groupIds).thenAccept(states -> recordReplicas(node, states)));
+            caller.inspectNode(node, groupIds).thenAccept(reply -> recordInspection(node, reply)));
   }
 
-  private void recordReplicas(NodeRecord node, List<ReplicaState> states) {
-    for (ReplicaState state : states) {
+  private void recordInspection(NodeRecord node, NodeInspection inspection) {
+    hasLeaseHolder |= inspection.hasMembershipLease();
+    for (ReplicaState state : inspection.replicas()) {
       holdersByGroupId
           .computeIfAbsent(state.groupId(), _ -> new ArrayList<>())
           .add(new Holder(node, state));
