@@ -12,5 +12,4 @@ leaves no trace in the map, so a resumed import also looks up its last skipped i
 
 **Cost.** A lossless rebuild, or the deletion of one of those ids, also forces an import from the first row.
 
-**Not covered.** The lookup misses a restored disk that still has those ids, as with older vectors, and one that is trusted while the
-import runs. `test_restored_disk.py` has an expected failure for each.
+A restored disk with older vectors, and one that is trusted while the import runs, [followed later](import-misses-trusted-disks.md).

@@ -21,7 +21,6 @@ pytestmark = pytest.mark.skipif(not Path("/dev/shm").is_dir(), reason="a node de
 DIMENSION = 256
 ROW_COUNT = 40_000
 TIMEOUT_SECONDS = 120
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/checkpoint-skips-lost-rows.md")
 
 
 @pytest.fixture
@@ -109,7 +108,6 @@ def test_request_error_says_that_the_node_is_running(node: LocalCluster, tmp_pat
     assert "is running, but" in error
 
 
-@KNOWN_ISSUE
 def test_running_import_detects_lost_rows(node: LocalCluster, tmp_path: Path) -> None:
     copy_disk(node, tmp_path / "copy")
     with pause_import(node, tmp_path) as process:
@@ -121,7 +119,6 @@ def test_running_import_detects_lost_rows(node: LocalCluster, tmp_path: Path) ->
     assert exit_code != 0 or count_imported_rows(node, tmp_path) == ROW_COUNT
 
 
-@KNOWN_ISSUE
 def test_resumed_import_detects_older_vectors(node: LocalCluster, tmp_path: Path) -> None:
     np.save(tmp_path / "zeros.npy", np.zeros((ROW_COUNT, DIMENSION), np.float32))
     subprocess.run(create_command(node, "import", tmp_path / "zeros.npy"), check=True)

@@ -71,10 +71,10 @@ final class ImportRun {
               rowCount,
               inputChecksum.getValue());
       addedRowCount = checkpoint.storedRowCount();
-      // Trusting a restored disk loses the latest rows, and leaves recoveryId unchanged.
+      // An old disk that starts without a recovery lacks the latest rows, but keeps recoveryId.
       long verifiedRowCount = VERIFIED_ROWS_PER_SHARD * client.getSettings().shardCount();
       new RowIdChecker(client)
-          .checkIdsExist(source, Math.max(0, addedRowCount - verifiedRowCount), addedRowCount);
+          .checkRowsAreStored(source, Math.max(0, addedRowCount - verifiedRowCount), addedRowCount);
     }
     long skippedRowCount = addedRowCount;
     progress.setExtraMessage("creating cells");
@@ -105,7 +105,7 @@ final class ImportRun {
           "%s; up to %d of its earlier rows are stored".formatted(e.getMessage(), addedRowCount),
           e);
     }
-    if (importer.fetchRecoveryId() != recoveryId) {
+    if (importer.hasOtherRecovery(recoveryId)) {
       throw new CoppiceException(
           ErrorCode.OUTCOME_UNKNOWN,
           "a recovery ran during the import, and may have lost its rows; import again from the"

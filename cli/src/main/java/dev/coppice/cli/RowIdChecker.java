@@ -3,6 +3,7 @@ package dev.coppice.cli;
 import dev.coppice.cli.format.PointSource;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 /**
  * Keeps an import whose ids default to row indexes from overwriting other points. An id that
  * already has its row's vector is no conflict, so an interrupted import can run again. It also
- * finds ids that a checkpoint counts as stored, but that are missing.
+ * finds rows that a checkpoint counts as stored, but that are missing or have another vector.
  */
 final class RowIdChecker {
   private static final int MAX_GETS_IN_FLIGHT = 256;
@@ -39,8 +40,21 @@ final class RowIdChecker {
     }
   }
 
-  /** Throws if the cluster lacks the id of a row from {@code firstRow} to below {@code endRow}. */
-  void checkIdsExist(PointSource source, long firstRow, long endRow) {
+  /**
+   * Throws unless each id of the rows from {@code firstRow} to below {@code endRow} has the vector
+   * of its last such row, or has a later row, which the import will store.
+   */
+  void checkRowsAreStored(PointSource source, long firstRow, long endRow) {
+    var changedIds = new LongLinkedOpenHashSet();
+    Consumer<Lookup> checkResult =
+        lookup -> {
+          checkPresence(lookup);
+          if (hasOtherVector(lookup)) {
+            changedIds.add(lookup.id());
+          } else {
+            changedIds.remove(lookup.id());
+          }
+        };
     var nextRow = new AtomicLong(firstRow);
     try {
       source.forEachBatch(
@@ -50,15 +64,20 @@ final class RowIdChecker {
             if (remainingCount <= 0) {
               throw new CancellationException();
             }
-            startLookups(
-                batch,
-                (int) Math.min(remainingCount, batch.ids().length),
-                RowIdChecker::checkPresence);
+            startLookups(batch, (int) Math.min(remainingCount, batch.ids().length), checkResult);
           });
     } catch (CancellationException _) {
       // The rows from endRow on need not be read.
     }
-    lookups.forEach(RowIdChecker::checkPresence);
+    lookups.forEach(checkResult);
+    if (!changedIds.isEmpty()) {
+      source.forEachBatch(endRow, batch -> Arrays.stream(batch.ids()).forEach(changedIds::remove));
+    }
+    if (!changedIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--checkpoint counts id=%s as stored, but it has another vector; delete the checkpoint to import from the first row"
+              .formatted(Long.toUnsignedString(changedIds.firstLong())));
+    }
   }
 
   /** Reads the ID shards, because the point counts of the status lag behind writes. */
@@ -94,10 +113,14 @@ final class RowIdChecker {
     }
   }
 
-  private static void checkLookup(Lookup lookup) {
+  private static boolean hasOtherVector(Lookup lookup) {
     float[] stored = lookup.stored().join().orElse(lookup.vector());
-    if (IntStream.range(0, stored.length)
-        .anyMatch(index -> stored[index] != lookup.vector()[index])) {
+    return IntStream.range(0, stored.length)
+        .anyMatch(index -> stored[index] != lookup.vector()[index]);
+  }
+
+  private static void checkLookup(Lookup lookup) {
+    if (hasOtherVector(lookup)) {
       throw new IllegalArgumentException(
           ("the file has no ids, and its row index would overwrite the point with id=%d; pass"
                   + " --ids, or --row-ids to overwrite")

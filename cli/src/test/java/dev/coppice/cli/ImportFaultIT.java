@@ -7,6 +7,7 @@ import dev.coppice.client.CoppiceClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,7 +76,7 @@ class ImportFaultIT {
     assertThat(result.errorOutput()).contains("precedes a recovery", "delete it");
   }
 
-  /** A restored disk that {@code recover --trust-disks} releases lacks the last rows. */
+  /** An old disk that starts without a recovery lacks the last rows. */
   @Test
   void checkpointIsRefusedIfItsLastRowIsMissing() throws Exception {
     startAndPauseImport(1);
@@ -89,6 +90,44 @@ class ImportFaultIT {
 
     assertThat(result.exitCode()).as(result.output()).isEqualTo(2);
     assertThat(result.errorOutput()).contains("id=" + lastId, "delete");
+  }
+
+  @Test
+  void checkpointIsRefusedIfItsLastRowHasAnotherVector() throws Exception {
+    startAndPauseImport(1);
+    importProcess.destroyForcibly().waitFor();
+    long lastId = readStoredRowCount() - 1;
+    try (CoppiceClient client = cluster.connect()) {
+      client.upsert(new long[] {lastId}, new float[DIMENSION]);
+    }
+
+    Launcher.Result result = cluster.run("import", input, "--checkpoint", checkpoint);
+
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(2);
+    assertThat(result.errorOutput()).contains("id=" + lastId, "has another vector");
+  }
+
+  /** The interrupted run may have stored rows beyond its checkpoint. */
+  @Test
+  void checkpointIsValidIfLaterRowsRepeatItsIds() throws Exception {
+    var rows = new StringBuilder();
+    for (int row = 0; row < ROW_COUNT; row++) {
+      rows.append(row % 100).append(',').append(row).append(",0.5".repeat(DIMENSION - 1));
+      rows.append('\n');
+    }
+    input = Files.writeString(directory.resolve("points.csv"), rows);
+    startAndPauseImport(1);
+    importProcess.destroyForcibly().waitFor();
+    var lastVector = new float[DIMENSION];
+    Arrays.fill(lastVector, 0.5f);
+    lastVector[0] = ROW_COUNT - 1;
+    try (CoppiceClient client = cluster.connect()) {
+      client.upsert(new long[] {99}, lastVector);
+    }
+
+    Launcher.Result result = cluster.run("import", input, "--checkpoint", checkpoint);
+
+    assertThat(result.exitCode()).as(result.output()).isZero();
   }
 
   private void startAndPauseImport(int nodeCount) throws Exception {

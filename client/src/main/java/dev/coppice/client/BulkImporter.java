@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.geometry.partition.BulkPlan;
 import dev.coppice.geometry.partition.BulkPlanner;
+import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -204,14 +206,25 @@ public final class BulkImporter {
   }
 
   /**
-   * Identifies the latest recovery that has rebuilt a group, or returns 0. Rows that were
-   * acknowledged before a change of the result may have been lost.
+   * Identifies the latest recovery that has rebuilt a group or trusted disks, or returns 0. Rows
+   * that were acknowledged before a change of the result may have been lost.
    */
   public long fetchRecoveryId() {
     client.checkCanBlock();
     CoppiceClient.await(client.<@Nullable Void>submitAdmin(AdminSender::syncMap));
     return CoppiceClient.await(
         client.submitAdmin(admin -> CompletableFuture.completedFuture(admin.getRecoveryId())));
+  }
+
+  /**
+   * Returns whether the cluster map, or an ID shard's last reply to this client, names another
+   * recovery than {@code recoveryId}. The map alone can miss one: after the directory was restored,
+   * the client's map version is ahead of the new facts.
+   */
+  public boolean hasOtherRecovery(long recoveryId) {
+    return fetchRecoveryId() != recoveryId
+        || Arrays.stream(client.getShardRecoveryVersions())
+            .anyMatch(version -> version >>> Recovery.STEP_BITS != recoveryId);
   }
 
   private static UploadWindow.Uploader createUploader(CoppiceClient client, WriteCaller caller) {

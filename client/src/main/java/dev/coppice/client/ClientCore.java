@@ -86,6 +86,10 @@ public final class ClientCore {
         caller.getHedgeCount());
   }
 
+  long[] getShardRecoveryVersions() {
+    return writeSender.getRecoveryVersions();
+  }
+
   AdminSender getAdmin() {
     return adminSender;
   }

@@ -349,6 +349,11 @@ public final class CoppiceClient implements AutoCloseable {
     }
   }
 
+  long[] getShardRecoveryVersions() {
+    return callBlocking(
+        () -> submit(() -> CompletableFuture.completedFuture(core.getShardRecoveryVersions())));
+  }
+
   <T extends @Nullable Object> CompletableFuture<T> submitAdmin(
       Function<AdminSender, CompletableFuture<T>> start) {
     return submit(() -> start.apply(core.getAdmin()));

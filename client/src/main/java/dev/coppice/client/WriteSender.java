@@ -56,6 +56,14 @@ final class WriteSender {
         new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong()).toString();
   }
 
+  /** Returns the recovery version in the last reply of each ID shard that has sent a token. */
+  long[] getRecoveryVersions() {
+    return Arrays.stream(tokens)
+        .filter(received -> !received.equals(ReceivedToken.NONE))
+        .mapToLong(received -> received.token().recoveryVersion())
+        .toArray();
+  }
+
   /** Upserts the points, or deletes the ids if {@code vectors} is empty. */
   CompletableFuture<@Nullable Void> write(
       long[] ids,

@@ -6,6 +6,7 @@ import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Recovery;
 import dev.coppice.protocol.cluster.Fact.Region;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -18,8 +19,10 @@ import dev.coppice.protocol.message.ClientMessage.MapPage;
 import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.ClientMessage.SyncReply;
 import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.ClientMessage.WriteReply;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.net.TransportSecurity;
@@ -37,7 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A real client, and a scripted node that answers gets but no writes. */
+/** A real client, and a scripted node that answers gets but, by default, no writes. */
 final class CoppiceClientTest {
   private static final MessageCodec CODEC = MessageCodec.of(List.of(ClientMessage.class));
   private static final Duration TEST_TIMEOUT = Duration.ofSeconds(20);
@@ -47,6 +50,7 @@ final class CoppiceClientTest {
   private final CompletableFuture<Integer> firstWriteRowCount = new CompletableFuture<>();
   private final NettyTransport firstNode = createNode();
   private final CoppiceClient client = connectClient();
+  private volatile @Nullable WriteReply writeReply;
 
   @AfterEach
   void closeSockets() {
@@ -134,6 +138,19 @@ final class CoppiceClientTest {
     assertThat(client.get(1)).isEmpty();
   }
 
+  @Test
+  void importerDetectsARecoveryThatOnlyAWriteTokenNames() {
+    var token = new WriteToken(1, 0, 0, 7L << Recovery.STEP_BITS, 0);
+    var importer = new BulkImporter(client, _ -> {});
+    assertThat(importer.hasOtherRecovery(0)).isFalse();
+
+    writeReply = new WriteReply(new long[0], new long[0], "", token, false, false, false);
+    client.delete(1);
+
+    assertThat(importer.fetchRecoveryId()).isZero();
+    assertThat(importer.hasOtherRecovery(0)).isTrue();
+  }
+
   private static void assertOutcomeIsUnknown(CompletableFuture<?> write, long... expectedIds) {
     assertThat(write)
         .failsWithin(TEST_TIMEOUT)
@@ -171,6 +188,7 @@ final class CoppiceClientTest {
       case MapPageRequest _ -> request.reply(new MapPage(map.createDelta(0), null));
       case SyncRequest _ -> request.reply(new SyncReply(map.createDelta(0), MapCursor.NONE));
       case GetRequest _ -> request.reply(new GetReply(null));
+      case WriteRequest _ when writeReply != null -> request.reply(writeReply);
       case WriteRequest write -> firstWriteRowCount.complete(write.ids().length);
       default -> {}
     }

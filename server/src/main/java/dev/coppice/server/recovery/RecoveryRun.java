@@ -226,8 +226,8 @@ final class RecoveryRun {
     if (groupIds.length == 0) {
       return Futures.createCompleted();
     }
-    return caller
-        .applyOnNodes(survey.getPresentNodes(), new TrustDisks(groupIds))
+    return RecoveryMarker.storeMarker(caller, survey.getPresentNodes())
+        .thenCompose(_ -> caller.applyOnNodes(survey.getPresentNodes(), new TrustDisks(groupIds)))
         .thenCompose(_ -> caller.forEach(LongArrayList.wrap(groupIds), caller::waitForQuorum))
         .thenRun(() -> recordStep("Waiting groups released: " + groupIds.length));
   }
