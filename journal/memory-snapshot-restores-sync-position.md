@@ -28,6 +28,10 @@ The remedy is a reboot before the node starts. The same holds for the original o
 
 That is `LiveMajorityTest.memorySnapshotLosesNoWriteOfARunThatTheLaggingVoterMissed`, an expected failure.
 
+Checked by a model that did not write it: the argument holds. B cannot tell C of the later run, because A and B must commit while C is absent.
+In a larger cluster other nodes may remember that run, but they can be on A's side of the cut, and run 1 must not wait for them. The only conversion to an
+error is the rule of 0.5.0, which stops a live majority after each restart beside an absent voter.
+
 ## A snapshot or clone of a running node
 
 Such a node does not restart, so it voted as if it had lost nothing. A model reviewer asked whether peers could notice.
@@ -36,7 +40,7 @@ Such a node does not restart, so it voted as if it had lost nothing. A model rev
 (`InstanceCheck`). A process that has not sent that many stops before it reads the batch, and its next start counts as a reboot. Of two
 live clones, the one with the lower count stops. A copy at another address was already stopped by `NodeAnnouncer`, which checks every second.
 
-**Test.** `ResumedNodeTest`, which gives a new simulated process the snapshot's disk, run id and count.
+**Test.** `ResumedNodeTest`, which gives a new simulated process the snapshot's disk, run id and count. It asserts that the process stops.
 
 **Failed attempt.** A count per peer stopped healthy nodes, because a replacement at a peer's address also gets that peer's batches.
 
@@ -47,3 +51,10 @@ nothing from that node since the snapshot, or the resumed node has meanwhile sen
 state and messages of a run in which the node was only paused and the third voter has failed, where they must serve. The same holds on both sides of
 a partition between two clones (`LiveMajorityTest.secondInstanceOfARunningNodeLosesNoWrite`, an expected failure). Only a witness outside the
 snapshot, such as a hypervisor's generation id, could tell; that was not tried.
+
+Checked by a model that did not write it: the argument holds for a voter that has received nothing. Counting every pause as a reboot would turn a resumed snapshot
+into a wait. But one pause and one failure would then stop a live majority, and a live clone, which has no pause, would still lose writes.
+
+The argument does not cover a voter that has restarted, or a node that has caught up with its former count. Stored counts, and a random value in each batch
+that the sender remembers, could detect those. That was not built. It helps only if the voter that missed the write happened to get another batch after the snapshot,
+and a false match stops a healthy node.

@@ -2,6 +2,7 @@ package dev.coppice.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
@@ -54,13 +55,11 @@ final class ResumedNodeTest {
     sentCount.set(getInstanceCheck(resumed), savedCount);
     isPartitioned = false;
 
-    try {
-      cluster.runSeconds(10);
-    } catch (NodeConflictException e) {
-      assertThat(e).hasMessageContaining("memory snapshot");
-      resumed.kill();
-      cluster.start(original.address, ADDRESSES, disk);
-    }
+    assertThatThrownBy(() -> cluster.runSeconds(10))
+        .isInstanceOf(NodeConflictException.class)
+        .hasMessageContaining("memory snapshot");
+    resumed.kill();
+    cluster.start(original.address, ADDRESSES, disk);
     cluster.runSeconds(10);
 
     // The get may fail, since only the stopped node has the write.
