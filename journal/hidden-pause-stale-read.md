@@ -22,7 +22,7 @@ slow looks paused to its senders, and stops using leases at about 50 ms per seco
 `QueryExecutionTest.restartsAfterAHiddenPauseBetweenItsScans`.
 
 **Cost.** An HTTP search without the header takes a round trip to each cell's leader, runs on the owner thread, and waits during an
-election. Concurrent searches share the round. Throughput was not measured. The Java and Python clients send the time. 0.5.0 nodes
+election. Concurrent searches share the round. Throughput was not measured. The Java and Python clients send the time, and [identify their clocks](clock-step-conceals-pause.md). 0.5.0 nodes
 ignore the flag.
 
 Checked by a model that did not write it: the argument holds for a sender that is paused with the node.

@@ -23,11 +23,9 @@ a lag that equals an earlier pause looks exact. Six variants of that rule for al
 of over 10 ms to each peer until that has answered. The peer then treats it as a new sender that lags. An HTTP request that is over 50 ms later
 than expected uses no lease.
 
-**What remains.** The clock behind a known HTTP address falls back by as much as the pause, within 50 ms: it is set back, or another caller
-shares the address. The node then has [the same input](hidden-pause-stale-read.md) as without both faults. `ClockLeadTest` has an expected failure.
-A Java client of 0.5.0 reports neither a lag nor a step. Not tried: a header in which the Python client reports a step.
+A clock that falls back by exactly as much as the pause needed [a further fix](clock-step-conceals-pause.md).
 
 **Tests.** `ClockLeadTest`, `PauseTest.leadThatHasEndedHidesNoPause`, `senderWhoseClockWasJustSetBackGetsNoStaleRead` and `senderWithAWrongClockRevealsAHiddenPause`.
 
 **Cost.** A sender whose clock is over 50 ms ahead reads by ReadIndex for about 2 s after each idle second. A node keeps a record for
-each address that has sent a request in the last 20 minutes. A new HTTP caller reads by ReadIndex for 1.1 s.
+each sender that has sent a request in the last 20 minutes. A new HTTP caller reads by ReadIndex for 1.1 s.

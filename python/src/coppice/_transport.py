@@ -15,6 +15,7 @@ from typing import Any
 
 import urllib3
 
+from coppice._clock import SendClock
 from coppice._connections import LIVENESS_CHECK, LivenessCheck, create_pools, split_body
 from coppice._errors import STALE_TOKEN_CODE, TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
 from coppice._tasks import StopFlag, run_tasks
@@ -109,6 +110,7 @@ class Transport:
         self._lock = threading.Lock()
         self._failure_times: dict[str, float] = {}
         self._rejection_times: dict[str, float] = {}
+        self._clock = SendClock()
         self._request_count = 0
         self._write_token = _INITIAL_WRITE_TOKEN
 
@@ -240,7 +242,7 @@ class Transport:
             **self._headers,
             "Content-Type": media_type,
             "Content-Length": str(len(body)),
-            "Coppice-Time": str(time.time_ns() // 1_000_000),
+            **self._clock.create_headers(),
             _WRITE_TOKEN_HEADER: write_token or self._write_token,
         }
         if self.cluster_id is not None:

@@ -287,10 +287,10 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     @Override
-    public boolean recordSendTime(Object origin, long sendMillis) {
+    public boolean recordSendTime(Object origin, long clockId, long sendMillis) {
       return run.node()
           .getPauseDetector()
-          .recordSendTime(origin, sendMillis, /* isClient= */ true, SenderLag.UNKNOWN);
+          .recordSendTime(origin, clockId, sendMillis, /* isClient= */ true, SenderLag.UNKNOWN);
     }
 
     @Override

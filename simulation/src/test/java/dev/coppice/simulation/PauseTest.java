@@ -6,15 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Connection;
+import dev.coppice.protocol.runtime.Envelope;
+import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -81,6 +87,64 @@ final class PauseTest {
     cluster.clientProcess.shiftWallClock(-SECONDS.toNanos(lagSeconds));
     readFromFollower();
     checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
+  }
+
+  @Test
+  void oldClientThatLagsByThePauseGetsNoStaleRead() {
+    writePoint(1);
+    acquireLease();
+    readerRpc = new Rpc(cluster.clientProcess, createOldClientTransport(), null);
+    cluster.clientProcess.shiftWallClock(-SHORT_PAUSE_NANOS);
+    readFromFollower();
+    checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
+  }
+
+  /** A Java client of 0.5.0 sends its time, but nothing about a lag or a step. */
+  private Transport createOldClientTransport() {
+    Transport transport =
+        cluster.network.createTransport("old-client", cluster.clientProcess, Role.NODE);
+    var wrappers = new IdentityHashMap<Connection, Connection>();
+    return new Transport() {
+      @Override
+      public void setListener(Listener listener) {
+        transport.setListener(
+            new Listener() {
+              @Override
+              public void onEnvelope(Connection connection, Envelope envelope) {
+                listener.onEnvelope(wrappers.get(connection), envelope);
+              }
+
+              @Override
+              public void onDisconnect(Connection connection, ErrorReply rejection) {
+                listener.onDisconnect(wrappers.get(connection), rejection);
+              }
+            });
+      }
+
+      @Override
+      public Connection getConnection(String address) {
+        return wrappers.computeIfAbsent(transport.getConnection(address), OldClientConnection::new);
+      }
+    };
+  }
+
+  private record OldClientConnection(Connection connection) implements Connection {
+    @Override
+    public void send(Envelope request) {
+      connection.send(
+          new Envelope(
+              request.requestId(),
+              request.isReply(),
+              request.clusterId(),
+              /* load= */ 0,
+              request.sendMillis(),
+              request.message()));
+    }
+
+    @Override
+    public Role getRole() {
+      return connection.getRole();
+    }
   }
 
   /** No reply shows the step to the client before its next request. */

@@ -34,6 +34,11 @@ public final class PauseDetector {
   /** How long an idle sender is remembered. */
   private static final long LEAD_RETENTION_NANOS = MINUTES.toNanos(10);
 
+  /** All senders are forgotten at this count. That is safe, since each then counts as new. */
+  static final int MAX_SENDER_COUNT = 32_768;
+
+  private record SenderKey(Object origin, long clockId) {}
+
   private record Sender(SenderClock clock, SenderLag lag, boolean isOnSameMachine) {
     boolean isOutdatedBy(SenderLag newLag) {
       return newLag == SenderLag.SET_BACK || (newLag == SenderLag.PRESENT && lag != newLag);
@@ -41,7 +46,7 @@ public final class PauseDetector {
   }
 
   private final Scheduler scheduler;
-  private final Map<Object, Sender> clocksByOrigin = new ConcurrentHashMap<>();
+  private final Map<SenderKey, Sender> clocksByOrigin = new ConcurrentHashMap<>();
 
   /** The wall clock minus the monotonic clock, at the last check. */
   private volatile long clockOffsetMillis;
@@ -68,21 +73,28 @@ public final class PauseDetector {
    * Compares the wall-clock time at which the machine {@code origin} sent a request with ours, and
    * returns whether that rules out a hidden pause, so that a lease may answer the request.
    *
+   * @param clockId distinguishes the clocks behind {@code origin}, one of which could otherwise lag
+   *     behind another by as much as a pause
    * @param sendMillis 0 if the request has no time
    * @param isClient no other node has checked the request. A client on this machine is paused with
    *     it, so its time shows nothing.
    */
-  public boolean recordSendTime(Object origin, long sendMillis, boolean isClient, SenderLag lag) {
+  public boolean recordSendTime(
+      Object origin, long clockId, long sendMillis, boolean isClient, SenderLag lag) {
     if (sendMillis <= 0) {
       return false;
     }
     long nowNanos = scheduler.nanoTime();
     long leadMillis = sendMillis - NANOSECONDS.toMillis(nowNanos) - clockOffsetMillis;
-    Sender sender = clocksByOrigin.get(origin);
+    var key = new SenderKey(origin, clockId);
+    Sender sender = clocksByOrigin.get(key);
+    if (sender == null && clocksByOrigin.size() >= MAX_SENDER_COUNT) {
+      clocksByOrigin.clear();
+    }
     if (sender == null || sender.isOutdatedBy(lag)) {
       sender =
           clocksByOrigin.merge(
-              origin,
+              key,
               new Sender(new SenderClock(leadMillis, nowNanos, lag), lag, isLocalAddress(origin)),
               (known, added) -> known.isOutdatedBy(lag) ? added : known);
     }

@@ -274,17 +274,7 @@ public final class Rpc implements Transport.Listener {
     boolean isForeign =
         clusterId != 0 && envelope.clusterId() != 0 && envelope.clusterId() != clusterId;
     if (!envelope.isReply()) {
-      boolean mayUseLease =
-          !isForeign
-              && pauseDetector.recordSendTime(
-                  connection.getOrigin(),
-                  envelope.sendMillis(),
-                  envelope.message() instanceof ClientMessage,
-                  switch (envelope.load()) {
-                    case Envelope.LAGGING_CLOCK -> SenderLag.PRESENT;
-                    case Envelope.SET_BACK_CLOCK -> SenderLag.SET_BACK;
-                    default -> SenderLag.ABSENT;
-                  });
+      boolean mayUseLease = !isForeign && recordSendTime(connection, envelope);
       var request = new RemoteRequest(connection, envelope, mayUseLease);
       if (isForeign) {
         request.reply(new RedirectReply(0, null));
@@ -335,6 +325,27 @@ public final class Rpc implements Transport.Listener {
       peer.lastReceiveNanos = peer.lastTransferNanos;
       peer.unansweredSinceNanos = PeerState.NOT_WAITING;
     }
+  }
+
+  /** Returns whether the time in {@code request} rules out a hidden pause. */
+  private boolean recordSendTime(Connection connection, Envelope request) {
+    boolean isClient = request.message() instanceof ClientMessage;
+    // A client of 0.5.0 reports neither a lag nor a step, and either can conceal a pause.
+    if (isClient && request.load() == 0) {
+      return false;
+    }
+    // Only the hash, because the detector outlasts the connection.
+    long clockId = System.identityHashCode(connection.getIdentity());
+    return pauseDetector.recordSendTime(
+        connection.getOrigin(),
+        clockId,
+        request.sendMillis(),
+        isClient,
+        switch (request.load()) {
+          case Envelope.LAGGING_CLOCK -> SenderLag.PRESENT;
+          case Envelope.SET_BACK_CLOCK -> SenderLag.SET_BACK;
+          default -> SenderLag.ABSENT;
+        });
   }
 
   private void recordReplyTime(PeerState peer, Envelope reply) {
@@ -414,7 +425,7 @@ public final class Rpc implements Transport.Listener {
       dialedPeerCount++;
     }
     long sendMillis = clockGains.readSendMillis();
-    int clockState = clockGains.hasLagged() ? Envelope.LAGGING_CLOCK : 0;
+    int clockState = clockGains.hasLagged() ? Envelope.LAGGING_CLOCK : Envelope.TIMELY_CLOCK;
     // Only the reply to a call ends the report.
     if (requestId > 0 && clockGains.hasUnreportedSetBack(peer)) {
       clockState = Envelope.SET_BACK_CLOCK;

@@ -7,8 +7,8 @@ import dev.coppice.protocol.message.Message;
  *
  * @param requestId pairs a reply with its request; 0 for a one-way message
  * @param clusterId the sender's cluster, or 0 if it has none yet
- * @param load in a reply the sender's load, as defined by {@code PeerState}; in a request 0, {@link
- *     #LAGGING_CLOCK} or {@link #SET_BACK_CLOCK}
+ * @param load in a reply the sender's load, as defined by {@code PeerState}; in a request {@link
+ *     #TIMELY_CLOCK}, {@link #LAGGING_CLOCK} or {@link #SET_BACK_CLOCK}, or 0 from 0.5.0
  * @param sendMillis the sender's wall-clock time, or 0; see {@code PauseDetector}
  */
 public record Envelope(
@@ -18,6 +18,9 @@ public record Envelope(
 
   /** The sender's wall clock was set back since its last answered call. 0.5.0 ignores it. */
   public static final int SET_BACK_CLOCK = 2;
+
+  /** The sender checks its wall clock, and has neither of those to report. 0.5.0 ignores it. */
+  public static final int TIMELY_CLOCK = 3;
 
   public Envelope(long requestId, boolean isReply, long clusterId, int load, Message message) {
     this(requestId, isReply, clusterId, load, 0, message);

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 final class LocalSenderTest {
   private static final long NOW_MILLIS = 1000;
+  private static final long CLOCK_ID = 1;
 
   private long elapsedMillis;
   private final PauseDetector detector = new PauseDetector(createStoppedScheduler());
@@ -58,10 +59,10 @@ final class LocalSenderTest {
     InetAddress origin = InetAddress.ofLiteral(address);
 
     // A new HTTP caller uses no lease for 1.1 s.
-    assertThat(detector.recordSendTime(origin, NOW_MILLIS, isClient, lag))
+    assertThat(detector.recordSendTime(origin, CLOCK_ID, NOW_MILLIS, isClient, lag))
         .isEqualTo(expectsLease && !usesHttp);
     elapsedMillis = 1200;
-    assertThat(detector.recordSendTime(origin, NOW_MILLIS + elapsedMillis, isClient, lag))
+    assertThat(detector.recordSendTime(origin, CLOCK_ID, NOW_MILLIS + elapsedMillis, isClient, lag))
         .isEqualTo(expectsLease);
   }
 
@@ -91,7 +92,7 @@ final class LocalSenderTest {
 
       assertThat(
               detector.recordSendTime(
-                  origin.get(), NOW_MILLIS, /* isClient= */ true, SenderLag.ABSENT))
+                  origin.get(), CLOCK_ID, NOW_MILLIS, /* isClient= */ true, SenderLag.ABSENT))
           .isTrue();
     }
   }

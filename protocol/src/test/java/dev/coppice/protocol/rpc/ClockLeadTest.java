@@ -2,7 +2,6 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,17 +69,6 @@ final class ClockLeadTest {
     assertThat(sendRequests(-30_000 + pauseMillis, 10)).isTrue();
   }
 
-  /** Expected to fail; see journal/second-hidden-pause-after-slew.md. */
-  @Test
-  void httpSenderWhoseClockIsSetBackByThePauseRevealsIt() {
-    lag = SenderLag.UNKNOWN;
-    long pauseMillis = 1000;
-    long setBackMillis = 1000;
-    sendRequests(0, 4000);
-
-    expectUndetectedPause(sendRequests(pauseMillis - setBackMillis, 10));
-  }
-
   @Test
   void queuedRequestsKeepTheirLeases() {
     sendRequests(0, 3000);
@@ -100,11 +88,6 @@ final class ClockLeadTest {
     replies.recordReply(-29_800, 1, 4);
     assertThat(replies.hasGainedSince(3)).isTrue();
     assertThat(replies.hasGainedSince(4)).isFalse();
-  }
-
-  private static void expectUndetectedPause(boolean isSuspect) {
-    assertThatThrownBy(() -> assertThat(isSuspect).isTrue(), "the known issue no longer shows")
-        .isInstanceOf(AssertionError.class);
   }
 
   /** Sends a request every 10 ms, and returns whether the last one is suspect. */

@@ -55,6 +55,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   /** The sender's wall-clock time, in milliseconds since the epoch. */
   private static final String SEND_TIME_HEADER = "Coppice-Time";
 
+  /** Identifies the sender's wall clock, and changes whenever that is set back. */
+  private static final String CLOCK_ID_HEADER = "Coppice-Clock-Id";
+
   /** A write waits this long for an end of input that the network has delayed together with it. */
   private static final long CLOSE_DETECTION_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -62,6 +65,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private static final long MAX_READ_AHEAD_BYTES = 32 << 10;
 
   private static final Pattern SEND_TIME = Pattern.compile("[0-9]{1,15}");
+  private static final Pattern CLOCK_ID = Pattern.compile("[0-9a-fA-F]{1,16}");
   private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?#]*)/?(.*)");
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
 
@@ -308,12 +312,16 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       return;
     }
     String sendTime = newHead.headers().get(SEND_TIME_HEADER);
+    String clockId = newHead.headers().get(CLOCK_ID_HEADER);
     boolean mayUseLease =
         sendTime != null
+            && clockId != null
             && requireNonNull(route).getRequiredRole() != null
             && SEND_TIME.matcher(sendTime).matches()
+            && CLOCK_ID.matcher(clockId).matches()
             && context.channel().remoteAddress() instanceof InetSocketAddress sender
-            && node.recordSendTime(sender.getAddress(), Long.parseLong(sendTime));
+            && node.recordSendTime(
+                sender.getAddress(), Long.parseUnsignedLong(clockId, 16), Long.parseLong(sendTime));
     request =
         new Request(
             requireNonNull(route),

@@ -35,7 +35,7 @@ public interface NodeAccess {
   boolean mayHaveDelayedInput();
 
   /** See {@link PauseDetector#recordSendTime}. */
-  boolean recordSendTime(Object origin, long sendMillis);
+  boolean recordSendTime(Object origin, long clockId, long sendMillis);
 
   /**
    * Returns false while the cluster has a node of 0.5.0, with which a write token has no effect.

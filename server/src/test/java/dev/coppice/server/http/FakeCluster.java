@@ -49,6 +49,7 @@ final class FakeCluster implements Cluster, NodeAccess {
   volatile boolean isReady = true;
   volatile boolean areFencesChecked = true;
   volatile boolean mayHaveDelayedInput;
+  volatile long lastClockId;
   volatile long lastSendMillis;
   volatile Write lastWrite;
   volatile WriteCaller lastCaller;
@@ -97,7 +98,8 @@ final class FakeCluster implements Cluster, NodeAccess {
   }
 
   @Override
-  public boolean recordSendTime(Object origin, long sendMillis) {
+  public boolean recordSendTime(Object origin, long clockId, long sendMillis) {
+    lastClockId = clockId;
     lastSendMillis = sendMillis;
     return true;
   }

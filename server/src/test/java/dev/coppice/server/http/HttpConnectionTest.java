@@ -301,7 +301,11 @@ class HttpConnectionTest {
       assertThat(cluster.lastWrite).isNull();
 
       String identified = "{\"ids\":[1],\"client_id\":\"a\",\"sequence\":1}";
-      assertThat(connection.call(DELETE, identified, "Coppice-Time: 1234").status()).isEqualTo(200);
+      Reply reply =
+          connection.call(
+              DELETE, identified, "Coppice-Time: 1234", "Coppice-Clock-Id: fffffffffffffffe");
+      assertThat(reply.status()).isEqualTo(200);
+      assertThat(cluster.lastClockId).isEqualTo(-2);
       assertThat(cluster.lastSendMillis).isEqualTo(1234);
     }
   }
