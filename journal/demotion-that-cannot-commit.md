@@ -1,13 +1,21 @@
-# A demotion that could not commit blocked a healthy majority (open)
+# A demotion that could not commit blocked a healthy majority
 
 Found by a model tester. The disk of A hung, and that of B 1 s later. After A's worked again, A and C took no writes. The same followed
 if A was killed and restarted.
 
 **Cause.** B still answered and had reported no stall, so the leader appended A's demotion. That needs B, and cannot be withdrawn.
 
-**Attempt.** `VoterMonitor` first appended an empty entry, and proposed the demotion once a majority without that voter had synced it. That
-fixed both cases, but `CatchUpTest.downloadOutlastsASyncThatExceedsTheIdleTimeout` and
-`ReturnedDiskTest.returnedNodeThatLeadsTheDirectoryAdmitsItself` then failed for an unknown reason, so it was withdrawn.
+**Fix.** `VoterMonitor` first appends an empty entry (`SyncProbe`). It proposes the demotion in the flush in which that entry is committed and
+a majority of the remaining voters has synced it. A leader that depends on an erased voter cannot append one, and demotes as before. Raft's
+rules are unchanged: the leader only proposes later, or not at all.
 
-**Tests,** expected to fail. `StalledDiskTest.writesResumeWhen*`, and `statusReportsAGroupWhoseDemotionCannotCommit`: `status` does not list
-the group as unavailable, because the map has only committed configurations.
+**Tests.** `StalledDiskTest.writesResumeWhen*`.
+
+**Cost.** One more entry and sync per demotion.
+
+**Failed attempt.** An earlier version was withdrawn because `CatchUpTest.downloadOutlastsASyncThatExceedsTheIdleTimeout` and
+`ReturnedDiskTest.returnedNodeThatLeadsTheDirectoryAdmitsItself` failed with it. It is lost, so the reason is unknown. Both pass with this one.
+
+**Open.** A disk can still stall between its syncs of the two entries. Writes then wait for it, and `status` does not list the group as
+unavailable, because the map has only committed configurations: `statusReportsAGroupWhoseDemotionCannotCommit` is expected to fail. The planner's
+removal of a voter has no probe; it follows the promotion of the replacement.

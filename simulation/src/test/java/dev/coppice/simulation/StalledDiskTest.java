@@ -81,7 +81,7 @@ final class StalledDiskTest {
     simulation.events.runFor(SECONDS.toNanos(30));
 
     simulation.workload.upsertAll();
-    expectFailure(() -> simulation.workload.requireSuccess("after one of two stalls has ended"));
+    simulation.workload.requireSuccess("after one of two stalls has ended");
   }
 
   @ParameterizedTest
@@ -96,9 +96,7 @@ final class StalledDiskTest {
     simulation.events.runFor(SECONDS.toNanos(30));
 
     simulation.workload.upsertAll();
-    expectFailure(
-        () ->
-            simulation.workload.requireSuccess("with a stalled disk, after another node's return"));
+    simulation.workload.requireSuccess("with a stalled disk, after another node's return");
   }
 
   @ParameterizedTest

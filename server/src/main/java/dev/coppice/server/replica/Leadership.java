@@ -99,6 +99,7 @@ final class Leadership {
       owner.context.counters().increment(Counter.ELECTIONS_WON);
       owner.onStructureChanged();
     }
+    voterMonitor.continueDemotion();
     voterMonitor.promoteReturnedVoter();
   }
 

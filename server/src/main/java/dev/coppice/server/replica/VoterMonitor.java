@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A restarted voter cannot recover while one of three is absent, because it may have lost what
  * only that one holds. After the demotion, the one remaining voter holds every committed entry.
+ *
+ * <p>A demotion cannot be withdrawn, and until its commit the group needs the remaining voters. So
+ * it is proposed only once they have synced a {@link SyncProbe}.
  */
 final class VoterMonitor {
   private static final long MAX_ABSENCE_NANOS = SECONDS.toNanos(5);
@@ -31,11 +34,16 @@ final class VoterMonitor {
   private final Replica replica;
   private final RaftNode raft;
   private final Long2LongMap absentSinceNanos = new Long2LongOpenHashMap();
+  private final SyncProbe syncProbe;
+
+  /** The voter for whose demotion {@link #syncProbe} was last needed. */
+  private long candidateVoter;
 
   VoterMonitor(ReplicaSet owner, Replica replica) {
     this.owner = owner;
     this.replica = replica;
     raft = replica.getRaft();
+    syncProbe = new SyncProbe(replica);
   }
 
   /** Demotes at most one voter. Call it periodically, whether or not the replica leads. */
@@ -62,6 +70,14 @@ final class VoterMonitor {
       if (nowNanos - absentSinceNanos.get(voter) >= MAX_ABSENCE_NANOS && tryDemote(voter)) {
         absentSinceNanos.remove(voter);
       }
+    }
+  }
+
+  /** Continues a demotion that has waited for the disks. Call it after each flush. */
+  void continueDemotion() {
+    if (isProbeSyncedWithout(candidateVoter)) {
+      demoteAbsentVoter();
+      syncProbe.discardEntry();
     }
   }
 
@@ -150,16 +166,37 @@ final class VoterMonitor {
   /** Keeps a majority of the nominal voters, so that no write is acknowledged on fewer disks. */
   private boolean tryDemote(long voter) {
     Configuration current = raft.getConfiguration();
+    if (current.voters().length - 1 <= current.getNominalVoters().length / 2
+        || voter == raft.getMemberId()
+        || !raft.canReconfigure()
+        || !hasMajorityWithout(voter, raft::isResponsive)) {
+      return false;
+    }
+    // A leader that depends on an erased voter can append nothing but a configuration.
+    if (raft.isReadyLeader() && !isProbeSyncedWithout(voter)) {
+      candidateVoter = voter;
+      syncProbe.appendEntry();
+      return false;
+    }
     boolean isProposed =
-        current.voters().length - 1 > current.getNominalVoters().length / 2
-            && raft.proposeConfiguration(
-                MemberIds.remove(current.voters(), voter),
-                MemberIds.append(current.learners(), voter),
-                MemberIds.append(current.demotedVoters(), voter));
+        raft.proposeConfiguration(
+            MemberIds.remove(current.voters(), voter),
+            MemberIds.append(current.learners(), voter),
+            MemberIds.append(current.demotedVoters(), voter));
     if (isProposed) {
       onProposed(Counter.VOTERS_DEMOTED);
     }
     return isProposed;
+  }
+
+  private boolean isProbeSyncedWithout(long voter) {
+    return syncProbe.isCommitted() && hasMajorityWithout(voter, syncProbe::isSyncedBy);
+  }
+
+  /** Returns whether {@code isCounted} holds for a majority of the voters except {@code voter}. */
+  private boolean hasMajorityWithout(long voter, LongPredicate isCounted) {
+    long[] others = MemberIds.remove(raft.getConfiguration().voters(), voter);
+    return Arrays.stream(others).filter(isCounted).count() > others.length / 2;
   }
 
   private void onProposed(Counter counter) {
