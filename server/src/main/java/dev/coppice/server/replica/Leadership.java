@@ -83,6 +83,7 @@ final class Leadership {
     } else if (message instanceof OperationOrder(Reconfigure target)) {
       startReconfiguration(target);
     } else {
+      voterMonitor.recordRequest(message);
       role.handleRequest(request);
     }
   }

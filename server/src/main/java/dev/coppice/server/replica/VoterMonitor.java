@@ -3,6 +3,7 @@ package dev.coppice.server.replica;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.Message;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.RaftNode;
 import dev.coppice.server.message.Operation.Reconfigure;
@@ -35,6 +36,7 @@ final class VoterMonitor {
   private final RaftNode raft;
   private final Long2LongMap absentSinceNanos = new Long2LongOpenHashMap();
   private final SyncProbe syncProbe;
+  private final FullVoterCheck fullVoterCheck;
 
   /** The voter for whose demotion {@link #syncProbe} was last needed. */
   private long candidateVoter;
@@ -44,6 +46,7 @@ final class VoterMonitor {
     this.replica = replica;
     raft = replica.getRaft();
     syncProbe = new SyncProbe(replica);
+    fullVoterCheck = new FullVoterCheck(owner.context.scheduler(), raft);
   }
 
   /** Demotes at most one voter. Call it periodically, whether or not the replica leads. */
@@ -54,7 +57,7 @@ final class VoterMonitor {
     }
     long nowNanos = owner.context.nanoTime();
     for (long voter : raft.getConfiguration().voters()) {
-      if (hasStalledDisk(voter) && hasWorkingQuorumWithout(voter) && tryDemote(voter)) {
+      if (cannotStoreWrites(voter) && hasWorkingQuorumWithout(voter) && tryDemote(voter)) {
         return;
       }
       boolean isDown = owner.isNodeDown(Ids.getNodeId(voter));
@@ -70,6 +73,14 @@ final class VoterMonitor {
       if (nowNanos - absentSinceNanos.get(voter) >= MAX_ABSENCE_NANOS && tryDemote(voter)) {
         absentSinceNanos.remove(voter);
       }
+    }
+  }
+
+  /** Demotes a full voter as soon as insertions begin, because they use up its reserve. */
+  void recordRequest(Message request) {
+    if (fullVoterCheck.recordRequest(request)
+        && Arrays.stream(raft.getConfiguration().voters()).anyMatch(this::hasStalledDisk)) {
+      demoteAbsentVoter();
     }
   }
 
@@ -137,6 +148,11 @@ final class VoterMonitor {
   private boolean canStoreRemainingWrites(long voter) {
     return !hasRestriction(voter, WriteRestriction.INSERTIONS)
         && isRestricted(WriteRestriction.UPSERTS);
+  }
+
+  private boolean cannotStoreWrites(long voter) {
+    return hasRestriction(voter, WriteRestriction.ALL_WRITES)
+        || (hasStalledDisk(voter) && fullVoterCheck.needsDemotion(voter));
   }
 
   private boolean hasRestriction(long memberId, WriteRestriction restriction) {
