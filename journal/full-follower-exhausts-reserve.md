@@ -17,4 +17,8 @@ are replaced without a pause. A full buffer always gets its checkpoint.
 
 **Remaining.** A disk that is already short of that space when it fills is the [open case](full-disk-stops-checkpoints.md). Near 24 MiB one
 full voter can be demoted while the other takes upserts; its groups then [need both other nodes](full-disks-refuse-deletes.md).
-In one of five runs with the fix, a follower reached 0 bytes before any delete, under upserts with a handoff in progress. That was not diagnosed, and has no test.
+
+**Open.** In one of five runs with the fix, a follower reached 0 bytes before any delete, under upserts with a handoff in progress. One of 16 simulated
+runs did too. There, insertions that were proposed before the leaders had the notice took it below the limit for deletes, and below what a rewrite
+needs. Entries without insertions and the new groups of splits, which no restriction stops, took the rest. Whether the real run had the same cause
+is unknown. `FullDiskHandoffTest` is expected to fail: it drops the notices, so that a handoff's rows take the space for deletes.

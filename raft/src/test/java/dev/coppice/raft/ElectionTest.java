@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.raft.RaftCounters.Event;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +62,31 @@ final class ElectionTest {
       totalNanos += group.scheduler.getNowNanos() - startNanos;
     }
     assertThat(totalNanos / 20).isLessThan(3 * syncMillis * MILLISECOND);
+  }
+
+  /**
+   * Known issue: slow candidates split the vote. One round takes three syncs, of the candidate's
+   * vote, the grants and the first entry, and a repeated one two more.
+   */
+  @Test
+  void fourSlowVotersElectWithinTwoRounds() {
+    long syncNanos = 3 * SECOND;
+    long[] syncCounts = new long[20];
+    for (int seed = 0; seed < syncCounts.length; seed++) {
+      SimulatedGroup group = SimulatedGroup.createIdle(seed, 5, 0);
+      for (int memberId = 2; memberId <= 5; memberId++) {
+        group.getMember(memberId).disk.delayNanos = syncNanos;
+      }
+      group.getMember(1).crash();
+      group.getMember(3).startRead();
+      long startNanos = group.scheduler.getNowNanos();
+      group.scheduler.runUntil(() -> !group.getMember(3).hasPendingReads(), 300 * SECOND);
+      syncCounts[seed] = (group.scheduler.getNowNanos() - startNanos) / syncNanos;
+    }
+    assertThatThrownBy(
+            () -> assertThat(LongStream.of(syncCounts)).allMatch(count -> count <= 5),
+            "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Known issue: the server tests the disks before a transfer only after a reported stall. */
