@@ -19,3 +19,7 @@ rules are unchanged: the leader only proposes later, or not at all.
 **Open.** A disk can still stall between its syncs of the two entries. Writes then wait for it, and `status` does not list the group as
 unavailable, because the map has only committed configurations: `statusReportsAGroupWhoseDemotionCannotCommit` is expected to fail. The planner's
 removal of a voter has no probe; it follows the promotion of the replacement.
+
+**A changed scenario.** `SimulationTest` requires that some seed of `LOST_ACTIVE_VOTER` rebuilds a cell and an ID shard. Its victim mostly returned before
+its membership lease expired, so only 2 of 94 seeds did that before this fix, and none of 100 with it. In half of the runs the victim now stays away for
+40 s longer, and 7 of 45 seeds rebuild both.

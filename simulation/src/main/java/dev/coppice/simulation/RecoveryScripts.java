@@ -73,6 +73,7 @@ final class RecoveryScripts {
   private @Nullable PermittedLosses losses;
   private long returnNanos;
   private int remainingFaultCount;
+  private long extraAbsenceNanos;
   private boolean trustsDisks;
   private boolean isDataAtRisk;
   private boolean mayBeEvicted;
@@ -155,6 +156,8 @@ final class RecoveryScripts {
     SimulatedMachine demoted = machines.getFirst();
     demoted.crash(DEMOTION_NANOS + SECONDS.toNanos(4), script.random.nextBoolean());
     simulation.events.runFor(DEMOTION_NANOS);
+    // A recovery rebuilds nothing if the victim returns before its membership lease has expired.
+    script.extraAbsenceNanos = script.random.nextBoolean() ? SECONDS.toNanos(40) : 0;
     script.runUntilStep(_ -> script.stopMachine(machines.get(1), script.random));
     simulation.events.runUntil(demoted::isReady, DEMOTION_NANOS);
     script.recoverAndCheck(/* mayLoseWrites= */ true);
@@ -277,7 +280,8 @@ final class RecoveryScripts {
 
   private void stopMachine(SimulatedMachine machine, RandomGenerator faultRandom) {
     victims.add(machine);
-    long durationNanos = MILLISECONDS.toNanos(faultRandom.nextInt(7_000, 45_000));
+    long durationNanos =
+        extraAbsenceNanos + MILLISECONDS.toNanos(faultRandom.nextInt(7_000, 45_000));
     Fault fault = List.of(Fault.EMPTY_DISK, Fault.PAUSE, Fault.KILL).get(faultRandom.nextInt(3));
     // An emptied node would wait for the only seed, or become it.
     if (fault == Fault.EMPTY_DISK && cluster.getSeeds().indexOf(machine.getAddress()) != 0) {
