@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.server.replica.GroupReplacer;
 import dev.coppice.server.replica.Replica;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -104,7 +105,9 @@ final class DiskLosses {
     for (SimulatedMachine machine : cluster.getReadyMachines()) {
       Replica replica = machine.findReplica(groupId);
       if (machine.hasCrashed() && replica != null && replica.isRecovering() && !replica.isEmpty()) {
-        if (replica.getVoterNodeIds().length == 2) {
+        // Until a promotion is committed, a quorum also needs the two earlier voters.
+        if (replica.getVoterNodeIds().length == 2
+            || GroupReplacer.getCommittedPlacement(replica).getActiveVoterNodeIds().length == 2) {
           return KnownWait.RESTART_BESIDE_LOST_SECOND_VOTER;
         }
         if (machine.hasRebootedSinceRecovery()) {

@@ -263,18 +263,25 @@ final class FaultInjector {
     target.replaceDisk(disk);
   }
 
+  /** A file's size also counts its allocated space, which has no bytes to corrupt. */
+  private static int getContentBytes(InMemoryDisk disk, String name) {
+    try (var mapping = disk.map(name)) {
+      return (int) mapping.getContents().byteSize();
+    }
+  }
+
   private boolean corruptFile(Fault fault, SimulatedMachine target, long downtimeNanos) {
     InMemoryDisk disk = target.getDisk();
     String suffix = fault == Fault.CORRUPT_LOG ? ".log" : ".seg";
     List<String> names =
         disk.list().stream()
-            .filter(name -> name.endsWith(suffix) && disk.getSize(name) > 0)
+            .filter(name -> name.endsWith(suffix) && getContentBytes(disk, name) > 0)
             .toList();
     if (names.isEmpty()) {
       return false;
     }
     String name = events.chooseElement(names);
-    int offset = random.nextInt((int) disk.getSize(name));
+    int offset = random.nextInt(getContentBytes(disk, name));
     environment.writeTrace("file=" + name + " offset=" + offset);
     if (fault == Fault.CORRUPT_LOG) {
       restartWithDisk(target, disk, downtimeNanos);
