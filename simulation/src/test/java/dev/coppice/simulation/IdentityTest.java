@@ -1,5 +1,6 @@
 package dev.coppice.simulation;
 
+import static dev.coppice.simulation.KnownIssue.expectFailure;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,6 +68,22 @@ final class IdentityTest {
       cluster.runSeconds(10);
     }
     assertThat(newSeeds).allMatch(server -> server.node.getClusterId() == clusterId);
+  }
+
+  @Test
+  void lastSeedWithAReplacedDiskRejoins() {
+    List<String> addresses = createAddresses("a", 5);
+    List<String> seeds = addresses.subList(0, 3);
+    List<Server> servers = cluster.foundCluster(addresses, 3);
+    for (Server seed : servers.subList(0, 3)) {
+      cluster.runSeconds(30);
+      seed.kill();
+    }
+
+    Server replacement = cluster.start(seeds.getLast(), seeds, new InMemoryDisk());
+    cluster.runSeconds(30);
+
+    expectFailure(() -> assertThat(replacement.node.isReady()).isTrue());
   }
 
   @ParameterizedTest

@@ -1,0 +1,12 @@
+# The last seed cannot rejoin with a new disk (open)
+
+**Found** by a model tester of b719639a; also in 0.5.0. Of the seeds A, B and C, A and B were removed. C started empty, and waited for them,
+although the other members announced themselves to it.
+
+**Cause.** An empty node follows an announcement only once every seed has answered that it has no cluster.
+
+**Why it stays.** Following it while seeds are silent was considered, and not built. A new cluster can have been founded on A and B, and be
+briefly unreachable. C cannot tell that from their removal, and would join the former cluster, whose members keep calling the same seeds.
+Clients that list C would then meet two clusters. The log names the awaited seeds, and adding a member to `--seeds` ends the wait.
+
+**Test.** The expected failure `IdentityTest.lastSeedWithAReplacedDiskRejoins`.
