@@ -86,7 +86,8 @@ final class DrainCommand implements Callable<Integer> {
           "no node has address=%s; 'coppice status' lists the nodes".formatted(address));
     }
     long otherCount = countOtherNodes(status);
-    if (otherCount < CELL_VOTER_COUNT) {
+    // A node without the directory may be cut off. The directory repeats this check.
+    if (status.isDirectoryAvailable() && otherCount < CELL_VOTER_COUNT) {
       throw new CoppiceException(
           ErrorCode.UNAVAILABLE,
           "a drain needs %d other nodes that are up, but there are %d; add a node first"

@@ -40,6 +40,7 @@ import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.NodeStats;
 import dev.coppice.protocol.status.RecoveryReport;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -156,11 +157,14 @@ final class AdminSender {
     return future;
   }
 
-  /** A node that has just answered coordinates, because the map may still name lost ones. */
+  /**
+   * The first seed that answers coordinates, so that a plan and its execution have the same side of
+   * a partition. Without one, any node that answers does.
+   */
   CompletableFuture<RecoveryReport> recover(
       RecoveryOptions options, Consumer<RecoveryReport> onProgress) {
     var readyAddress = new CompletableFuture<String>();
-    findReadyNode(createDeadline(), readyAddress);
+    findReadySeed(0, readyAddress);
     return readyAddress
         .thenCompose(address -> chooseCoordinator(address, options))
         .thenCompose(
@@ -276,10 +280,27 @@ final class AdminSender {
     return requireNonNull(map.getTree().getNode(TreeNode.ROOT_ID));
   }
 
+  /** Avoids a node that is down. If it answers, it is cut off, and finds all others unavailable. */
+  private String chooseMemberAddress() {
+    String address = synchronizer.chooseAnyAddress();
+    Collection<NodeRecord> nodes = map.getNodes();
+    if (nodes.stream()
+        .noneMatch(node -> node.state() == NodeState.DOWN && node.address().equals(address))) {
+      return address;
+    }
+    long nowNanos = rpc.getScheduler().nanoTime();
+    return nodes.stream()
+        .filter(node -> node.state() == NodeState.UP)
+        .map(NodeRecord::address)
+        .filter(candidate -> !rpc.getPeer(candidate).isUnresponsive(nowNanos))
+        .findFirst()
+        .orElse(address);
+  }
+
   private void callAnyNode(Message request, long deadlineNanos, Consumer<Message> onReply) {
     Scheduler scheduler = rpc.getScheduler();
     rpc.call(
-        synchronizer.chooseAnyAddress(),
+        chooseMemberAddress(),
         request,
         deadlineNanos - scheduler.nanoTime(),
         reply -> {
@@ -292,6 +313,25 @@ final class AdminSender {
                 MILLISECONDS.toNanos(50), () -> callAnyNode(request, deadlineNanos, onReply));
           } else {
             onReply.accept(reply);
+          }
+        });
+  }
+
+  private void findReadySeed(int seedIndex, CompletableFuture<String> future) {
+    List<String> seeds = synchronizer.getSeeds();
+    if (seedIndex == seeds.size()) {
+      findReadyNode(createDeadline(), future);
+      return;
+    }
+    rpc.call(
+        seeds.get(seedIndex),
+        new StatsRequest(),
+        timeoutNanos,
+        reply -> {
+          if (reply instanceof StatsReply) {
+            future.complete(seeds.get(seedIndex));
+          } else {
+            findReadySeed(seedIndex + 1, future);
           }
         });
   }

@@ -183,6 +183,10 @@ public final class MapSynchronizer {
     return seeds.get(scheduler.getRandom().nextInt(seeds.size()));
   }
 
+  public List<String> getSeeds() {
+    return seeds;
+  }
+
   public long getSyncCount() {
     return syncCount;
   }
