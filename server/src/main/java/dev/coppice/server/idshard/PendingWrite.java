@@ -481,6 +481,11 @@ final class PendingWrite {
     long[] remainingIds = shard.getSessions().getRefusedIds(message.clientId(), message.sequence());
     boolean isAbandoned = shard.getSessions().isAbandoned(message.clientId(), message.sequence());
     if (remainingIds == null) {
+      isAbandoned |=
+          reliesOnSequence()
+              && shard
+                  .getSessions()
+                  .precedesExpiredFencedSession(message.clientId(), message.sequence());
       if (isAbandoned) {
         context.counters().increment(Counter.WRITES_ABANDONED);
         String reason =

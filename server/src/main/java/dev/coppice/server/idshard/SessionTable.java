@@ -42,6 +42,9 @@ final class SessionTable {
   /** The limit of {@link #expiredSequences} over all shards, which takes about 8 MB with UUIDs. */
   private static final int MAX_EXPIRED_SESSION_COUNT = 65_536;
 
+  /** The stored {@code lastUseMillis} of an entry of {@link #expiredFencedSequences}. */
+  private static final long EXPIRED_FENCED_MILLIS = -1;
+
   /** The stored form of the table. */
   record Image(long clockMillis, List<SessionImage> sessions) {}
 
@@ -75,6 +78,10 @@ final class SessionTable {
   private final Object2LongLinkedOpenHashMap<String> expiredSequences =
       new Object2LongLinkedOpenHashMap<>(0);
 
+  /** The same for the fenced sessions, in the room that {@link #expiredSequences} leaves. */
+  private final Object2LongLinkedOpenHashMap<String> expiredFencedSequences =
+      new Object2LongLinkedOpenHashMap<>(0);
+
   private final int maxExpiredCount;
   private long clockMillis;
   private long heapBytes;
@@ -89,6 +96,10 @@ final class SessionTable {
     for (SessionImage saved : image.sessions()) {
       if (saved.reliesOnSequence() && saved.sequences().length == 0) {
         expiredSequences.put(saved.clientId().intern(), saved.minOpenSequence());
+        continue;
+      }
+      if (saved.lastUseMillis() == EXPIRED_FENCED_MILLIS) {
+        expiredFencedSequences.put(saved.clientId().intern(), saved.minOpenSequence());
         continue;
       }
       var session = new ClientSession();
@@ -116,6 +127,17 @@ final class SessionTable {
                     List.of(),
                     new long[0],
                     /* reliesOnSequence= */ true)));
+    expiredFencedSequences.forEach(
+        (clientId, sequence) ->
+            images.add(
+                new SessionImage(
+                    clientId,
+                    EXPIRED_FENCED_MILLIS,
+                    sequence,
+                    new long[0],
+                    List.of(),
+                    new long[0],
+                    /* reliesOnSequence= */ false)));
     fencedSessions.forEach((clientId, session) -> images.add(saveSession(clientId, session)));
     retainedSessions.forEach((clientId, session) -> images.add(saveSession(clientId, session)));
     return new Image(clockMillis, images);
@@ -150,6 +172,14 @@ final class SessionTable {
         < (session == null
             ? expiredSequences.getOrDefault(clientId, sequence)
             : session.minOpenSequence);
+  }
+
+  /**
+   * Returns whether an expired session whose writes all had tokens had moved past {@code sequence}.
+   * That matters only to a request without a token, which nothing else orders.
+   */
+  boolean precedesExpiredFencedSession(String clientId, long sequence) {
+    return sequence < expiredFencedSequences.getOrDefault(clientId, sequence);
   }
 
   /**
@@ -244,7 +274,19 @@ final class SessionTable {
         fencedSessions.size() + retainedSessions.size() > MAX_SESSION_COUNT
             ? MIN_RETENTION_MILLIS
             : RETENTION_MILLIS)) {
-      removeSession(fencedSessions.firstKey());
+      String clientId = fencedSessions.firstKey();
+      long sequence = requireNonNull(removeSession(clientId)).minOpenSequence;
+      expiredFencedSequences.putAndMoveToLast(
+          clientId, Math.max(sequence, expiredFencedSequences.getOrDefault(clientId, sequence)));
+      trimExpiredFencedSequences();
+    }
+    trimExpiredFencedSequences();
+  }
+
+  private void trimExpiredFencedSequences() {
+    while (!expiredFencedSequences.isEmpty()
+        && expiredFencedSequences.size() + expiredSequences.size() > maxExpiredCount) {
+      expiredFencedSequences.removeFirstLong();
     }
   }
 

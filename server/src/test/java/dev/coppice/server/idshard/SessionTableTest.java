@@ -95,6 +95,23 @@ class SessionTableTest {
     assertThat(restored.save().sessions()).hasSize(256);
   }
 
+  @Test
+  void expiredClientsWithTokensTakeOnlyTheRoomThatOthersLeave() {
+    SessionTable original = createTableWithExpiredClients(255);
+    admit(original, "older", 2);
+    admit(original, "newer", 2);
+    original.advanceClock(MINUTES.toMillis(31));
+
+    SessionTable table = restoreTable(original);
+
+    assertThat(table.isAbandoned("client-0", 1)).isTrue();
+    assertThat(table.precedesExpiredFencedSession("older", 1)).isFalse();
+    assertThat(table.precedesExpiredFencedSession("newer", 1)).isTrue();
+    assertThat(table.precedesExpiredFencedSession("newer", 2)).isFalse();
+    assertThat(table.isAbandoned("newer", 1)).isFalse();
+    assertThat(table.getHeapBytes()).isZero();
+  }
+
   /** An expected failure; see journal/expired-retry-overwrites.md. */
   @Test
   void earlierSequenceIsAbandonedAfterManyClientsHaveExpired() {
