@@ -121,6 +121,7 @@ final class AdmissionRound {
     var remainingRows = new BitSet();
     boolean mustWait = false;
     boolean areAllWaitsBlocked = true;
+    boolean mayAdmitPart = isPartialAdmissionDue;
     for (int row = 0; row < ids.length; row++) {
       if (!write.isAdmitted(row)) {
         Health health;
@@ -129,6 +130,8 @@ final class AdmissionRound {
           health = Health.UNAVAILABLE;
         } else if (!view.getReservations().claimTurn(ids[row], write)) {
           health = Health.UNDECIDED;
+          // The write whose turn it is may in turn wait for an id that this one holds.
+          mayAdmitPart = true;
         } else if (!reservedIds.add(ids[row])) {
           health = Health.UNDECIDED;
         } else {
@@ -155,7 +158,7 @@ final class AdmissionRound {
       if (!isSliceFull && write.refuseIfOverdue()) {
         return true;
       }
-      if (rows.isEmpty() || (!isPartialAdmissionDue && rows.size() < maxRowCount)) {
+      if (rows.isEmpty() || (!mayAdmitPart && rows.size() < maxRowCount)) {
         return rows.isEmpty() && areAllWaitsBlocked && write.refuseIfBlocking();
       }
       write.startPartialAdmission();
