@@ -5,8 +5,9 @@ although the other members announced themselves to it.
 
 **Cause.** An empty node follows an announcement only once every seed has answered that it has no cluster.
 
-**Why it stays.** Following it while seeds are silent was considered, and not built. A new cluster can have been founded on A and B, and be
-briefly unreachable. C cannot tell that from their removal, and would join the former cluster, whose members keep calling the same seeds.
-Clients that list C would then meet two clusters. The log names the awaited seeds, and adding a member to `--seeds` ends the wait.
+**Why it stays.** Following it while seeds are silent was considered, and not built. A new cluster can have been founded on the same seeds while the
+former members were silent, C emptied again, and A and B be briefly unreachable. C cannot tell that from their removal, and would join the former cluster, whose members keep calling the same seeds.
+Clients that list C would then meet two clusters. The log names the awaited seeds, and adding a member to `--seeds` should end the wait, which no test checks.
+A second model found this a valid trade-off, not a proof that no fix exists.
 
 **Test.** The expected failure `IdentityTest.lastSeedWithAReplacedDiskRejoins`.

@@ -34,6 +34,21 @@ of the simulator hid bugs. "Only speed" means that the old bound is an expected 
 
 [known-bugs-of-0.5.0.md](known-bugs-of-0.5.0.md) has the other items.
 
+## Tests that changed from b719639a to a0448003
+
+A model that made none of these changes read each one.
+
+| Test | Result |
+|---|---|
+| `ReturnedDiskTest` | As strict: it waits on a current map, and all three seeds fail without `admitLocalNode` |
+| `HeapLimitsTest`, in place of an expected failure | Stricter: more holders, nine heap sizes, a bound of 0.95 |
+| `SharedAddressTest`, in place of one in `ClockLeadTest` | As strict; the step now needs a new clock id |
+| The scenario `LOST_ACTIVE_VOTER` | Its timing changed, because it rarely reached its recovery; the checks are equal. Of 60 seeds, 9 rebuild both kinds. |
+| `RecoveryScripts`, `DemotedVoterTest`, `LiveMajorityTest` | They pass `--accept-data-loss` where nodes may have been evicted. **Restored:** no data may be at risk there, and only runs without the flag count as lossless. |
+| `DiskLosses` | **Weaker, and justified:** the known wait of two voters [includes an uncommitted promotion](simulator-misjudges-two-seeds.md), as a quorum does |
+| `ReadinessProbe` | A stricter probe and a gentler workload: `chaos` [awaits promotions](chaos-overlooks-demoted-voter.md). An expected failure keeps that case. |
+| `FaultInjector`, `StalledDiskTest`, `InputErrorTest`, `ResumedNodeTest`, `RepeatedTermTest`, `FastLeaderClockTest`, `test_restored_disk.py` | Stricter |
+
 ## Four tests that changed from bca1739f to 758aeb60
 
 A model that made none of these changes read them. `PauseTest` has further cases. `RebuiltShardClientTest` and `test_retries.py` have further

@@ -491,6 +491,7 @@ final class RecoveryScripts {
     if (report.state() == State.SUCCEEDED && report.isDataAtRisk()) {
       coverage.increment("recoveries_with_data_at_risk");
     } else if (report.state() == State.SUCCEEDED
+        && !mayBeEvicted
         && isRebuilt(report, Ids::isCell)
         && isRebuilt(report, Ids::isShard)) {
       coverage.increment("lossless_recoveries_of_both_kinds");

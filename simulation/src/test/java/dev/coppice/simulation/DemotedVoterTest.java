@@ -9,6 +9,7 @@ import dev.coppice.protocol.message.ClientMessage.RecoverReply;
 import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
+import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.message.NodeMessage.RecoveryReply;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
@@ -117,7 +118,7 @@ final class DemotedVoterTest {
     KnownIssue.expectFailure(
         () -> assertThat(restarted).allMatch(server -> server.node.isRecovered()));
 
-    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, true));
+    runLosslessRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, true));
     cluster.waitUntilRecovered(restarted);
   }
 
@@ -139,7 +140,7 @@ final class DemotedVoterTest {
               }
             });
 
-    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, true));
+    runLosslessRecovery(restarted.getFirst(), new RecoverRequest(1, false, false, true));
 
     cluster.waitUntilRecovered(restarted);
   }
@@ -162,7 +163,7 @@ final class DemotedVoterTest {
   @Test
   void restartedVotersServeOnceTheirDisksAreTrusted() {
     List<Server> restarted = restartActiveVoters();
-    runRecovery(restarted.getFirst(), new RecoverRequest(1, false, true, true));
+    runLosslessRecovery(restarted.getFirst(), new RecoverRequest(1, false, true, true));
     cluster.waitUntilRecovered(restarted);
   }
 
@@ -188,11 +189,16 @@ final class DemotedVoterTest {
     return server;
   }
 
-  private void runRecovery(Server coordinator, RecoverRequest request) {
+  private void runLosslessRecovery(Server coordinator, RecoverRequest request) {
+    assertThat(runRecovery(coordinator, request).isDataAtRisk()).isFalse();
+  }
+
+  private RecoveryReport runRecovery(Server coordinator, RecoverRequest request) {
     cluster.startRecovery(coordinator.address, request);
     cluster.runSeconds(40);
     var reply = (RecoverReply) cluster.await(() -> cluster.call(coordinator.address, request));
     assertThat(reply.report().state()).as(reply.report().error()).isEqualTo(State.SUCCEEDED);
+    return reply.report();
   }
 
   private static List<Replica> getReplicas(List<Server> servers) {

@@ -537,6 +537,7 @@ final class LiveMajorityTest {
     RecoveryReport report = pollRecovery(larger, address);
     assertThat(report.state()).isEqualTo(State.FAILED);
     assertThat(report.error()).contains("no node was evicted");
+    assertThat(report.isDataAtRisk()).isFalse();
   }
 
   /** {@code RecoverCommand} must print the second plan too, since only that has a warning. */
