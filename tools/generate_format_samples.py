@@ -123,6 +123,45 @@ def write_hdf5_storage_samples() -> None:
     write_hdf5("sparse-index.h5", VERSION_1_10, chunks=(1, 3), maxshape=(5000, 3))
 
 
+def write_hdf5_id_samples() -> None:
+    captions = [f"tile {value}" for value in IDS]
+    for name, datasets in {
+        "subgroup-ids.h5": {"meta/tiles/numbers": IDS},
+        "float-ids.h5": {"meta/ids": IDS.astype(float)},
+        "compound-ids.h5": {"meta": np.rec.fromarrays([IDS, IDS], names="tile,zoom")},
+        "compound-string-ids.h5": {"meta": np.rec.fromarrays([IDS.astype("S")], names="key")},
+        "string-ids.h5": {"keys": IDS.astype("S")},
+        "variable-string-ids.h5": {"keys": [str(value) for value in IDS]},
+        "row-vector-ids.h5": {"keys": IDS.reshape(1, -1)},
+        "unreadable-group.h5": {"meta/thumbnail": np.void(b"abc")},
+        "unrelated-metadata.h5": {
+            "captions": captions,
+            "meta/names": np.array(captions, "S"),
+            "meta/places": np.rec.fromarrays([np.array(captions, "S"), IDS / 3], names="name,area"),
+            "meta/norms": np.linalg.norm(VECTORS, axis=1),
+            "queries/ids": IDS[:4],
+            "neighbors": np.zeros((10, 5), np.int32),
+            "meta/broken": h5py.SoftLink("/missing"),
+            "meta/root": h5py.SoftLink("/"),
+        },
+    }.items():
+        with h5py.File(name, "w") as file:
+            file.update({"train": VECTORS, **datasets})
+    with h5py.File("unrelated-metadata.h5", "a") as file:
+        file["meta/cycle"] = file["meta"]
+        file.attrs.update(dimension=3, model_id=7, captions=captions)
+    write_hdf5("attribute-ids.h5")
+    with h5py.File("attribute-ids.h5", "a") as file:
+        file["train"].attrs["ids"] = IDS
+
+
+def write_paged_index_sample() -> None:
+    """Its chunk index ends with paged data blocks."""
+    values = (np.arange(3 * 45_500) % 251).astype(np.uint8).reshape(-1, 3)
+    with h5py.File("paged-index.h5", "w", libver=VERSION_1_10) as file:
+        file.create_dataset("train", data=values, chunks=(1, 1), maxshape=(None, 3))
+
+
 def write_npz_samples() -> None:
     np.savez("single.npz", VECTORS)
     np.savez("corrupt.npz", VECTORS)
@@ -184,6 +223,19 @@ def write_unusual_parquet_samples() -> None:
     frame.to_parquet("inferred-nulls.parquet", engine="fastparquet", index=False, has_nulls="infer")
 
 
+def write_oversized_page_sample() -> None:
+    """Adds 4,096 to the compressed_page_size of the last page."""
+    vectors = np.random.default_rng(0).random((300, 3), np.float32).round(2)
+    path = Path("oversized-page.parquet")
+    pq.write_table(pa.table({"id": np.arange(300), "vector": list(vectors)}), path)
+    offset = pq.read_metadata(path).row_group(0).column(1).data_page_offset
+    content = bytearray(path.read_bytes())
+    # Thrift: the page type, then the uncompressed and the compressed size as varints of two bytes.
+    assert content[offset] == content[offset + 2] == content[offset + 5] == 0x15
+    content[offset + 7] |= 0x40
+    path.write_bytes(content)
+
+
 def main() -> None:
     archive_path = Path("cli/src/test/resources/format-samples.zip").resolve()
     with tempfile.TemporaryDirectory() as directory:
@@ -192,9 +244,12 @@ def main() -> None:
         write_bitshuffle_samples()
         write_unusual_hdf5_samples()
         write_hdf5_storage_samples()
+        write_hdf5_id_samples()
+        write_paged_index_sample()
         write_npz_samples()
         write_parquet_samples()
         write_unusual_parquet_samples()
+        write_oversized_page_sample()
         with zipfile.ZipFile(archive_path, "w", zipfile.ZIP_DEFLATED) as archive:
             for name in sorted(os.listdir()):
                 archive.write(name)

@@ -54,6 +54,20 @@ def test_hdf5_file_with_an_opaque_attribute_is_imported(node: LocalCluster, tmp_
     result.check_returncode()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/hdf5-ids-ignored.md")
+def test_hdf5_ids_in_an_unreadable_group_are_not_ignored(tmp_path: Path) -> None:
+    path = tmp_path / "points.h5"
+    with h5py.File(path, "w") as file:
+        file.update({"train": np.ones((3, 2), np.float32), "meta/ids": [7, 8, 9], "meta/thumbnail": np.void(b"abc")})
+
+    # Ids that other tests store would prevent an import by row index.
+    with run_cluster(tmp_path, 1, "--dimension", 2, "--id-shards", 1) as empty_node:
+        command = [str(LAUNCHER), "import", str(path), "--seeds", empty_node.get_nodes()[0]["address"]]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+    assert "with ids from the row index" not in result.stdout
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/valid-parquet-refused.md")
 def test_parquet_column_of_over_2_gibibytes_is_read(node: LocalCluster, tmp_path: Path) -> None:
     """Once the first row is read, the import ends early, because its dimension is not the cluster's."""

@@ -11,7 +11,6 @@ import io.jhdf.dataset.chunked.Chunk;
 import io.jhdf.dataset.chunked.ChunkedDatasetBase;
 import io.jhdf.dataset.chunked.DatasetInfo;
 import io.jhdf.dataset.chunked.indexing.BTreeIndex;
-import io.jhdf.dataset.chunked.indexing.ExtensibleArrayIndex;
 import io.jhdf.dataset.chunked.indexing.FixedArrayIndex;
 import io.jhdf.dataset.chunked.indexing.ImplicitChunkIndex;
 import io.jhdf.dataset.chunked.indexing.SingleChunkIndex;
@@ -143,10 +142,7 @@ final class Hdf5Chunks {
     }
   }
 
-  /**
-   * This index lists chunks with the unlimited axis as the slowest. After an unwritten chunk jhdf
-   * gives the others wrong positions, so only a complete index is used.
-   */
+  /** This index lists chunks with the unlimited axis as the slowest, and must be complete. */
   private void readExtensibleArray(long address) {
     long[] shape = dataset.getDimensionsAsLong().clone();
     long[] maxShape = dataset.getMaxSize().clone();
@@ -163,9 +159,8 @@ final class Hdf5Chunks {
       expectedCount *= Math.ceilDiv(maxShape[axis], chunkShape[axis]);
     }
     Collection<Chunk> entries =
-        new ExtensibleArrayIndex(
-                storage, address, new DatasetInfo(chunkBytes, maxShape, chunkShape))
-            .getAllChunks();
+        Hdf5ExtensibleArray.readChunks(
+            storage, address, new DatasetInfo(chunkBytes, maxShape, chunkShape));
     if (entries.size() != expectedCount) {
       throw new IllegalArgumentException(
           ("%s has unwritten chunks within its maxshape: %d of %d are readable; write all rows,"

@@ -133,6 +133,7 @@ final class Hdf5Files {
       for (Group ancestor = group; ancestor != null; ancestor = ancestor.getParent()) {
         checkNoIds(ancestor, rowCount);
       }
+      Hdf5IdSearch.checkNoCandidates(List.of(file, vectors.getHdfFile()), rowCount);
     }
     return null;
   }
@@ -177,7 +178,7 @@ final class Hdf5Files {
   }
 
   /** jhdf parses the reference to such a type as if it were the type. */
-  private static boolean hasSharedType(Dataset dataset) {
+  static boolean hasSharedType(Dataset dataset) {
     return ((DatasetBase) dataset)
         .getHeader()
         .getMessageOfType(DataTypeMessage.class)
@@ -223,7 +224,7 @@ final class Hdf5Files {
   }
 
   /** Returns the function from a first row and a row count to a flat array of their elements. */
-  private static BiFunction<Long, Integer, Object> createReader(Dataset dataset) {
+  static BiFunction<Long, Integer, Object> createReader(Dataset dataset) {
     long[] shape = dataset.getDimensionsAsLong();
     // A link may lead to another file.
     checkComplete(dataset.getHdfFile());

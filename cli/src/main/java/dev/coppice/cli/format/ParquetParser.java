@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -57,6 +58,10 @@ final class ParquetParser {
       }
       checkRepetitionTypes(file.getFileMetaData(), layout);
       ColumnProjection projection = createProjection(file.getFileSchema(), layout);
+      ParquetPages.checkBounds(
+          input.content(),
+          file,
+          projection.projectsAll() ? _ -> true : Set.copyOf(layout.listNames())::contains);
       try (RowReader rows = file.buildRowReader().projection(projection).build()) {
         for (long rowIndex = 0; rows.hasNext(); rowIndex++) {
           rows.next();

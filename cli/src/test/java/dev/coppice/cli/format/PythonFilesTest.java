@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,10 @@ class PythonFilesTest {
     "bitshuffle-plain.h5, '', 100",
     "bitshuffle-zstd.h5, '', 100",
     "link-cycle.h5, '', 0",
+    "unrelated-metadata.h5, '', 0",
+    "subgroup-ids.h5, --id-column meta/tiles/numbers, 100",
+    "attribute-ids.h5, --row-ids, 0",
+    "unreadable-group.h5, '', 0",
     "group-names.h5, --dataset x:y/vectors, 100",
     "group-names.h5, --dataset ~a/vectors, 100",
     "whole.parquet.gz, '', 100",
@@ -89,6 +94,14 @@ class PythonFilesTest {
     "wrong-fletcher32.h5, checksum does not match",
     "layout-5.h5, layout message version",
     "labels.h5, could hold the ids",
+    "subgroup-ids.h5, /meta/tiles/numbers in subgroup-ids.h5 could hold the ids",
+    "float-ids.h5, could hold the ids",
+    "compound-ids.h5, could hold the ids",
+    "compound-string-ids.h5, could hold the ids",
+    "string-ids.h5, could hold the ids",
+    "variable-string-ids.h5, could hold the ids",
+    "row-vector-ids.h5, could hold the ids",
+    "attribute-ids.h5, of /train in attribute-ids.h5 could hold the ids",
     "labels.npz, --dataset=train does not exist",
     "corrupt.npz, checksum of arr_0.npy",
     "labels.parquet, could hold the ids",
@@ -125,6 +138,25 @@ class PythonFilesTest {
   @Test
   void readsParquetWhoseLastPageIsNearItsEnd() throws IOException {
     assertThat(read(extractFile("small.parquet"), parseOptions("")).ids()).hasSize(70);
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void rejectsParquetPageThatEndsBeyondItsColumnChunk() throws IOException {
+    assertRejected(extractFile("oversized-page.parquet"), parseOptions(""), "compressed_page_size");
+  }
+
+  @Test
+  void readsHdf5WithPagedChunkIndex() throws IOException {
+    int rowCount = 45_500;
+    var vectors = new float[3 * rowCount];
+    for (int index = 0; index < vectors.length; index++) {
+      vectors[index] = index % 251;
+    }
+    assertPoints(
+        read(extractFile("paged-index.h5"), parseOptions("")),
+        LongStream.range(0, rowCount).toArray(),
+        vectors);
   }
 
   private Path extractFile(String name) throws IOException {

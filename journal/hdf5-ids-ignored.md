@@ -1,0 +1,17 @@
+# `import` ignored HDF5 ids outside plain integer datasets
+
+**Found** by a model tester. Ids in a subgroup, a compound dataset, decimal strings, an attribute or a row vector were ignored, and the
+rows were stored under their row indexes, with exit code 0.
+
+**Cause.** Only integer columns in the vectors' group and its ancestors counted as possible ids.
+
+**Fix.** Before the row index is used, `Hdf5IdSearch` visits every dataset and attribute. One with an element per row needs an option
+if it has an id's name, integers, or strings whose first 256 are decimal, also as a compound's member. `.npz` already refuses any other array.
+
+**Test.** `PythonFilesTest`: the eight `*-ids.h5` of `write_hdf5_id_samples`; `unrelated-metadata.h5` must import without an option.
+
+**Cost.** Integer labels in any group now need `--row-ids`, as those beside the vectors did. The search reads every object header.
+
+**Open.** jhdf cannot list some valid groups and attributes, such as those with an opaque datatype. Refusing them was tried, but also
+refused files without ids that import correctly, such as one with 20,000 datasets in a `libver="latest"` subgroup. They are skipped with a warning, so ids
+in them are still ignored: `test_hdf5_ids_in_an_unreadable_group_are_not_ignored` is expected to fail. A fix needs another parser for groups.
