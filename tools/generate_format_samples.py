@@ -125,7 +125,7 @@ def write_hdf5_storage_samples() -> None:
 
 def write_hdf5_id_samples() -> None:
     captions = [f"tile {value}" for value in IDS]
-    for name, datasets in {
+    layouts: dict[str, dict[str, Any]] = {
         "subgroup-ids.h5": {"meta/tiles/numbers": IDS},
         "float-ids.h5": {"meta/ids": IDS.astype(float)},
         "compound-ids.h5": {"meta": np.rec.fromarrays([IDS, IDS], names="tile,zoom")},
@@ -144,7 +144,8 @@ def write_hdf5_id_samples() -> None:
             "meta/broken": h5py.SoftLink("/missing"),
             "meta/root": h5py.SoftLink("/"),
         },
-    }.items():
+    }
+    for name, datasets in layouts.items():
         with h5py.File(name, "w") as file:
             file.update({"train": VECTORS, **datasets})
     with h5py.File("unrelated-metadata.h5", "a") as file:
