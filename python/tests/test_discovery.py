@@ -3,7 +3,7 @@
 import json
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
@@ -20,6 +20,7 @@ class ScriptedNode(ThreadingHTTPServer):
         self.summary_count = 0
         self.summary_lock = threading.Lock()
         self.point_paths: set[str] = set()
+        self.on_write: Callable[[], None] = lambda: None
         threading.Thread(target=self.serve_forever, args=(0.01,)).start()
 
     def stop_server(self) -> None:
@@ -40,6 +41,11 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.send_response(200)
         self.end_headers()
         self.wfile.write(json.dumps({"settings": {"dimension": 1}, "nodes": nodes, "vector": [1]}).encode())
+
+    def do_POST(self) -> None:
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.on_write()
+        self.do_GET()
 
 
 class OffsetClock:
@@ -118,3 +124,19 @@ def test_refresh_of_large_cluster_is_rare_and_keeps_selected_nodes(
         wait_for_refresh()
     assert node.summary_count == 4
     assert len(node.point_paths) == 4
+
+
+def test_long_call_discovers_added_node(nodes: list[ScriptedNode], clock: OffsetClock) -> None:
+    """The node is added during the first of two batches."""
+    seed, added = nodes
+    client = coppice.Client(seed.url, timeout_s=1, concurrency=1)
+
+    def add_node() -> None:
+        seed.states_by_url[added.url] = "UP"
+        clock.offset_s += 21
+
+    seed.on_write = add_node
+    client.delete(range(10_001))
+    wait_for_refresh()
+    seed.stop_server()
+    assert client.get(1) is not None

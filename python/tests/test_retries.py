@@ -41,6 +41,7 @@ class ScriptedServer(ThreadingHTTPServer):
         self.bodies: list[bytes] = []
         self.has_write_tokens = True
         self.received_tokens: list[str] = []
+        self.delay_s = 0.0
 
     def connect_client(self, concurrency: int = 1) -> coppice.Client:
         url = f"127.0.0.1:{self.server_port}"
@@ -59,6 +60,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         self.server.bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
         self.server.received_tokens.append(self.headers["Coppice-Write-Token"])
+        if self.server.delay_s:
+            time.sleep(self.server.delay_s)
         replies = self.server.replies
         if self.server.replies_by_sequence:
             replies = self.server.replies_by_sequence.get(json.loads(self.server.bodies[-1])["sequence"], replies)
@@ -425,3 +428,67 @@ def test_upsert_is_repeated_after_a_removed_old_node_has_rejected_its_method(ser
     server.replies = [(405, json.dumps(error).encode()), OK]
     server.connect_client().upsert(1, [0.0])
     assert len(server.bodies) == 2
+
+
+def test_timeout_restarts_when_a_batch_makes_progress(server: ScriptedServer) -> None:
+    """The backoffs between the attempts add up to more than `timeout_s`."""
+    server.replies = [*(create_write_error(list(range(count)), []) for count in range(10, 0, -1)), OK]
+    server.connect_client().delete(np.arange(11))
+    assert len(server.bodies) == 11
+
+
+def create_stale_error(refused_ids: list[int]) -> Reply:
+    error = {"code": "STALE_WRITE_TOKEN", "message": "scripted", "refused_ids": refused_ids, "unknown_ids": []}
+    return (409, json.dumps({"error": error}).encode())
+
+
+@pytest.mark.parametrize(
+    ("earlier_replies", "expected_sequences", "expected_ids"),
+    [
+        ([], [1, 2, 2, 3], [2]),
+        ([NO_ANSWER], [1, 1, 1, 1, 2], [1, 2, 3]),
+        ([create_write_error([], [2])], [1, 1, 1, 1, 2], [1, 2, 3]),
+        ([create_write_error([2], [1])], [1, 1, 2, 2, 3], [2]),
+    ],
+)
+def test_slow_stale_batch_is_reduced_to_its_certainly_refused_ids(
+    server: ScriptedServer, earlier_replies: list[Reply], expected_sequences: list[int], expected_ids: list[int]
+) -> None:
+    server.delay_s = 0.35
+    server.replies = [*earlier_replies, create_stale_error([2]), create_stale_error([2]), OK]
+    client = coppice.Client(f"127.0.0.1:{server.server_port}", concurrency=1)
+    client.delete([1, 2, 3])
+    client.delete(4)
+    assert [request["sequence"] for request in server.get_requests()] == expected_sequences
+    assert server.get_requests()[-2]["ids"] == expected_ids
+
+
+def test_reduced_batch_reports_only_its_own_ids(server: ScriptedServer) -> None:
+    server.delay_s = 0.35
+    server.replies = [create_stale_error([2]), NO_ANSWER]
+    with pytest.raises(coppice.WriteError) as failure:
+        server.connect_client().delete([1, 2, 3])
+    assert (failure.value.refused_ids.tolist(), failure.value.unknown_ids.tolist()) == ([], [2])
+
+
+def test_request_takes_no_lock(server: ScriptedServer) -> None:
+    """Python 3.14 can raise an interrupt between `__enter__` and the block of `with`, which leaves the lock held."""
+    server.replies = [NO_ANSWER, OK]
+    source = """
+import sys, threading
+
+lock_types = (type(threading.Lock()), type(threading.RLock()))
+locations = set()
+
+def record_lock(frame, event, function):
+    if event == "c_call" and isinstance(getattr(function, "__self__", None), lock_types):
+        locations.add((frame.f_code.co_filename, frame.f_lineno))
+
+client._discover = False
+sys.setprofile(record_lock)
+client.delete(1)
+client.close()
+sys.setprofile(None)
+assert not locations, locations
+"""
+    run_program(server, source)

@@ -7,6 +7,7 @@ import os
 import re
 import threading
 import time
+import weakref
 from collections.abc import Sequence, Set
 from contextlib import suppress
 from pathlib import Path
@@ -136,7 +137,6 @@ class Client:
             return _binary.encode_upsert(id_array[rows], matrix[rows], client_id, sequence)
 
         batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // self._dimension)
-        self._prepare_transport()
         # A proxy may repeat a PUT unseen, which turns a stored id into a refused one. Nodes of 0.5.0 take only PUT.
         self._is_cluster_upgraded |= self._transport.has_write_token()
         method, path = ("POST", "/v1/points/upsert") if self._is_cluster_upgraded else ("PUT", "/v1/points")
@@ -155,14 +155,13 @@ class Client:
             return json.dumps(fields).encode()
 
         path = "/v1/points/delete"
-        self._prepare_transport()
         self._writer.write(Write("POST", path, JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch))
 
     def get(self, point_id: int | np.integer[Any]) -> NDArray[np.float32] | None:
         """Returns the vector of a point, or None if the id is absent."""
         path = f"/v1/points/{convert_integer('point_id', point_id, 0, MAX_ID)}"
         try:
-            fields = self._prepare_transport().read_json("GET", path, lambda _: b"")
+            fields = self._transport.read_json("GET", path, lambda _: b"")
         except NotFoundError:
             return None
         return np.array(fields["vector"], dtype=np.float32)
@@ -179,7 +178,7 @@ class Client:
         """
         array = convert_vectors("queries", queries, self._dimension)
         options = _convert_search_options(k, allow_partial, max_distance)
-        results = _searcher.search_vectors(self._prepare_transport(), np.atleast_2d(array), options)
+        results = _searcher.search_vectors(self._transport, np.atleast_2d(array), options)
         return results[0].to_search_result() if array.ndim == 1 else stack_results(results)
 
     def search_by_id(
@@ -196,15 +195,14 @@ class Client:
             NotFoundError: No point has the id.
         """
         return _searcher.search_point(
-            self._prepare_transport(),
+            self._transport,
             convert_integer("point_id", point_id, 0, MAX_ID),
             _convert_search_options(k, allow_partial, max_distance),
         ).to_search_result()
 
     def get_cluster(self) -> dict[str, Any]:
         """Returns the nodes, cells and recent events, as `GET /v1/cluster` describes them."""
-        transport = self._prepare_transport()
-        status: dict[str, Any] = transport.read_json("GET", "/v1/cluster", lambda _: b"")
+        status: dict[str, Any] = self._transport.read_json("GET", "/v1/cluster", lambda _: b"")
         self._record_nodes(status)
         return status
 
@@ -236,15 +234,22 @@ class Client:
             self._seed_urls, self._token, self._ca_certificate, self._timeout_s, self._concurrency, self._cluster_id
         )
         transport.set_discovered_urls(self._discovered_urls)
+        # A reference cycle would keep the connections of a discarded client open.
+        client_reference = weakref.ref(self)
+
+        def start_due_discovery() -> None:
+            if (client := client_reference()) is not None:
+                client._start_due_discovery()
+
+        transport.before_send = start_due_discovery
         return transport, Writer(transport)
 
-    def _prepare_transport(self) -> Transport:
+    def _start_due_discovery(self) -> None:
         if self._discover and self._is_discovery_due():
             self._discovery_time = time.monotonic()
             # No thread can start during the interpreter's shutdown.
             with suppress(RuntimeError):
                 threading.Thread(target=self._refresh_nodes, name="coppice-discovery").start()
-        return self._transport
 
     def _is_discovery_due(self) -> bool:
         elapsed_s = time.monotonic() - self._discovery_time

@@ -11,6 +11,7 @@ from typing import Any
 
 import urllib3
 from urllib3.connection import HTTPConnection, HTTPSConnection
+from urllib3.poolmanager import PoolKey
 from urllib3.util import wait_for_read, wait_for_write
 
 _CONNECT_TIMEOUT_S = 2.0
@@ -106,8 +107,32 @@ class _SecurePool(urllib3.HTTPSConnectionPool):
     QueueCls = _IdleConnections  # type: ignore[assignment]
 
 
+class _PoolManager(urllib3.PoolManager):
+    """Keeps the pools in a plain dict. An interrupt can leave the lock of the base class held."""
+
+    def __init__(self, max_pool_count: int, **pool_options: Any) -> None:
+        super().__init__(**pool_options)
+        self._max_pool_count = max_pool_count
+        self._pools_by_key: dict[PoolKey, urllib3.HTTPConnectionPool] = {}
+
+    def connection_from_pool_key(
+        self, pool_key: PoolKey, request_context: dict[str, Any]
+    ) -> urllib3.HTTPConnectionPool:
+        pool = self._pools_by_key.get(pool_key)
+        if pool is None:
+            address = (request_context["scheme"], request_context["host"], request_context["port"])
+            pool = self._pools_by_key.setdefault(pool_key, self._new_pool(*address, request_context))
+            # A pool closes its connections once its last request has released it.
+            for oldest_key in list(self._pools_by_key.copy())[: -self._max_pool_count]:
+                self._pools_by_key.pop(oldest_key, None)
+        return pool
+
+    def clear(self) -> None:
+        self._pools_by_key.clear()
+
+
 def create_pools(concurrency: int, ca_certificate: str | None) -> urllib3.PoolManager:
-    pools = urllib3.PoolManager(num_pools=4 * concurrency, maxsize=concurrency, retries=False, ca_certs=ca_certificate)
+    pools = _PoolManager(4 * concurrency, maxsize=concurrency, retries=False, ca_certs=ca_certificate)
     pools.pool_classes_by_scheme = {"http": _Pool, "https": _SecurePool}
     return pools
 

@@ -5,7 +5,6 @@ import json
 import math
 import random
 import ssl
-import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -86,6 +85,11 @@ class Transport:
 
     Requests rotate over a few nodes, chosen at random so that clients spread over the cluster. A
     node that fails is avoided for a while, and the next one takes its share.
+
+    It has no lock, because an interrupt could leave one held. `_urls` is replaced, never modified.
+
+    Attributes:
+        before_send: Called before each attempt for which the transport selects the node.
     """
 
     def __init__(
@@ -100,6 +104,7 @@ class Transport:
         self.cluster_id = cluster_id and cluster_id.lower()
         self.concurrency = concurrency
         self.timeout_s = timeout_s
+        self.before_send: Callable[[], None] = lambda: None
         self._seed_urls = list(seed_urls)
         self._headers = {} if token is None else {"Authorization": f"Bearer {token}"}
         self._pools = create_pools(concurrency, ca_certificate)
@@ -107,7 +112,6 @@ class Transport:
         self._random = random.Random()
         self._urls = list(set(seed_urls))
         self._random.shuffle(self._urls)
-        self._lock = threading.Lock()
         self._failure_times: dict[str, float] = {}
         self._rejection_times: dict[str, float] = {}
         self._clock = SendClock()
@@ -120,14 +124,12 @@ class Transport:
     def set_discovered_urls(self, urls: Sequence[str]) -> None:
         all_urls = list({*self._seed_urls, *urls})
         self._random.shuffle(all_urls)
-        with self._lock:
-            # A new order selects other nodes, which need new connections.
-            if set(all_urls) != set(self._urls):
-                self._urls = all_urls
+        # A new order selects other nodes, which need new connections.
+        if set(all_urls) != set(self._urls):
+            self._urls = all_urls
 
     def has_failure_since(self, start_time: float) -> bool:
-        with self._lock:
-            return any(failure_time > start_time for failure_time in self._failure_times.values())
+        return any(failure_time > start_time for failure_time in self._failure_times.copy().values())
 
     def get_write_token(self) -> str:
         return self._write_token
@@ -136,12 +138,21 @@ class Transport:
         """Returns False until a node has issued one, which none does while the cluster has a node of 0.5.0."""
         return self._write_token != _INITIAL_WRITE_TOKEN
 
-    def generate_attempts(self, needs_backoff: Callable[[], bool] = lambda: True) -> Iterator[float]:
-        """Yields the timeout for each attempt, in seconds, and backs off between attempts."""
+    def generate_attempts(
+        self, needs_backoff: Callable[[], bool] = lambda: True, count_completed: Callable[[], int] = lambda: 0
+    ) -> Iterator[float]:
+        """Yields the timeout for each attempt, in seconds, and backs off between attempts.
+
+        `timeout_s` restarts after each attempt that has increased `count_completed()`.
+        """
         deadline = time.monotonic() + self.timeout_s
         backoff_s = _FIRST_BACKOFF_S
         while True:
+            completed_count = count_completed()
             yield min(NODE_TIMEOUT_S, max(deadline - time.monotonic(), 0.001))
+            if count_completed() > completed_count:
+                deadline = time.monotonic() + self.timeout_s
+                backoff_s = min(backoff_s, self.timeout_s / 4)
             if time.monotonic() + 2 * backoff_s >= deadline:
                 return
             if needs_backoff():
@@ -167,6 +178,7 @@ class Transport:
         self, method: str, path: str, body: bytes, media_type: str, timeout_s: float, write_token: str = ""
     ) -> Response | Failure:
         """Makes one attempt on one node of the cluster."""
+        self.before_send()
         rejected_urls = set()
         url = self._select_url()
         while True:
@@ -174,9 +186,8 @@ class Transport:
             if isinstance(reply, Response) or not reply.is_foreign:
                 return reply
             rejected_urls.add(url)
-            with self._lock:
-                self._rejection_times[url] = time.monotonic()
-                has_other_url = not rejected_urls.issuperset(self._urls)
+            self._rejection_times[url] = time.monotonic()
+            has_other_url = not rejected_urls.issuperset(self._urls)
             url = self._select_url()
             if url in rejected_urls:
                 return replace(reply, is_transient=reply.is_transient or has_other_url)
@@ -192,15 +203,13 @@ class Transport:
 
     def find_other_url(self, url: str) -> str | None:
         """Returns a node other than `url` that has not failed recently."""
-        with self._lock:
-            other_urls = [other_url for other_url in self._list_healthy_urls(self.concurrency + 1) if other_url != url]
+        other_urls = [other_url for other_url in self._list_healthy_urls(self.concurrency + 1) if other_url != url]
         return self._random.choice(other_urls) if other_urls else None
 
     def find_returned_url(self, url: str) -> str | None:
         """Returns a node other than `url` that answers a probe. Those with the oldest failures are probed first."""
-        with self._lock:
-            other_urls = [other for other in self._urls if other != url and not self._is_foreign(other)]
-            other_urls.sort(key=lambda other: self._failure_times.get(other, -math.inf))
+        other_urls = [other for other in self._urls if other != url and not self._is_foreign(other)]
+        other_urls.sort(key=lambda other: self._failure_times.get(other, -math.inf))
 
         def probe_url(other_url: str, stop: StopFlag) -> str | None:
             if stop.is_set():
@@ -228,8 +237,7 @@ class Transport:
         def is_alive() -> bool:
             # Without another node to ask, waiting is the only option; one that has failed recently may
             # be back. A node that refuses the probe may be shutting down, and still answer.
-            with self._lock:
-                has_other_url = any(other != url and not self._is_foreign(other) for other in self._urls)
+            has_other_url = any(other != url and not self._is_foreign(other) for other in self._urls)
             reply = has_other_url and self._probe_node(url, interval_s)
             return not (isinstance(reply, Failure) and reply.is_timeout)
 
@@ -296,17 +304,15 @@ class Transport:
         return healthy_urls
 
     def _select_url(self) -> str:
-        with self._lock:
-            healthy_urls = self._list_healthy_urls(self.concurrency)
-            if not healthy_urls:
-                return min(self._urls, key=self._failure_times.__getitem__)
-            self._request_count += 1
-            return healthy_urls[self._request_count % len(healthy_urls)]
+        healthy_urls = self._list_healthy_urls(self.concurrency)
+        if not healthy_urls:
+            return min(self._urls, key=lambda url: self._failure_times.get(url, -math.inf))
+        self._request_count += 1
+        return healthy_urls[self._request_count % len(healthy_urls)]
 
     def record_failure(self, url: str) -> None:
         """Avoids the node for a while."""
-        with self._lock:
-            self._failure_times[url] = time.monotonic()
+        self._failure_times[url] = time.monotonic()
 
 
 def _get_cluster_id(response: urllib3.BaseHTTPResponse) -> str | None:

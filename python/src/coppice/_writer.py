@@ -20,6 +20,8 @@ _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _TIMED_OUT_S = 0.8 * NODE_TIMEOUT_S
 _NO_IDS = np.empty(0, dtype=np.uint64)
 _TOKEN_POLL_INTERVAL_S = 0.1
+# An ID shard first reserves a stale id for this long, and only for a retry with the same sequence.
+_RESERVATION_S = 0.3
 
 
 @dataclass(frozen=True, eq=False)
@@ -58,6 +60,10 @@ class _Stream:
     def __init__(self) -> None:
         self.client_id = str(uuid.uuid4())
         self.sequence = 0
+
+    def encode_next_batch(self, write: Write, rows: NDArray[np.intp]) -> bytes:
+        self.sequence += 1
+        return write.encode_batch(rows, self.client_id, self.sequence)
 
 
 class _StreamPool:
@@ -133,21 +139,22 @@ class Writer:
                     error = CoppiceError("another write of this client has taken the whole timeout", "UNAVAILABLE")
                     outcome: _Incomplete | None = _Incomplete(error, ids, _NO_IDS)
                 else:
-                    stream.sequence += 1
-                    body = write.encode_batch(batch_rows, stream.client_id, stream.sequence)
-                    outcome = self._send_batch(write, ids, body, stop, has_earlier_failure=bool(outcomes))
+                    outcome = self._send_batch(write, batch_rows, stream, stop, has_earlier_failure=bool(outcomes))
             if outcome:
                 outcomes.append(outcome)
                 if not outcome.allows_further_batches:
                     stop.set()
 
     def _send_batch(
-        self, write: Write, ids: NDArray[np.uint64], body: bytes, stop: StopFlag, has_earlier_failure: bool
+        self, write: Write, rows: NDArray[np.intp], stream: _Stream, stop: StopFlag, has_earlier_failure: bool
     ) -> _Incomplete | None:
         """Repeats one request. An id is refused only if every attempt certainly refused it.
 
         After an earlier batch has waited in vain for a lost cell, this one asks only a second node.
         """
+        ids = write.ids[rows]
+        body = stream.encode_next_batch(write, rows)
+        body_row_count = len(rows)
         id_failure_count = 0
         allows_further_batches = False
         pending_ids = ids
@@ -160,7 +167,10 @@ class Writer:
             """A new token is used at once, before the ids are written again."""
             return renewal is None
 
-        for _ in self._transport.generate_attempts(needs_backoff):
+        def count_acknowledged() -> int:
+            return len(ids) - len(pending_ids)
+
+        for _ in self._transport.generate_attempts(needs_backoff, count_acknowledged):
             # An interrupt can end the call before this thread. A token that is read before the check precedes that.
             write_token = write_token or self._transport.get_write_token()
             if stop.is_set():
@@ -193,6 +203,16 @@ class Writer:
             id_failure_count += concerns_only_ids and renewal is None and failure.error.code != "OVERLOADED"
             if not failure.is_transient or stop.is_set() or (has_earlier_failure and id_failure_count == 2):
                 break
+            if (
+                renewal is not None
+                and time.monotonic() - start_time > _RESERVATION_S
+                and 2 * len(pending_ids) <= body_row_count
+                and not np.isin(pending_ids, uncertain_ids).any()
+            ):
+                # The token would age during another whole upload. No attempt can still apply these ids,
+                # so a new sequence cannot apply them twice.
+                body = stream.encode_next_batch(write, rows[np.isin(ids, pending_ids)])
+                body_row_count = len(pending_ids)
         is_uncertain = np.isin(pending_ids, uncertain_ids)
         return _Incomplete(error, pending_ids[~is_uncertain], pending_ids[is_uncertain], allows_further_batches)
 
