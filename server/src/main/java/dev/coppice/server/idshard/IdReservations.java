@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class IdReservations {
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
 
+  /** Bounds the delay of other writes by a slow caller that has given up. */
+  private static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(3000);
+
   private static final int MAX_RETAINED_REQUEST_COUNT = 256;
 
   private record RequestKey(String clientId, long sequence) {
@@ -38,6 +41,7 @@ final class IdReservations {
   private static final class Reservation {
     final Key key;
     final long startNanos;
+    long renewalNanos;
     long expiryNanos;
 
     /** The repeated request, once it has arrived. */
@@ -64,6 +68,14 @@ final class IdReservations {
   private final Object2LongLinkedOpenHashMap<RequestKey> firstStartNanosByRequest =
       new Object2LongLinkedOpenHashMap<>();
 
+  /** When a request was refused whose reservation then expired before its retry. Oldest first. */
+  private final Object2LongLinkedOpenHashMap<RequestKey> refusalNanosByLateRequest =
+      new Object2LongLinkedOpenHashMap<>();
+
+  /** The time that such a request's retry took, once it has arrived. Oldest first. */
+  private final Object2LongLinkedOpenHashMap<RequestKey> retryNanosByRequest =
+      new Object2LongLinkedOpenHashMap<>();
+
   private boolean isExpiryScheduled;
 
   IdReservations(Scheduler scheduler, Runnable onExpiry) {
@@ -80,10 +92,29 @@ final class IdReservations {
   /** Lets a retry of {@code write} precede the writes that started later, but delays none now. */
   void retainPriority(long id, PendingWrite write) {
     releaseId(id, write);
-    firstStartNanosByRequest.putAndMoveToLast(new RequestKey(write), getFirstStartNanos(write));
-    if (firstStartNanosByRequest.size() > MAX_RETAINED_REQUEST_COUNT) {
-      firstStartNanosByRequest.removeFirstLong();
+    putBounded(firstStartNanosByRequest, new RequestKey(write), getFirstStartNanos(write));
+  }
+
+  private static void putBounded(
+      Object2LongLinkedOpenHashMap<RequestKey> nanosByRequest, RequestKey key, long nanos) {
+    nanosByRequest.putAndMoveToLast(key, nanos);
+    if (nanosByRequest.size() > MAX_RETAINED_REQUEST_COUNT) {
+      nanosByRequest.removeFirstLong();
     }
+  }
+
+  /** A request whose retry has missed its reservation gets twice the time that the retry took. */
+  private long computeTimeoutNanos(PendingWrite write) {
+    var key = new RequestKey(write);
+    if (refusalNanosByLateRequest.containsKey(key)) {
+      long retryNanos = scheduler.nanoTime() - refusalNanosByLateRequest.removeLong(key);
+      putBounded(retryNanosByRequest, key, retryNanos);
+    }
+    long retryNanos = retryNanosByRequest.getOrDefault(key, 0L);
+    // A reservation that the next retry would miss too only delays the other writes.
+    return retryNanos >= MAX_TIMEOUT_NANOS
+        ? TIMEOUT_NANOS
+        : Math.clamp(2 * retryNanos, TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   }
 
   private long getFirstStartNanos(PendingWrite write) {
@@ -94,7 +125,8 @@ final class IdReservations {
     Reservation reservation =
         reservationsByKey.computeIfAbsent(
             new Key(id, write), key -> new Reservation(key, getFirstStartNanos(write)));
-    reservation.expiryNanos = scheduler.nanoTime() + TIMEOUT_NANOS;
+    reservation.renewalNanos = scheduler.nanoTime();
+    reservation.expiryNanos = reservation.renewalNanos + computeTimeoutNanos(write);
     reservation.write = null;
     scheduleExpiry();
     return reservation;
@@ -112,6 +144,7 @@ final class IdReservations {
     }
     if (own != null) {
       own.write = write;
+      own.expiryNanos = Math.min(own.expiryNanos, scheduler.nanoTime() + TIMEOUT_NANOS);
       queue.add(own);
     }
     return (own == null ? write.startNanos : own.startNanos) <= queue.first().startNanos;
@@ -152,6 +185,10 @@ final class IdReservations {
       if (write != null && write.isWaitingForWrites()) {
         reservation.expiryNanos = nowNanos + TIMEOUT_NANOS;
       } else if (reservation.expiryNanos <= nowNanos) {
+        if (write == null) {
+          var key = new RequestKey(reservation.key.clientId(), reservation.key.sequence());
+          putBounded(refusalNanosByLateRequest, key, reservation.renewalNanos);
+        }
         removeReservation(reservation);
         onExpiry.run();
       }
