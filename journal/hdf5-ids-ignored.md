@@ -12,6 +12,6 @@ if it has an id's name, integers, or strings whose first 256 are decimal, also a
 
 **Cost.** Integer labels in any group now need `--row-ids`, as those beside the vectors did. The search reads every object header.
 
-**Open.** jhdf cannot list some valid groups and attributes, such as those with an opaque datatype. Refusing them was tried, but also
-refused files without ids that import correctly, such as one with 20,000 datasets in a `libver="latest"` subgroup. They are skipped with a warning, so ids
-in them are still ignored: `test_hdf5_ids_in_an_unreadable_group_are_not_ignored` is expected to fail. A fix needs another parser for groups.
+**Unreadable objects.** jhdf cannot list some valid groups and attributes, such as those with an opaque datatype, or a `libver="latest"` group
+of 20,000 datasets. A first version skipped them with a warning, and so still ignored their ids. They now count as possible ids, and such a file needs an
+option even if it has none: `test_hdf5_ids_in_an_unreadable_group_are_not_ignored`.

@@ -54,7 +54,6 @@ def test_hdf5_file_with_an_opaque_attribute_is_imported(node: LocalCluster, tmp_
     result.check_returncode()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/hdf5-ids-ignored.md")
 def test_hdf5_ids_in_an_unreadable_group_are_not_ignored(tmp_path: Path) -> None:
     path = tmp_path / "points.h5"
     with h5py.File(path, "w") as file:
@@ -65,7 +64,8 @@ def test_hdf5_ids_in_an_unreadable_group_are_not_ignored(tmp_path: Path) -> None
         command = [str(LAUNCHER), "import", str(path), "--seeds", empty_node.get_nodes()[0]["address"]]
         result = subprocess.run(command, capture_output=True, text=True, timeout=120)
 
-    assert "with ids from the row index" not in result.stdout
+    assert result.returncode == 2
+    assert "could hold the ids" in result.stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/valid-parquet-refused.md")

@@ -20,12 +20,9 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Searches all datasets and attributes of HDF5 files for values that could be the rows' ids. */
 final class Hdf5IdSearch {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Hdf5IdSearch.class);
   private static final int SAMPLE_ROW_COUNT = 256;
   private static final Pattern DECIMAL_INTEGER = Pattern.compile("[+-]?\\d+(\\.0*)?");
 
@@ -74,16 +71,15 @@ final class Hdf5IdSearch {
     }
   }
 
-  /** jhdf cannot list some valid groups, which must not prevent importing the rest of the file. */
+  /** jhdf cannot list some valid groups, which may hold ids. */
   private static Collection<Node> listChildren(Group group) {
     try {
       return group.getChildren().values();
     } catch (RuntimeException e) {
-      LOGGER.warn(
-          "Cannot search the group {} for ids: {}",
-          group.getPath(),
-          TextValues.describeRootCause(e));
-      return List.of();
+      throw createAmbiguityError(
+          "the unreadable group %s (%s)"
+              .formatted(group.getPath(), TextValues.describeRootCause(e)),
+          group);
     }
   }
 
@@ -103,11 +99,10 @@ final class Hdf5IdSearch {
     try {
       return node.getAttributes().values();
     } catch (RuntimeException e) {
-      LOGGER.warn(
-          "Cannot search the attributes of {} for ids: {}",
-          node.getPath(),
-          TextValues.describeRootCause(e));
-      return List.of();
+      throw createAmbiguityError(
+          "an unreadable attribute of %s (%s)"
+              .formatted(node.getPath(), TextValues.describeRootCause(e)),
+          node);
     }
   }
 
