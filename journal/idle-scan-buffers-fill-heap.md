@@ -1,6 +1,6 @@
 # Idle scan buffers and pending WAL records filled a small heap
 
-- **Found by:** a model tester, with the mixed load of [memory-limits-exceed-heap.md](memory-limits-exceed-heap.md) on 256 MiB heaps.
+- **Found by:** a model tester, with the mixed load of [request-memory.md](request-memory.md) on 256 MiB heaps.
 - **Symptom:** a node ended with `OutOfMemoryError` in one of two runs.
 - **Cause:** its heap dump held, in MiB: sessions 61, pending WAL records 52, scan workers' shortlists and collectors 24, results of search batches 22,
   small byte arrays (probably their JSON text) 25, unflushed rows 14 and snapshot chunks 11. Departure records were negligible. The limit of pending
@@ -11,4 +11,4 @@
   had at most 17 full collections, against 51. That margin is small, and four runs do not show that the crash is gone.
 - **Tests:** `SearcherRetentionTest`, `JsonResponsesTest`, `NodeTuningTest.pendingWalRecordsTakeAtMostAnEighthOfTheHeap`.
 - **Cost (not measured):** queries with `k` above about 450 that share a pass allocate their shortlists again. With a heap under 2 GiB a slow disk refuses writes earlier.
-- **Later:** [the budgets were reduced](memory-limits-exceed-heap.md) to fit the heap together. Running scans are not charged.
+- **Open:** nothing bounds the sum of the budgets, and running scans are not charged.

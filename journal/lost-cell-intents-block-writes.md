@@ -12,5 +12,3 @@
 - **Tests:** `StuckIntentTest`; `IntentMemoryTest` shows that a slow cell stays out of the reserve.
 - **Cost:** Intents may take 2 *W*, a quarter of the heap. Each further outage that begins under a bulk write while the first lasts takes
   about *W*/16 per leading node from the reserve. When it is empty, writes stop as before.
-
-The shares of the heap were [reduced later](memory-limits-exceed-heap.md).

@@ -21,5 +21,3 @@ These requests can still fill the sessions' memory, and new clients are then ref
 per MiB of heap, counted up to 2 GiB, or 33,000 refused ids while a node runs 0.5.0. The expected failure is
 `ShardMemoryTest.refusedIdsOfAClientThatHasEndedDoNotBlockNewOnes`. Dropping an open request's rows early would be safe, but the retry that
 its caller is promised could never succeed.
-
-The shares of the heap were [reduced later](memory-limits-exceed-heap.md).

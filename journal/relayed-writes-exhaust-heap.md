@@ -8,5 +8,3 @@
 - **Tests:** `TransportBudgetsTest.refusesWritesBeyondTheBudgetUntilOneIsAnswered` and `refusesAWriteThatIsTooLargeForTheHeap`.
 - **Cost:** With a heap under 1 GiB, the largest write to a single ID shard shrinks, as it does over HTTP. Each write takes a timer, which
   releases it if it is never answered. The node's counters do not include these refusals.
-
-The shares of the heap were [reduced later](memory-limits-exceed-heap.md).

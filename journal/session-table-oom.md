@@ -9,5 +9,3 @@
 - **Tests:** `ShardMemoryTest.newClientsAreRefusedAtTheSessionLimitUntilSessionsExpire` and `sessionMatchesASortedMap`.
 - **Cost:** A node that holds all 256 shards takes about 5,000 such clients in 30 minutes per 512 MiB of heap, and 20,000 from 2 GiB on.
   Refusals of new clients outlast the load, until sessions expire. The leader's heap decides for all replicas of a shard.
-
-The shares of the heap were [reduced later](memory-limits-exceed-heap.md).

@@ -19,5 +19,3 @@ frees its chunks after 8 s. With G1 regions of 1 MiB a chunk takes twice its siz
 **Tests.** `CatchUpTest.downloadsOfOneNodeAreLimited`, `SnapshotRelayTest`.
 
 **Cost.** A new read replica can wait behind the node's other copies. A heap under about 400 MiB cannot relay a cell of the default size.
-
-The shares of the heap were [reduced later](memory-limits-exceed-heap.md).

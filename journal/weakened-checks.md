@@ -41,7 +41,7 @@ A model that made none of these changes read each one.
 | Test | Result |
 |---|---|
 | `ReturnedDiskTest` | As strict: it waits on a current map, and all three seeds fail without `admitLocalNode` |
-| `HeapLimitsTest`, in place of an expected failure | Stricter: more holders, nine heap sizes, a bound of 0.95 |
+| `HeapLimitsTest`, in place of an expected failure | Stricter, but [reverted with its fix](memory-limits-exceed-heap.md); the expected failure is back |
 | `SharedAddressTest`, in place of one in `ClockLeadTest` | As strict; the step now needs a new clock id |
 | The scenario `LOST_ACTIVE_VOTER` | Its timing changed, because it rarely reached its recovery; the checks are equal. Of 60 seeds, 9 rebuild both kinds. |
 | `RecoveryScripts`, `DemotedVoterTest`, `LiveMajorityTest` | They pass `--accept-data-loss` where nodes may have been evicted. **Restored:** no data may be at risk there, and only runs without the flag count as lossless. |

@@ -21,7 +21,7 @@ record TransportBudgets(
         new MemoryBudget(limits.partialFrameBytes()),
         new OutputBudget(heapBytes / 8),
         new OutputBudget(heapBytes / 8),
-        new WriteBudget(heapBytes),
+        new WriteBudget(heapBytes / 16),
         descriptors);
   }
 

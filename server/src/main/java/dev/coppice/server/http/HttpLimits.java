@@ -30,9 +30,6 @@ record HttpLimits(
 
   private static final int RESERVE_DIVISOR = 8;
 
-  /** Holds the largest batch of the Python client, which does not divide a refused one. */
-  private static final long MIN_BUDGET_BYTES = 40 << 20;
-
   /** Returns the memory that only small requests may use, so that uploads cannot fail searches. */
   long getSmallRequestReserveBytes() {
     return memoryBudgetBytes / RESERVE_DIVISOR;
@@ -40,12 +37,7 @@ record HttpLimits(
 
   /** Returns the defaults. 256 MiB holds 10,000 points of 1,024 dimensions with 17 digits each. */
   static HttpLimits createDefault() {
-    return createDefault(Runtime.getRuntime().maxMemory());
-  }
-
-  static HttpLimits createDefault(long heapBytes) {
-    long budgetBytes =
-        Math.clamp(heapBytes / 4, Math.min(MIN_BUDGET_BYTES, heapBytes / 2), 512 << 20);
+    long budgetBytes = Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 2);
     return new HttpLimits(
         budgetBytes,
         (int) Math.min(256 << 20, budgetBytes - budgetBytes / RESERVE_DIVISOR),

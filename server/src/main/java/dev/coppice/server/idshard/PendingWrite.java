@@ -60,7 +60,7 @@ final class PendingWrite {
       "writes arrive faster than the ID shard or a cell applies them, or contend for the same ids;"
           + " retry later";
 
-  /** The sessions that only their sequences keep may take this fraction of {@code historyBytes}. */
+  /** The sessions that only their sequences keep may take this fraction of the write memory. */
   private static final int SESSION_MEMORY_DIVISOR = 4;
 
   private static final String STALE_REASON =
@@ -528,7 +528,7 @@ final class PendingWrite {
   /** Refuses a write that only a session could order, if the shard can have none for its client. */
   boolean refuseUnknownClient() {
     long maxSurplusBytes =
-        context.tuning().retention().historyBytes()
+        context.tuning().writeMemoryBytes()
             / SESSION_MEMORY_DIVISOR
             / context.getSettings().shardCount();
     String reason =

@@ -26,6 +26,9 @@ public final class ShardMemory {
   /** The fraction of the write memory that may be in flight while the reserve is in use. */
   private static final int RESERVE_WINDOW_DIVISOR = 16;
 
+  private static final int SESSION_LIMIT_FACTOR = 2;
+  private static final long MIN_SESSION_LIMIT_BYTES = 16 << 20;
+
   private final NodeContext context;
   private final WriteAdmission admission;
   private final IntentBacklog backlog;
@@ -86,7 +89,9 @@ public final class ShardMemory {
 
   /** Returns the share of the sessions' memory of a shard whose sessions take {@code usedBytes}. */
   long getSessionLimitBytes(long usedBytes) {
-    long nodeBytes = context.tuning().retention().sessionBytes();
+    long nodeBytes =
+        Math.max(
+            MIN_SESSION_LIMIT_BYTES, SESSION_LIMIT_FACTOR * context.tuning().writeMemoryBytes());
     long minShareBytes = nodeBytes / context.getSettings().shardCount();
     return usedBytes < minShareBytes
         ? minShareBytes

@@ -18,7 +18,7 @@ final class VersionHistory {
   private static final int SAMPLE_BYTES = 48;
   private static final int MIN_SAMPLE_COUNT = 16;
 
-  /** All shards together take at most this fraction of {@code RetentionLimits.historyBytes}. */
+  /** All shards together take at most this fraction of the write memory. */
   private static final int MEMORY_DIVISOR = 16;
 
   /** In increasing order of version. */
@@ -28,9 +28,7 @@ final class VersionHistory {
 
   VersionHistory(NodeContext context) {
     long maxBytes =
-        context.tuning().retention().historyBytes()
-            / MEMORY_DIVISOR
-            / context.getSettings().shardCount();
+        context.tuning().writeMemoryBytes() / MEMORY_DIVISOR / context.getSettings().shardCount();
     maxSampleCount = Math.max(MIN_SAMPLE_COUNT, maxBytes / SAMPLE_BYTES);
   }
 

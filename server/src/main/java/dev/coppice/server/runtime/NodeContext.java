@@ -51,7 +51,7 @@ public record NodeContext(
         tuning,
         counters,
         new Caches(
-            new CacheBudget(tuning.retention().historyBytes() / 2),
+            new CacheBudget(tuning.writeMemoryBytes() / 2),
             new CacheBudget(tuning.writeMemoryBytes() / 2),
             new RecentWrites(scheduler, tuning)));
   }

@@ -23,28 +23,7 @@ public record NodeTuning(
     long minWalBytes,
     int chunkBytes,
     long scrubIntervalNanos,
-    long writeMemoryBytes,
-    RetentionLimits retention) {
-  /** Creates a tuning whose {@code retention} is proportional to {@code writeMemoryBytes}. */
-  public NodeTuning(
-      RaftOptions raft,
-      StoreOptions store,
-      long walFileBytes,
-      long minWalBytes,
-      int chunkBytes,
-      long scrubIntervalNanos,
-      long writeMemoryBytes) {
-    this(
-        raft,
-        store,
-        walFileBytes,
-        minWalBytes,
-        chunkBytes,
-        scrubIntervalNanos,
-        writeMemoryBytes,
-        new RetentionLimits(2 * writeMemoryBytes, writeMemoryBytes));
-  }
-
+    long writeMemoryBytes) {
   /** Returns the size of the WAL records on the heap, not yet durable, that stops new entries. */
   public long getMaxPendingWalBytes() {
     return Math.clamp(writeMemoryBytes / 2, 16 << 20, 128 << 20);
@@ -54,12 +33,8 @@ public record NodeTuning(
     return createDefault(Runtime.getRuntime().maxMemory());
   }
 
-  /**
-   * Returns limits that fit {@code heapBytes} together with those of requests; see
-   * journal/request-memory.md. The WAL follows the heap too, because a start holds its entries
-   * there.
-   */
-  public static NodeTuning createDefault(long heapBytes) {
+  /** The WAL follows the heap too, because a start holds its entries there. */
+  static NodeTuning createDefault(long heapBytes) {
     return new NodeTuning(
         RaftOptions.createDefault()
             .withElectionTimeout(MILLISECONDS.toNanos(400), MILLISECONDS.toNanos(600)),
@@ -68,8 +43,7 @@ public record NodeTuning(
         Math.min(96 << 20, heapBytes / 16 * 3),
         512 << 10,
         SECONDS.toNanos(30),
-        Math.clamp(heapBytes / 32, 8 << 20, 256 << 20),
-        RetentionLimits.createDefault(heapBytes));
+        Math.min(256 << 20, heapBytes / 8));
   }
 
   /**

@@ -8,8 +8,8 @@ import dev.coppice.protocol.runtime.Scheduler;
  */
 public final class RecentWrites extends WriteTable {
   /**
-   * Both generations together take at most a quarter of {@code RetentionLimits.historyBytes}, and
-   * so do the two other tables.
+   * Both generations together take at most a quarter of {@code NodeTuning.writeMemoryBytes}, and so
+   * do the two other tables.
    */
   private static final int GENERATION_DIVISOR = 8;
 
@@ -18,7 +18,7 @@ public final class RecentWrites extends WriteTable {
   private final WriteTable unchangedUpserts;
 
   public RecentWrites(Scheduler scheduler, NodeTuning tuning) {
-    long maxGenerationBytes = tuning.retention().historyBytes() / GENERATION_DIVISOR;
+    long maxGenerationBytes = tuning.writeMemoryBytes() / GENERATION_DIVISOR;
     super(scheduler, maxGenerationBytes);
     clockId = scheduler.getRandom().nextLong(1, Long.MAX_VALUE);
     deletes = new WriteTable(scheduler, maxGenerationBytes / 2);

@@ -1,18 +1,24 @@
 package dev.coppice.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class NodeTuningTest {
-  @ParameterizedTest
-  @ValueSource(longs = {256, 512, 2048})
-  void departuresAndRecentWritesKeepAnEighthOfTheHeap(long heapMebibytes) {
-    long heapBytes = heapMebibytes << 20;
+  /** Expected to fail. The factors are those of journal/request-memory.md. */
+  @Test
+  void limitsThatFollowTheWriteMemoryFitTheHeapTogether() {
+    long heapBytes = 512 << 20;
+    // Sessions, intents, buffers, retained entries, caches and relayed snapshots.
+    long totalBytes =
+        (3 + 2 + 1 + 1 + 1 + 1) * NodeTuning.createDefault(heapBytes).writeMemoryBytes();
 
-    assertThat(NodeTuning.createDefault(heapBytes).retention().historyBytes())
-        .isEqualTo(heapBytes / 8);
+    assertThatThrownBy(
+            () -> assertThat(totalBytes).isLessThan(heapBytes), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
   }
 
   @ParameterizedTest
