@@ -12,6 +12,7 @@ import dev.coppice.geometry.RoutingTree;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +33,9 @@ final class PartitionedRequestTest {
 
   /** The promised 3 s, and the transit of the last attempt. */
   private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(3100);
+
+  /** Covers the detection of a partition and the elections. */
+  private static final long FAILOVER_NANOS = SECONDS.toNanos(5);
 
   private final List<String> violations = new ArrayList<>();
   private Simulation simulation;
@@ -83,6 +88,108 @@ final class PartitionedRequestTest {
     workload.waitForRequests();
 
     assertThat(violations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("createSeeds")
+  void searchWithAShortTimeoutSucceedsWhileANodeIsIsolated(long seed) {
+    startCluster(seed);
+    String isolated = addresses.getFirst();
+
+    searchDuringPartition(
+        (source, destination) -> source.equals(isolated) != destination.equals(isolated),
+        FAILOVER_NANOS,
+        () -> workload.createQuery().withTimeout(Duration.ofMillis(250)));
+
+    assertThat(violations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("createSeeds")
+  void searchSucceedsWhileReadReplicasAreIsolated(long seed) {
+    searchWhileReadReplicasAreIsolated(seed, Duration.ofSeconds(10));
+
+    assertThat(violations).isEmpty();
+  }
+
+  /** The client probes the read replicas for 4 s before it uses the voters again. */
+  @Test
+  void searchWithAShortTimeoutSucceedsWhileManyReadReplicasAreIsolated() {
+    createSeeds()
+        .takeWhile(_ -> violations.isEmpty())
+        .forEach(seed -> searchWhileReadReplicasAreIsolated(seed, Duration.ofSeconds(2)));
+
+    expectFailure(() -> assertThat(violations).isEmpty());
+  }
+
+  private void searchWhileReadReplicasAreIsolated(long seed, Duration timeout) {
+    startCluster(Scenario.LOST_SHARD, seed);
+    SimulatedCluster cluster = simulation.cluster;
+    Query query =
+        workload.getVectorsById().values().stream()
+            .map(vector -> Query.create(vector, 1).withMaxDistance(0))
+            .filter(candidate -> findNeededCells(candidate).size() == 1)
+            .findFirst()
+            .orElseGet(() -> Query.create(workload.createVectors(1), 1).withMaxDistance(0));
+    long label = tree.findLeaf(query.vector()).owner();
+    for (int count = 0;
+        count < 100 && !cluster.getPlacements().get(label).hasIdleVoters();
+        count++) {
+      simulation.operator.sendOrder(
+          Operator.Order.ADD_READ_REPLICA, cluster.getPlacements().get(label));
+      simulation.events.runFor(MILLISECONDS.toNanos(300));
+    }
+    long[] learnerNodeIds = cluster.getPlacements().get(label).learnerNodeIds();
+    assertThat(learnerNodeIds).hasSizeGreaterThanOrEqualTo(Placement.MIN_LEARNERS_FOR_IDLE_VOTERS);
+    List<String> isolated =
+        cluster.getMachines().stream()
+            .filter(
+                machine ->
+                    LongStream.of(learnerNodeIds).anyMatch(nodeId -> nodeId == machine.getNodeId()))
+            .map(SimulatedMachine::getAddress)
+            .toList();
+
+    searchDuringPartition(
+        (source, destination) -> isolated.contains(source) != isolated.contains(destination),
+        /* graceNanos= */ 0,
+        () -> query.withTimeout(timeout));
+  }
+
+  /** Each cell has a majority, but only one node reaches all of them. */
+  @ParameterizedTest
+  @MethodSource("createSeeds")
+  void searchSucceedsIfOneNodeReachesBothSides(long seed) {
+    startCluster(seed);
+
+    searchAcrossBridge(FAILOVER_NANOS);
+
+    assertThat(violations).isEmpty();
+  }
+
+  /** A search asks only two of the six nodes without a replica of its home cell. */
+  @Test
+  void firstSearchesSucceedIfOneOfNineNodesReachesBothSides() {
+    createSeeds()
+        .takeWhile(_ -> violations.isEmpty())
+        .forEach(
+            seed -> {
+              startCluster(Scenario.DIRECTORY_OUTAGE, seed);
+              searchAcrossBridge(0);
+            });
+
+    expectFailure(() -> assertThat(violations).isEmpty());
+  }
+
+  private void searchAcrossBridge(long graceNanos) {
+    String bridge = addresses.getLast();
+    List<String> side = addresses.subList(0, addresses.size() / 2);
+    searchDuringPartition(
+        (source, destination) ->
+            !source.equals(bridge)
+                && !destination.equals(bridge)
+                && side.contains(source) != side.contains(destination),
+        graceNanos,
+        () -> Query.create(workload.createVectors(1), 20));
   }
 
   @Test
@@ -207,6 +314,17 @@ final class PartitionedRequestTest {
       sendRequests.run();
       simulation.events.runFor(REQUEST_INTERVAL_NANOS);
     }
+  }
+
+  /** Requires exact results of the searches that start after {@code graceNanos}. */
+  private void searchDuringPartition(
+      BiPredicate<String, String> isCut, long graceNanos, Supplier<Query> queries) {
+    long recoveryNanos = simulation.events.getNowNanos() + graceNanos;
+    cutLinks(
+        isCut,
+        SECONDS.toNanos(14),
+        () -> sendSearch(queries.get(), simulation.events.getNowNanos() >= recoveryNanos));
+    workload.waitForRequests();
   }
 
   private void sendSearch(Query query, boolean mustBeExact) {

@@ -57,6 +57,7 @@ public final class GroupCaller {
   final HedgePolicy hedgePolicy;
   private final Map<Integer, ReadBacklog> backlogsByClass = new HashMap<>();
   final ReplicaSelector selector;
+  final FallbackCoordinators fallbacks;
   private BiFunction<Long, Message, @Nullable Message> relayWrapper = (_, _) -> null;
   private final Map<ReadQueue.Key, ReadQueue> queuesByKey = new HashMap<>();
   private long nextCleanupNanos;
@@ -68,6 +69,7 @@ public final class GroupCaller {
     this.synchronizer = synchronizer;
     hedgePolicy = new HedgePolicy(rpc);
     selector = new ReplicaSelector(rpc, map, synchronizer);
+    fallbacks = new FallbackCoordinators(map, selector);
   }
 
   /**

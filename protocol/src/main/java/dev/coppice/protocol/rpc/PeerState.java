@@ -171,6 +171,11 @@ public final class PeerState {
         || getUnansweredNanos(nowNanos) > UNRESPONSIVE_NANOS + getExpectedDelayNanos();
   }
 
+  /** Returns whether the peer is unresponsive, and nothing has arrived for {@code minNanos}. */
+  public boolean isUnresponsiveFor(long minNanos, long nowNanos) {
+    return isUnresponsive(nowNanos) && nowNanos - lastReceiveNanos >= minNanos;
+  }
+
   /** Returns the expected wait in microseconds for a request that is sent now. */
   public double estimateWaitMicros(long nowNanos) {
     return extrapolateLoad(reportedLoad, nowNanos)

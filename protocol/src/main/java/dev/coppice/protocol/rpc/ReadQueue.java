@@ -176,7 +176,10 @@ final class ReadQueue {
     }
     boolean maySendOldest = maySend(waiters.getFirst(), peer, nowNanos);
     boolean isNewest = mayOvertake(waiters.getLast(), nowNanos);
-    return isNewest || maySendOldest ? removeWaiter(isNewest) : null;
+    ReplicaCall next = isNewest ? waiters.getLast() : waiters.getFirst();
+    return (isNewest || maySendOldest) && !next.shouldAvoidPeer(peer, nowNanos)
+        ? removeWaiter(isNewest)
+        : null;
   }
 
   boolean maySend(ReplicaCall call, PeerState peer, long nowNanos) {

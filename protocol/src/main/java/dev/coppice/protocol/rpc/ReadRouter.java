@@ -18,6 +18,7 @@ final class ReadRouter {
   }
 
   private final ReplicaSelector selector;
+  private final FallbackCoordinators fallbacks;
   private final ReadQueue queue;
   private final ReadTarget target;
   private final ReplicaCall call;
@@ -25,8 +26,14 @@ final class ReadRouter {
   /** The peers of the current round of attempts. */
   private final List<PeerState> triedPeers = new ArrayList<>(2);
 
-  ReadRouter(ReplicaSelector selector, ReadQueue queue, ReadTarget target, ReplicaCall call) {
+  ReadRouter(
+      ReplicaSelector selector,
+      FallbackCoordinators fallbacks,
+      ReadQueue queue,
+      ReadTarget target,
+      ReplicaCall call) {
     this.selector = selector;
+    this.fallbacks = fallbacks;
     this.queue = queue;
     this.target = target;
     this.call = call;
@@ -34,7 +41,7 @@ final class ReadRouter {
 
   /** Returns the router of the same read and round in {@code newQueue}. */
   ReadRouter continueInQueue(ReadQueue newQueue) {
-    var continued = new ReadRouter(selector, newQueue, target, call);
+    var continued = new ReadRouter(selector, fallbacks, newQueue, target, call);
     continued.triedPeers.addAll(triedPeers);
     return continued;
   }
@@ -52,15 +59,38 @@ final class ReadRouter {
     triedPeers.clear();
   }
 
-  Choice chooseNode(boolean wasRefused, long nowNanos) {
+  /** Returns whether this round has tried {@code peer}, but not all other responsive replicas. */
+  boolean hasUntriedReplicaInsteadOf(PeerState peer, long nowNanos) {
+    return triedPeers.contains(peer)
+        && selector.chooseReplica(queue, triedPeers, true, nowNanos) != null;
+  }
+
+  /** Returns whether this round has a further node that could coordinate the read. */
+  boolean hasUntriedCoordinator(long nowNanos) {
+    return (target == ReadTarget.REPLICA_OR_PROXY || target == ReadTarget.REPLICA_OR_PARTIAL_RESULT)
+        && fallbacks.findUntriedPeer(triedPeers, nowNanos) != null;
+  }
+
+  Choice chooseNode(boolean wasRefused, int unavailableCount, long nowNanos) {
     if (target == ReadTarget.RANDOM_NODE) {
       // Its nodes are not the queue's, so it cannot wait there.
       Destination node = checkCredit(selector.chooseRandomNode(triedPeers), false, nowNanos);
       return node == null ? NoDestination.ROUND_ENDED : node;
     }
-    PeerState replica = selector.chooseReplica(queue, triedPeers, true, nowNanos);
     boolean allowsProxy = target != ReadTarget.REPLICA;
+    boolean allowsFallback = allowsProxy && unavailableCount > 0 && !wasRefused;
+    if (allowsFallback) {
+      Destination preferred =
+          checkCredit(fallbacks.findPreferredPeer(triedPeers, nowNanos), true, nowNanos);
+      if (preferred != null && hasProxyCredit(nowNanos)) {
+        return preferred;
+      }
+    }
+    PeerState replica = selector.chooseReplica(queue, triedPeers, true, nowNanos);
     if (replica == null) {
+      if (allowsFallback && unavailableCount >= GroupCaller.MAX_UNAVAILABLE_COUNT) {
+        return chooseFallback(nowNanos);
+      }
       // Replicas that refuse reads have no time for a proxy's either.
       return allowsProxy && (!wasRefused || triedPeers.isEmpty())
           ? chooseAnyProxy(nowNanos)
@@ -100,6 +130,21 @@ final class ReadRouter {
       return checkCredit(replica, false, nowNanos);
     }
     return isFirstHedge && hasProxyCredit(nowNanos) ? chooseConnectedProxy(nowNanos) : null;
+  }
+
+  /**
+   * Does not wait for the proxy window, which would block the queue's searches of healthy cells.
+   */
+  private Choice chooseFallback(long nowNanos) {
+    Destination proxy =
+        checkCredit(fallbacks.findPreferredPeer(triedPeers, nowNanos), true, nowNanos);
+    if (proxy == null) {
+      proxy = chooseConnectedProxy(nowNanos);
+    }
+    if (proxy == null) {
+      proxy = checkCredit(fallbacks.findUntriedPeer(triedPeers, nowNanos), true, nowNanos);
+    }
+    return proxy == null ? NoDestination.ROUND_ENDED : proxy;
   }
 
   private Choice chooseAnyProxy(long nowNanos) {

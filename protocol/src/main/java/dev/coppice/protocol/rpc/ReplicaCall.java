@@ -20,6 +20,9 @@ final class ReplicaCall {
   /** A coordinator that is cut off from the cells answers pings, but may use the whole timeout. */
   private static final long ATTEMPT_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
+  /** The attempts of a search that finds a cell unavailable: three voters and two other nodes. */
+  private static final int MAX_COORDINATOR_COUNT = GroupCaller.MAX_UNAVAILABLE_COUNT + 2;
+
   private final GroupCaller caller;
   private final ReadTarget target;
   private final GroupCaller.ReadFactory requestFactory;
@@ -55,7 +58,7 @@ final class ReplicaCall {
     this.onDone = onDone;
     startNanos = caller.scheduler.nanoTime();
     queue = caller.getReadQueue(key, startNanos);
-    router = new ReadRouter(caller.selector, queue, target, this);
+    router = new ReadRouter(caller.selector, caller.fallbacks, queue, target, this);
     outageWait = new OutageWait(queue, startNanos);
   }
 
@@ -108,13 +111,18 @@ final class ReplicaCall {
 
   /** Sends the read or starts a retry. Returns false if it must wait for a credit instead. */
   boolean tryLeaveQueue(long nowNanos) {
-    ReadRouter.Choice choice = router.chooseNode(refusalCount > 0, nowNanos);
+    ReadRouter.Choice choice = router.chooseNode(refusalCount > 0, unavailableCount, nowNanos);
     if (choice instanceof ReadRouter.Destination destination) {
       sendAttempt(destination.peer(), destination.isProxy(), nowNanos);
     } else if (choice == ReadRouter.NoDestination.ROUND_ENDED) {
       setTimer(0, this::startNextRound);
     }
     return choice != ReadRouter.NoDestination.AWAIT_CREDIT;
+  }
+
+  /** A node that is cut off fails at once, so it has credits first and would get every attempt. */
+  boolean shouldAvoidPeer(PeerState peer, long nowNanos) {
+    return unavailableCount > 0 && router.hasUntriedReplicaInsteadOf(peer, nowNanos);
   }
 
   /** A long wait shows an outage, for which any node may have a partial result. */
@@ -135,7 +143,9 @@ final class ReplicaCall {
   private boolean mayRetryOutage(long nowNanos) {
     boolean isLastDue =
         hasPartialResultWithHomeCell()
-            || unavailableCount + 1 >= GroupCaller.MAX_UNAVAILABLE_COUNT
+            || unavailableCount + 1 >= MAX_COORDINATOR_COUNT
+            || (unavailableCount + 1 >= GroupCaller.MAX_UNAVAILABLE_COUNT
+                && !router.hasUntriedCoordinator(nowNanos))
             || (target != ReadTarget.REPLICA && outageWait.isLastAttemptDue(nowNanos));
     return !isLastDue || openAttempts.stream().anyMatch(attempt -> !attempt.willRetry);
   }
@@ -157,6 +167,7 @@ final class ReplicaCall {
   }
 
   void sendAttempt(PeerState peer, boolean isProxy, long nowNanos) {
+    router.recordAttempt(peer);
     boolean willRetry = mayRetryOutage(nowNanos);
     Message request =
         requestFactory.createRequest(
@@ -166,7 +177,6 @@ final class ReplicaCall {
             willRetry);
     var attempt = new ReadAttempt(caller, queue, peer, isProxy, nowNanos);
     attempt.willRetry = willRetry;
-    router.recordAttempt(peer);
     openAttempts.add(attempt);
     setTimer(caller.hedgePolicy.getDelayNanos(), this::checkAttempts);
     caller.rpc.call(
@@ -246,12 +256,14 @@ final class ReplicaCall {
         lastUnavailableError = error;
         outageWait.recordFailure(attempt.sentNanos);
         unavailableCount++;
+        caller.fallbacks.recordFailure(attempt.peer);
         yield attempt.willRetry;
       }
       case ErrorReply _ -> false;
       case SearchReply search when search.missingCells().length > 0 -> {
         outageWait.recordFailure(attempt.sentNanos);
         unavailableCount++;
+        caller.fallbacks.recordFailure(attempt.peer);
         partialOutcome = chooseOutcome(reply, attempt.peer.address);
         if (!attempt.willRetry) {
           queue.recordAnswer(attempt.peer, nowNanos);
@@ -261,6 +273,9 @@ final class ReplicaCall {
       default -> {
         queue.outageStartNanos = Long.MAX_VALUE;
         queue.recordAnswer(attempt.peer, nowNanos);
+        if (reply instanceof SearchReply) {
+          caller.fallbacks.recordAnswer(attempt.peer, unavailableCount);
+        }
         if (target != ReadTarget.RANDOM_NODE) {
           caller.hedgePolicy.recordAnswer(nowNanos - attempt.sentNanos);
         }

@@ -8,6 +8,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.rpc.ReplicaSelector;
 import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** Decides when a cell that gives one query no answer counts as unavailable. */
@@ -54,6 +55,32 @@ final class CellTimeouts {
       recordOutage(read);
     }
     return isExpired;
+  }
+
+  /**
+   * Returns whether the client has a further attempt, and this node is a voter of the cell whose
+   * other active voters have been unresponsive for as long as {@link #pollExpiry} would wait. Other
+   * nodes could not tell that from a hot cell whose voters have no time for their handshakes.
+   */
+  boolean isCutOffVoter(long label, long nowNanos) {
+    Placement placement = willRetry ? context.map().getPlacement(label) : null;
+    if (placement == null
+        || !LongArrayList.wrap(placement.voterNodeIds()).contains(context.nodeId())) {
+      return false;
+    }
+    boolean hasOtherVoter = false;
+    for (long nodeId : placement.getActiveVoterNodeIds()) {
+      if (nodeId != context.nodeId()) {
+        String address = context.map().getAddress(nodeId);
+        if (address == null
+            || !context.rpc().getPeer(address).isUnresponsiveFor(CUT_OFF_TIMEOUT_NANOS, nowNanos)) {
+          return false;
+        }
+        hasOtherVoter = true;
+      }
+    }
+    // This also pings the voters, whose return nothing else may show.
+    return hasOtherVoter && !reachesMajority(label, nowNanos);
   }
 
   private boolean reachesMajority(long label, long nowNanos) {

@@ -14,6 +14,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.Outages;
 import dev.coppice.protocol.rpc.PeerState;
 import dev.coppice.raft.ClockDrift;
 import dev.coppice.server.message.NodeMessage.ScanReply;
@@ -184,6 +185,12 @@ final class QueryExecution implements ScanDispatcher.Owner {
       localScanner.recordDemand(homeLabel, demandCount);
       close();
       listener.onReply(new BusyReply(/* pauseMicros= */ 0, /* isReplicaUnready= */ true));
+    } else if (timeouts.isCutOffVoter(homeLabel, startNanos)
+        && localScanner.getReadiness(homeLabel, startNanos) != LocalScanner.Readiness.LEASED) {
+      // A wait would leave a query with a short timeout no time for another coordinator.
+      close();
+      context.synchronizer().refresh(null);
+      failQuery(Outages.createUnavailableError(context.map(), context.rpc(), homeLabel));
     } else if (coverage.getRead(homeLabel) == null) {
       dispatcher.startHomeRead(coverage.startRead(homeLabel, 0), startNanos);
     } else {
