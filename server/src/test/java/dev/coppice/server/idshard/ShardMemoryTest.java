@@ -99,6 +99,27 @@ final class ShardMemoryTest implements ShardView, IntentTask.Owner {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail; see journal/inherited-sessions-block-writes.md. */
+  @Test
+  void sessionsInheritedFromAnEarlierReleaseDoNotBlockAnEstablishedClient() {
+    for (int sequence = 1; sequence <= 10; sequence++) {
+      assertThat(tryWrite("established", sequence)).isTrue();
+    }
+    // A leader of 0.5.0 logs admissions without a byte limit.
+    SessionTable sessions = shard.getSessions();
+    for (int index = 0; index < 2000; index++) {
+      sessions.recordAdmission(
+          new ShardBatch.Admission(
+              "client-" + index, 1, 1, new long[] {1}, new float[1], new long[0], 0, false));
+    }
+    assertThat(sessions.getHeapBytes()).isGreaterThan(2L * SESSION_LIMIT_BYTES);
+    boolean isAdmitted = tryWrite("established", 11);
+
+    assertThatThrownBy(() -> assertThat(isAdmitted).isTrue(), "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
+    assertThat(((WriteReply) replies.getLast()).reason()).contains("reuse clients");
+  }
+
   @Test
   void sessionMatchesASortedMap() {
     var random = new Random(1);

@@ -1,0 +1,61 @@
+package dev.coppice.raft;
+
+import static dev.coppice.raft.Scheduler.MILLISECOND;
+import static dev.coppice.raft.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+/** A returning member under writes of 100 kB/s. Each snapshot fetch takes one second. */
+final class SnapshotCatchUpTest {
+  private static final int ENTRY_BYTES = 1000;
+  private static final long MAX_SNAPSHOT_COUNT = 3;
+  private static final long WRITE_INTERVAL_NANOS = 10 * MILLISECOND;
+
+  @Test
+  void memberCatchesUpIfTheWritesDuringAFetchFitTheRetainedLog() {
+    SimulatedGroup group = restartMemberUnderLoad(/* maxSnapshotRetainedBytes= */ 200_000);
+
+    assertThat(countUnappliedEntries(group)).isLessThan(10);
+    assertThat(group.getMember(3).snapshotCount).isBetween(1L, MAX_SNAPSHOT_COUNT);
+  }
+
+  /** Expected to fail; see journal/snapshot-loop-under-writes.md. */
+  @Test
+  void memberCatchesUpAlthoughTheWritesDuringAFetchExceedTheRetainedLog() {
+    SimulatedGroup group = restartMemberUnderLoad(/* maxSnapshotRetainedBytes= */ 50_000);
+    long snapshotCount = group.getMember(3).snapshotCount;
+
+    assertThatThrownBy(
+            () -> assertThat(snapshotCount).isLessThanOrEqualTo(MAX_SNAPSHOT_COUNT),
+            "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
+    assertThat(countUnappliedEntries(group)).isGreaterThan(50);
+    group.waitUntil("catch-up without writes", () -> countUnappliedEntries(group) == 0);
+  }
+
+  private static SimulatedGroup restartMemberUnderLoad(long maxSnapshotRetainedBytes) {
+    RaftOptions options =
+        RaftOptions.createDefault()
+            .withByteLimits(10_000, 40_000, 10_000, maxSnapshotRetainedBytes);
+    SimulatedGroup group = SimulatedGroup.createIdle(1, options, 3, 0);
+    group.snapshotDurationNanos = SECOND;
+    group.getMember(3).crash();
+    submitWrites(group, 5 * SECOND);
+    group.getMember(3).restart();
+    submitWrites(group, 30 * SECOND);
+    return group;
+  }
+
+  private static void submitWrites(SimulatedGroup group, long durationNanos) {
+    for (long delayNanos = 0; delayNanos < durationNanos; delayNanos += WRITE_INTERVAL_NANOS) {
+      group.scheduler.schedule(delayNanos, () -> group.submitWrite(1, ENTRY_BYTES));
+    }
+    group.scheduler.runFor(durationNanos);
+  }
+
+  private static long countUnappliedEntries(SimulatedGroup group) {
+    return group.getNode(1).getLastIndex() - group.getNode(3).getAppliedIndex();
+  }
+}
