@@ -9,6 +9,9 @@ the same of `recover`, and the simulator confirmed it: with `--yes --accept-data
 **Fix.** The first seed that answers coordinates `recover`, so a plan and its execution have the same side. Other requests of an operator avoid
 a node that is down. `drain` leaves its check to the directory if the status lacks one.
 
-**Test.** `IsolatedNodeAdminTest`.
+A second model tester found that a seed of 0.5.0 still passed the run to any upgraded node, also one that is down. Such a node is now skipped.
+Until the directory has marked it as down, or if it is itself the first seed, a node that is cut off can still coordinate; the plan then lists the others as absent.
+
+**Tests.** `IsolatedNodeAdminTest`, `RecoveryCoordinatorTest.upgradedNodeThatIsCutOffDoesNotCoordinate`.
 
 **Cost.** `recover` tries its seeds in turn, and each silent one delays its start.

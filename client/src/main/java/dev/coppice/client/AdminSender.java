@@ -365,7 +365,8 @@ final class AdminSender {
             throw new CoppiceException(
                 ErrorCode.UNAVAILABLE,
                 ("--accept-data-loss needs a release after 0.5.0, which %s does not run; upgrade"
-                        + " the present nodes first. Nothing was changed")
+                     + " the present nodes first, or make an upgraded one the first seed. Nothing"
+                     + " was changed")
                     .formatted(readyAddress));
           }
           return address.orElse(readyAddress);
@@ -376,6 +377,8 @@ final class AdminSender {
     Set<String> addresses =
         map.getNodes().stream()
             .filter(node -> node.state() != NodeState.REPLACED)
+            // One that is down but answers may be cut off from the seed, which it would evict.
+            .filter(node -> node.state() != NodeState.DOWN || node.address().equals(readyAddress))
             .filter(node -> node.featureLevel() >= COORDINATOR_FEATURE_LEVEL)
             .map(NodeRecord::address)
             .collect(Collectors.toCollection(LinkedHashSet::new));

@@ -1,5 +1,7 @@
 package dev.coppice.simulation;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +20,7 @@ import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.message.NodeMessage.RecoveryRequest;
 import dev.coppice.server.message.RecoveryCall.InspectNode;
 import dev.coppice.simulation.ManualCluster.Server;
+import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,7 +32,7 @@ final class RecoveryCoordinatorTest {
   private final ManualCluster cluster = new ManualCluster(1);
   private final OldNodeStub oldNode = new OldNodeStub(cluster);
   private final List<Server> servers = oldNode.foundCluster(ADDRESSES);
-  private final ClientCore client = cluster.connect(ADDRESSES);
+  private ClientCore client;
   private int oldNodeRunCount;
 
   @BeforeEach
@@ -49,6 +52,7 @@ final class RecoveryCoordinatorTest {
             default -> request.replyError(ErrorCode.UNAVAILABLE, "the stub has no such handler");
           }
         });
+    client = cluster.connect(List.of(OldNodeStub.ADDRESS, ADDRESSES.getFirst()));
   }
 
   @Test
@@ -60,6 +64,28 @@ final class RecoveryCoordinatorTest {
     }
 
     assertThat(oldNodeRunCount).isZero();
+  }
+
+  @Test
+  void upgradedNodeThatIsCutOffDoesNotCoordinate() {
+    String isolatedAddress = ADDRESSES.getLast();
+    cluster.network.addRule(
+        (source, destination, _) -> {
+          boolean isIsolated =
+              source.equals(isolatedAddress) || destination.equals(isolatedAddress);
+          if (source.startsWith("client") || destination.startsWith("client")) {
+            return isIsolated ? 0 : MILLISECONDS.toNanos(20);
+          }
+          return isIsolated ? Rule.DROP : 0;
+        },
+        SECONDS.toNanos(3600));
+    cluster.runSeconds(15);
+    enableOldCoordinator();
+
+    RecoveryReport report = runRecovery(new RecoveryOptions(true, false, false));
+
+    assertThat(oldNodeRunCount).isZero();
+    assertThat(report.groups()).isEmpty();
   }
 
   @Test
