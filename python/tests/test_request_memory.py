@@ -80,7 +80,6 @@ def server() -> Iterator[MemoryLimitedServer]:
         limited_server.shutdown()
 
 
-@pytest.mark.xfail(strict=True, raises=coppice.WriteError, reason="see the README's known issues")
 def test_stream_is_not_starved_by_other_streams_of_its_write(server: MemoryLimitedServer) -> None:
     with server.connect_client(TIMEOUT_S) as client:
         client.delete(np.arange(ID_COUNT))

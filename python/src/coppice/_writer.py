@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from coppice._errors import TRANSIENT_CODES, CoppiceError, WriteError
+from coppice._memory_waiters import MemoryWaiters
 from coppice._tasks import StopFlag, run_tasks
 from coppice._transport import NODE_TIMEOUT_S, Failure, Response, TokenRenewal, Transport
 
@@ -116,19 +117,27 @@ class Writer:
         pool_indexes = hashes % np.uint64(len(self._pools))
         tasks = []
         outcomes: list[_Incomplete] = []
+        waiters = MemoryWaiters()
         for index, pool in enumerate(self._pools):
             rows = _select_last_rows(write.ids, np.flatnonzero(pool_indexes == index))
             if len(rows):
-                tasks.append(partial(self._write_rows, write, pool, rows, outcomes))
+                tasks.append(partial(self._write_rows, write, pool, rows, outcomes, waiters))
         run_tasks(tasks, len(self._pools))
         if outcomes:
             raise _combine_outcomes(write.ids, outcomes)
 
     def _write_rows(
-        self, write: Write, pool: _StreamPool, rows: NDArray[np.intp], outcomes: list[_Incomplete], stop: StopFlag
+        self,
+        write: Write,
+        pool: _StreamPool,
+        rows: NDArray[np.intp],
+        outcomes: list[_Incomplete],
+        waiters: MemoryWaiters,
+        stop: StopFlag,
     ) -> None:
         """Sends `rows`, and appends their failures to `outcomes`, which all tasks of the write share."""
         for start in range(0, len(rows), write.batch_size):
+            waiters.wait_until_empty(stop)
             if stop.is_set():
                 outcomes.append(_Incomplete(None, write.ids[rows[start:]], _NO_IDS))
                 return
@@ -139,14 +148,23 @@ class Writer:
                     error = CoppiceError("another write of this client has taken the whole timeout", "UNAVAILABLE")
                     outcome: _Incomplete | None = _Incomplete(error, ids, _NO_IDS)
                 else:
-                    outcome = self._send_batch(write, batch_rows, stream, stop, has_earlier_failure=bool(outcomes))
+                    outcome = self._send_batch(
+                        write, batch_rows, stream, waiters, stop, has_earlier_failure=bool(outcomes)
+                    )
+                    waiters.remove_client(stream.client_id)
             if outcome:
                 outcomes.append(outcome)
                 if not outcome.allows_further_batches:
                     stop.set()
 
     def _send_batch(
-        self, write: Write, rows: NDArray[np.intp], stream: _Stream, stop: StopFlag, has_earlier_failure: bool
+        self,
+        write: Write,
+        rows: NDArray[np.intp],
+        stream: _Stream,
+        waiters: MemoryWaiters,
+        stop: StopFlag,
+        has_earlier_failure: bool,
     ) -> _Incomplete | None:
         """Repeats one request. An id is refused only if every attempt certainly refused it.
 
@@ -180,6 +198,7 @@ class Writer:
             if isinstance(reply, Response):
                 return None
             failure = reply
+            waiters.record_failure(stream.client_id, failure)
             error = failure.error
             renewal = failure.renewal
             # The error of one row can hide that the token is stale for others.
