@@ -13,6 +13,6 @@ does not reach the end of the input, the caller counts as closed.
 **Test.** `PipelinedWriteTest`.
 
 **Cost.** After a gap, a caller without a token that half-closes the connection, or has over 32 KiB queued, gets 503 for the ids that were written
-since the gap began, also by its own earlier requests. Such a connection holds up to one more read of 64 KiB, besides those 32.
+since the gap began, [other than by its own earlier requests](pipelined-writes-refuse-each-other.md). Such a connection holds up to one more read of 64 KiB, besides those 32.
 
 **Limit.** A request that starts after all earlier ones were answered is not pipelined, as far as a node can tell.

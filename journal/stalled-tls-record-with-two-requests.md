@@ -8,6 +8,6 @@
 
 **Test.** `HttpSecurityTest.stallOfATlsRecordAppliesToEachOfItsRequests`.
 
-**Cost.** Each of those writes can be refused if its ids were written during the stall, or by an earlier request of the same read.
+**Cost.** Each of those writes can be refused if its ids were written during the stall.
 
 Any other pipelined request gets an earlier gap [as idle time](pipelined-writes-miss-gap.md).

@@ -44,8 +44,8 @@ before every write that starts after its call, so all simulations and chaos runs
 - One more round trip, with the rows, after a conflict, a long idle time or a client's first write to a shard.
 - A late write whose caller has gone delays other writes of its id by up to 375 ms.
 - Each replica updates a hash table per row. It takes at most 1/32 of the heap, and 64 MiB.
-- A plain HTTP write gets 503 for an id if a write that was read over 10 ms later overtook it. So does one that was pipelined behind a
-  slow write of its id. In a failover it can happen if another gateway wrote the id within
+- A plain HTTP write gets 503 for an id if a write that was read over 10 ms later overtook it.
+  In a failover it can happen if another gateway wrote the id within
   6% of the failover's duration before, the margin for drift. While followers dated a write by when they applied it, not appended it, that was
   frequent.
 - Added components in `WriteRequest` and `WriteReply`. Writes that pass through a client or node of 0.5.0 have no fence.

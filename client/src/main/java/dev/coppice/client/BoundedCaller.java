@@ -1,5 +1,6 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.message.PipelinePosition;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +30,11 @@ record BoundedCaller(WriteCaller caller, CompletableFuture<?> result) implements
   @Override
   public boolean allowsDivision() {
     return caller.allowsDivision();
+  }
+
+  @Override
+  public PipelinePosition getPipelinePosition() {
+    return caller.getPipelinePosition();
   }
 
   @Override

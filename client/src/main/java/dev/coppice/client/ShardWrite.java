@@ -101,13 +101,14 @@ final class ShardWrite {
     }
     var fence =
         new WriteFence(
-            timelyToken,
-            received.token(),
-            lateNanos,
-            isRenewed,
-            context.hasCallerIdentity(),
-            context.hasCallerIdentity() && context.caller().mayHaveBeenDelayed(),
-            context.caller().forbidsOverwrite());
+                timelyToken,
+                received.token(),
+                lateNanos,
+                isRenewed,
+                context.hasCallerIdentity(),
+                context.hasCallerIdentity() && context.caller().mayHaveBeenDelayed(),
+                context.caller().forbidsOverwrite())
+            .withPosition(context.caller().getPipelinePosition());
     context
         .groupCaller()
         .callLeader(

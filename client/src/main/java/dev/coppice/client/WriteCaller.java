@@ -1,5 +1,7 @@
 package dev.coppice.client;
 
+import dev.coppice.protocol.message.PipelinePosition;
+
 /**
  * The party that waits for a write. The write never replaces another that started after the last
  * instant at which its caller is known to have waited. The methods run on the client's I/O thread.
@@ -44,6 +46,11 @@ public interface WriteCaller {
    */
   default boolean allowsDivision() {
     return true;
+  }
+
+  /** Returns the write's position on a connection whose earlier writes it may replace. */
+  default PipelinePosition getPipelinePosition() {
+    return PipelinePosition.NONE;
   }
 
   /** Returns whether an id that has another vector is refused, with {@code INVALID_ARGUMENT}. */

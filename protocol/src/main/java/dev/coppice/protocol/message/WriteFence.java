@@ -15,6 +15,7 @@ package dev.coppice.protocol.message;
  *     its client id and sequence order it
  * @param forbidsOverwrite a row is refused if its id has another vector
  * @param skippedIds the ids whose rows must be refused, in increasing order
+ * @param position an earlier write of the same connection does not count as a later one
  */
 public record WriteFence(
     WriteToken timelyToken,
@@ -24,7 +25,8 @@ public record WriteFence(
     boolean hasCallerIdentity,
     boolean reliesOnSequence,
     boolean forbidsOverwrite,
-    long[] skippedIds) {
+    long[] skippedIds,
+    PipelinePosition position) {
   private static final long[] NO_IDS = {};
 
   public WriteFence(
@@ -43,7 +45,8 @@ public record WriteFence(
         hasCallerIdentity,
         reliesOnSequence,
         forbidsOverwrite,
-        NO_IDS);
+        NO_IDS,
+        PipelinePosition.NONE);
   }
 
   public WriteFence withSkippedIds(long[] ids) {
@@ -55,7 +58,21 @@ public record WriteFence(
         hasCallerIdentity,
         reliesOnSequence,
         forbidsOverwrite,
-        ids);
+        ids,
+        position);
+  }
+
+  public WriteFence withPosition(PipelinePosition newPosition) {
+    return new WriteFence(
+        timelyToken,
+        latestToken,
+        lateNanos,
+        isRenewed,
+        hasCallerIdentity,
+        reliesOnSequence,
+        forbidsOverwrite,
+        skippedIds,
+        newPosition);
   }
 
   /** Returns whether a later token of the same clock would prove no more than this fence. */

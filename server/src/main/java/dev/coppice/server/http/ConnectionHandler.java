@@ -7,6 +7,7 @@ import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ClockReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.PipelinePosition;
 import dev.coppice.protocol.net.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,6 +32,7 @@ import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -67,6 +69,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private static final Pattern SEND_TIME = Pattern.compile("[0-9]{1,15}");
   private static final Pattern CLOCK_ID = Pattern.compile("[0-9a-fA-F]{1,16}");
   private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?#]*)/?(.*)");
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
 
   private enum State {
@@ -104,6 +107,8 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private long deadlineNanos;
   private long bodyDeadlineNanos;
   private long lastReadNanos;
+  private final long connectionId = RANDOM.nextLong();
+  private long requestCount;
   private long closeDetectionStartNanos = System.nanoTime();
 
   /** The input since {@link #queuedMessages} was last empty. */
@@ -330,6 +335,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
             context.alloc(),
             new MemoryReservation(budget, limits));
     request.setMayUseLease(mayUseLease);
+    request.setPipelinePosition(new PipelinePosition(connectionId, requestCount++));
     request.setProxiedPut(
         route == Route.UPSERT
             && context.channel().localAddress() instanceof InetSocketAddress localAddress

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.WriteCaller;
+import dev.coppice.protocol.message.PipelinePosition;
 import java.util.OptionalLong;
 
 /**
@@ -39,6 +40,15 @@ record HttpWriteCaller(Request request, OptionalLong tokenNanos) implements Writ
   @Override
   public boolean mayHaveBeenDelayed() {
     return tokenNanos.isEmpty();
+  }
+
+  /**
+   * A write with a token has none. A proxy may have held it, and have sent another caller's later
+   * write on the same connection first.
+   */
+  @Override
+  public PipelinePosition getPipelinePosition() {
+    return tokenNanos.isEmpty() ? request.getPipelinePosition() : PipelinePosition.NONE;
   }
 
   /** The sender expects a response within one timeout. */

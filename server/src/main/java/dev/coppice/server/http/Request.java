@@ -2,6 +2,7 @@ package dev.coppice.server.http;
 
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.PipelinePosition;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
@@ -35,6 +36,7 @@ final class Request {
   private volatile boolean isInputClosed;
   private volatile boolean isCloseUndetectable;
   private volatile long readNanos;
+  private volatile PipelinePosition pipelinePosition = PipelinePosition.NONE;
   private volatile InputStalls.Times stallTimes = InputStalls.Times.NONE;
 
   Request(
@@ -132,6 +134,14 @@ final class Request {
   /** Returns the {@link System#nanoTime} at which the end of the request left the socket. */
   long getReadNanos() {
     return readNanos;
+  }
+
+  PipelinePosition getPipelinePosition() {
+    return pipelinePosition;
+  }
+
+  void setPipelinePosition(PipelinePosition pipelinePosition) {
+    this.pipelinePosition = pipelinePosition;
   }
 
   boolean isCloseUndetectable() {

@@ -9,6 +9,7 @@ import dev.coppice.server.idshard.CellMonitor.Health;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.PipelinedWrites;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -21,6 +22,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides, from the applied state of a shard, which waiting rows go into the next batch. */
 final class AdmissionRound {
@@ -29,8 +31,14 @@ final class AdmissionRound {
    *
    * @param isLast no other row of the request waits for admission
    * @param startNanos the request, and each earlier write of these rows' ids, had started by then
+   * @param pipelined null if the request has no position on a connection
    */
-  record AdmittedRows(PendingWrite write, IntList rows, boolean isLast, long startNanos) {}
+  record AdmittedRows(
+      PendingWrite write,
+      IntList rows,
+      boolean isLast,
+      long startNanos,
+      PipelinedWrites.@Nullable Admission pipelined) {}
 
   private record RequestKey(String clientId, long sequence) {}
 
@@ -169,7 +177,13 @@ final class AdmissionRound {
       write.finishAdmission();
     } else {
       admissions.add(createAdmission(write, rows, remainingRows));
-      admittedRows.add(new AdmittedRows(write, rows, !mustWait, findLatestStartNanos(write, rows)));
+      PipelinedWrites.Admission pipelined =
+          view.getShard()
+              .getOrder()
+              .createPipelinedAdmission(
+                  write.message.fence(), rows.intStream().mapToLong(row -> ids[row]));
+      admittedRows.add(
+          new AdmittedRows(write, rows, !mustWait, findLatestStartNanos(write, rows), pipelined));
       rowCount += rows.size();
     }
     return !mustWait;

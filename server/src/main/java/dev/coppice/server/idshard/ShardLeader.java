@@ -360,6 +360,9 @@ public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owne
             for (int index = 0; index < round.admittedRows.size(); index++) {
               AdmissionRound.AdmittedRows admitted = round.admittedRows.get(index);
               shard.getOrder().setStartNanos(index, admitted.startNanos());
+              if (admitted.pipelined() != null) {
+                shard.getOrder().recordPipelinedAdmission(index, admitted.pipelined());
+              }
               onCommitted(admitted);
             }
             admittedWrites.removeIf(PendingWrite::isAnswered);

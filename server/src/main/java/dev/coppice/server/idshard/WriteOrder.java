@@ -5,12 +5,14 @@ import dev.coppice.protocol.message.WriteFence;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.raft.ClockDrift;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.PipelinedWrites;
 import dev.coppice.server.runtime.RecentWrites;
 import dev.coppice.server.runtime.WriteTable;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +99,41 @@ final class WriteOrder {
     lastBatchEntries.get(admissionIndex).startNanos = startNanos;
   }
 
+  /** Returns null if the write has no position. Call it before {@code ids} are admitted. */
+  PipelinedWrites.@Nullable Admission createPipelinedAdmission(
+      @Nullable WriteFence fence, LongStream ids) {
+    if (fence == null || fence.position().connectionId() == 0) {
+      return null;
+    }
+    long priorStartNanos = Long.MIN_VALUE;
+    long priorLogIndex = -1;
+    for (long id : ids.toArray()) {
+      // The horizon covers an entry that has been dropped.
+      WriteTable.Entry entry = recentWrites.findEntry(id);
+      if (entry != null) {
+        PipelinedWrites.Admission predecessor = findPredecessor(fence, entry);
+        priorStartNanos =
+            Math.max(
+                priorStartNanos,
+                predecessor == null ? entry.startNanos : predecessor.priorStartNanos());
+        priorLogIndex =
+            Math.max(
+                priorLogIndex, predecessor == null ? entry.logIndex : predecessor.priorLogIndex());
+      }
+    }
+    return new PipelinedWrites.Admission(fence.position(), priorStartNanos, priorLogIndex);
+  }
+
+  /** Records the connection of an admission of the last batch. */
+  void recordPipelinedAdmission(int admissionIndex, PipelinedWrites.Admission admission) {
+    recentWrites.getPipelinedWrites().addAdmission(lastBatchEntries.get(admissionIndex), admission);
+  }
+
+  private PipelinedWrites.@Nullable Admission findPredecessor(
+      WriteFence fence, WriteTable.Entry entry) {
+    return recentWrites.getPipelinedWrites().findPredecessor(entry, fence.position());
+  }
+
   /** Returns a time by which a request that arrived at {@code arrivalNanos} had started. */
   long getRequestStartNanos(WriteFence fence, long arrivalNanos) {
     return fence.isRenewed() && isOwnToken(fence.latestToken())
@@ -168,7 +205,13 @@ final class WriteOrder {
 
   private boolean hasLaterEntry(WriteFence fence, long id, WriteTable table) {
     WriteTable.Entry entry = table.findEntry(id);
-    return entry != null && followsFence(fence, entry.startNanos, entry.logIndex);
+    if (entry == null || !followsFence(fence, entry.startNanos, entry.logIndex)) {
+      return false;
+    }
+    // An earlier request of the same connection is no later write, but it may have replaced one.
+    PipelinedWrites.Admission predecessor = findPredecessor(fence, entry);
+    return predecessor == null
+        || followsFence(fence, predecessor.priorStartNanos(), predecessor.priorLogIndex());
   }
 
   /** Returns a time on this node's clock at which the caller had not stopped waiting. */

@@ -4,8 +4,10 @@ import static dev.coppice.server.http.TestConnection.formatRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.message.PipelinePosition;
 import dev.coppice.protocol.net.TransportSecurity;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -101,6 +103,26 @@ final class PipelinedWriteTest {
 
     assertThat(isNextWriteDatedBeforeGap(/* expectsGap= */ true)).isTrue();
     assertThat(isNextWriteDatedBeforeGap(/* expectsGap= */ false)).isFalse();
+  }
+
+  @Test
+  void onlyWritesOfOneConnectionWithoutATokenAreOrderedByPosition() throws Exception {
+    connection.send(WRITE.repeat(2));
+    PendingWrite first = pendingWrites.take();
+    first.completion().complete(null);
+    PendingWrite second = pendingWrites.take();
+    second.completion().complete(null);
+    PipelinePosition position = second.caller().getPipelinePosition();
+
+    assertThat(position.isAfter(first.caller().getPipelinePosition())).isTrue();
+    var callerWithToken = new HttpWriteCaller(second.caller().request(), OptionalLong.of(0));
+    assertThat(callerWithToken.getPipelinePosition()).isEqualTo(PipelinePosition.NONE);
+    try (var otherConnection = new TestConnection(server)) {
+      otherConnection.send(WRITE);
+      PendingWrite other = pendingWrites.take();
+      other.completion().complete(null);
+      assertThat(position.isAfter(other.caller().getPipelinePosition())).isFalse();
+    }
   }
 
   @Test
