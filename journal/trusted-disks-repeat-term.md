@@ -14,5 +14,5 @@ the conflict, and halts the group.
 
 **Test.** `RepeatedTermTest.nodeOfAnotherHistoryKeepsRunningAfterRecoverHasTrustedRestoredDisks`.
 
-**Cost.** At most one more election. A group has 2^32 terms, which last for at least 2,000 such jumps. Nodes of 0.5.0 skip no terms. Two
+**Cost.** At most one more election. A group has [1,000 times 2^32 terms](random-terms-look-like-a-rebuild.md), which last for 2 million such jumps. Nodes of 0.5.0 skip no terms. Two
 recoveries from the same copies draw the same term with a probability of about 10^-6 per election.

@@ -37,10 +37,11 @@ public final class ShardRecovery {
    * rebuilt shard its first version. Release 0.5.0 has no such entry, so only a later batch shows
    * that its refill has ended.
    *
-   * @param replacementVersion the placement version at which the shard was rebuilt, or 0
+   * @param minReplacementVersion 0 unless the shard was rebuilt; then at most the placement version
+   *     of its last rebuild, and above that of any earlier one
    */
-  public static boolean isFilled(IdShard shard, long replacementVersion) {
-    return shard.getLastVersion() >= createFirstVersion(replacementVersion)
+  public static boolean isFilled(IdShard shard, long minReplacementVersion) {
+    return shard.getLastVersion() >= createFirstVersion(minReplacementVersion)
         || shard.getSessions().hasRecordedBatch();
   }
 

@@ -7,6 +7,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.server.idshard.ShardRecovery;
 import dev.coppice.server.message.RecoveryResult.OpenWrite;
 import dev.coppice.server.message.Watermark;
+import dev.coppice.server.replica.GroupReplacer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -63,7 +64,7 @@ final class IntentReplay {
   private long getMinVersion(long groupId) {
     long placementVersion = requireNonNull(caller.context.map().getPlacement(groupId)).version();
     return ShardRecovery.createFirstVersion(
-        Math.max(0, placementVersion - Rebuild.PLACEMENT_VERSION_GAP + 1));
+        Math.max(0, placementVersion - GroupReplacer.PLACEMENT_VERSION_GAP + 1));
   }
 
   /** Adds to {@code watermarks}, and skips the intents that one of them shows as completed. */

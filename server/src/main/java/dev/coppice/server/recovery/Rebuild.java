@@ -18,6 +18,7 @@ import dev.coppice.server.directory.Directory;
 import dev.coppice.server.message.RecoveryCall.ReplaceGroup;
 import dev.coppice.server.message.RecoveryCall.UpdateNode;
 import dev.coppice.server.replica.GroupFounder;
+import dev.coppice.server.replica.GroupReplacer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -49,11 +50,6 @@ import java.util.stream.LongStream;
  * interrupted one. Its higher version fences this coordinator.
  */
 final class Rebuild {
-  /**
-   * Exceeds the membership changes that a lost group can have made without any node's knowledge.
-   */
-  static final long PLACEMENT_VERSION_GAP = 1000;
-
   /** Exceeds the labels that a lost directory has reserved beyond the known ones. */
   private static final long LABEL_GAP = 100_000;
 
@@ -279,7 +275,8 @@ final class Rebuild {
 
   /** The voters go last, so that no halted replica remains when their leader adds a member. */
   private CompletableFuture<Void> replaceGroup(long groupId, byte[] firstCommand) {
-    long version = requireNonNull(map.getPlacement(groupId)).version() + PLACEMENT_VERSION_GAP;
+    long version =
+        requireNonNull(map.getPlacement(groupId)).version() + GroupReplacer.PLACEMENT_VERSION_GAP;
     Placement placement = voterSelector.createPlacement(groupId, version);
     Map<Boolean, List<NodeRecord>> nodesByIsVoter =
         nodes.stream().collect(Collectors.partitioningBy(node -> placement.hasNode(node.nodeId())));

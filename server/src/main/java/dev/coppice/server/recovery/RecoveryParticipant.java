@@ -166,7 +166,7 @@ final class RecoveryParticipant {
       if (replica.isHalted()
           && placement != null
           && placement.version() - GroupReplacer.getConfigurationVersion(replica)
-              > Rebuild.PLACEMENT_VERSION_GAP / 2) {
+              > GroupReplacer.PLACEMENT_VERSION_GAP / 2) {
         replacer.removeReplica(replica);
       }
     }

@@ -158,7 +158,8 @@ final class SurvivorReader {
 
   /** Refills are applied, so an unapplied command follows the last one. */
   private static boolean hasAllRows(IdShard shard, HaltedReplica replica) {
-    return ShardRecovery.isFilled(shard, GroupReplacer.getReplacementVersion(replica.getLastTerm()))
+    return ShardRecovery.isFilled(
+            shard, GroupReplacer.getMinReplacementVersion(replica.getLastTerm()))
         || !replica.getUnappliedCommands().isEmpty();
   }
 

@@ -15,6 +15,11 @@ import java.util.function.Predicate;
 /** What a recovery does to the local replicas of lost groups. */
 public final class GroupReplacer {
   /**
+   * Exceeds the membership changes that a lost group can have made without any node's knowledge.
+   */
+  public static final long PLACEMENT_VERSION_GAP = 1000;
+
+  /**
    * A new group's first term is its placement version shifted by this. It exceeds every term of the
    * group that it replaces, because the planner ignores a leader whose term is below a known one.
    */
@@ -63,15 +68,18 @@ public final class GroupReplacer {
   }
 
   /**
-   * Returns the placement version at which the group of {@code term} has replaced another, or 0.
+   * Returns 0 if the group of {@code term} has replaced no other. Otherwise the result is at most
+   * the placement version of that replacement, and above that of any earlier one. Random terms
+   * carry into the bits of the version once in about 8,192 elections, which the gap between two
+   * replacements absorbs.
    */
-  public static long getReplacementVersion(long term) {
-    return term >>> FIRST_TERM_SHIFT;
+  public static long getMinReplacementVersion(long term) {
+    return Math.max(0, (term >>> FIRST_TERM_SHIFT) - PLACEMENT_VERSION_GAP + 1);
   }
 
   /** Returns whether the replica's group has replaced another. */
   public static boolean isReplacement(Replica replica) {
-    return getReplacementVersion(replica.getRaft().getTerm()) > 0;
+    return getMinReplacementVersion(replica.getRaft().getTerm()) > 0;
   }
 
   public static HaltedReplica getHaltedState(Replica replica) {
