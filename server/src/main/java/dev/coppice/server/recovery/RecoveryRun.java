@@ -148,6 +148,15 @@ final class RecoveryRun {
     if (request.isDryRun()) {
       return Futures.createCompleted();
     }
+    if (!survey.getConflictingAddresses().isEmpty()) {
+      throw RecoveryCaller.createFailure(
+          ("two histories of an ID shard have used the same versions, so a merge would drop points"
+                  + " of both; stop %s to keep the later history, or the shard's other voters to"
+                  + " keep the earlier one, and run the command again. If cells have split or"
+                  + " merged in the stopped history, points of the kept one can still be lost, so"
+                  + " copy every data directory first. Nothing was changed")
+              .formatted(String.join(", ", survey.getConflictingAddresses())));
+    }
     if (survey.getResumableGroupIds().length > 0 && !request.resumesGroups()) {
       throw RecoveryCaller.createFailure(
           "the plan resumes groups that a recovery on an absent node may have evicted, which this"

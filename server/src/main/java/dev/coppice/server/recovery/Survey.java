@@ -66,6 +66,7 @@ final class Survey {
       new TreeSet<>(Comparator.comparing(Ids::isCell).thenComparingLong(Math::abs));
   private final Set<Long> answeredGroupIds = new HashSet<>();
   private final Map<Long, List<Holder>> holdersByGroupId = new HashMap<>();
+  private final Set<String> conflictingAddresses = new TreeSet<>();
   private Set<Long> completeGroupIds = Set.of();
   private Recovery recovery = Recovery.NONE;
   private List<NodeRecord> absentNodes = List.of();
@@ -152,6 +153,11 @@ final class Survey {
   /** Returns the unavailable groups whose present replicas have every commit. */
   Set<Long> getCompleteGroupIds() {
     return completeGroupIds;
+  }
+
+  /** Returns the nodes whose halted ID shards cannot be merged with the latest logs. */
+  Set<String> getConflictingAddresses() {
+    return conflictingAddresses;
   }
 
   boolean isDataAtRisk() {
@@ -389,27 +395,42 @@ final class Survey {
     }
     if (unavailableGroupIds.stream().anyMatch(Ids::isCell) || !findOutdatedAddresses().isEmpty()) {
       haltedIds.forEach(id -> recordDifference(id, "cannot be compared with the cells"));
-      return Futures.createCompleted();
+      return areBothKindsLost() && findOutdatedAddresses().isEmpty()
+          ? findHistoryConflicts(haltedIds)
+          : Futures.createCompleted();
     }
-    return RowReader.listSurvivors(caller, getPresentNodes())
-        .thenCompose(
-            survivors ->
-                ShardComparison.findDifferingIds(
-                    caller,
-                    survivors.stream()
-                        .filter(survivor -> haltedIds.contains(survivor.getGroupId()))
-                        .toList()))
+    return listSurvivors(haltedIds)
+        .thenCompose(survivors -> ShardComparison.findDifferingIds(caller, survivors))
         .thenAccept(
             idsByGroupId ->
                 idsByGroupId.forEach((id, ids) -> recordDifference(id, formatDifference(ids))))
-        .exceptionallyCompose(
-            failure -> {
-              if (!(CoppiceException.unwrapFailure(failure) instanceof DamagedSourceException)) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              haltedIds.forEach(id -> recordDifference(id, "a damaged row prevents a comparison"));
-              return Futures.createCompleted();
-            });
+        .exceptionallyCompose(failure -> handleComparisonFailure(haltedIds, failure));
+  }
+
+  private CompletableFuture<Void> findHistoryConflicts(List<Long> haltedIds) {
+    return listSurvivors(haltedIds)
+        .thenCompose(survivors -> HistoryConflicts.findAddresses(caller, survivors))
+        .thenAccept(addressesByGroupId -> addressesByGroupId.forEach(this::recordConflict))
+        .exceptionallyCompose(failure -> handleComparisonFailure(haltedIds, failure));
+  }
+
+  private void recordConflict(long groupId, Set<String> addresses) {
+    conflictingAddresses.addAll(addresses);
+    recordDifference(groupId, "have a conflicting history on " + String.join(", ", addresses));
+  }
+
+  private CompletableFuture<List<RowSource.Halted>> listSurvivors(List<Long> groupIds) {
+    return RowReader.listSurvivors(caller, getPresentNodes())
+        .thenApply(
+            all -> all.stream().filter(each -> groupIds.contains(each.getGroupId())).toList());
+  }
+
+  private CompletableFuture<Void> handleComparisonFailure(List<Long> haltedIds, Throwable failure) {
+    if (!(CoppiceException.unwrapFailure(failure) instanceof DamagedSourceException)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    haltedIds.forEach(id -> recordDifference(id, "a damaged row prevents a comparison"));
+    return Futures.createCompleted();
   }
 
   private static String formatDifference(Set<Long> ids) {
