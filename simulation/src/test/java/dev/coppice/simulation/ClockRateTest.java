@@ -74,7 +74,8 @@ final class ClockRateTest {
 
   private Rpc searchAndIsolateNode(Server follower) {
     Rpc reader = cluster.createClientRpc();
-    for (int round = 0; round < 10; round++) {
+    // A new client uses no lease for 1.1 s.
+    for (int round = 0; round < 70; round++) {
       searchNode(reader, follower);
       cluster.events.runFor(MILLISECONDS.toNanos(20));
     }

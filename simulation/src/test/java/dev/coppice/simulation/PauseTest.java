@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.PingRequest;
 import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
 import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
@@ -86,6 +87,25 @@ final class PauseTest {
     readerRpc = cluster.createClientRpc();
     cluster.clientProcess.shiftWallClock(-SECONDS.toNanos(lagSeconds));
     readFromFollower();
+    checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
+  }
+
+  /**
+   * The node's wall clock leads by the pause or by more, and has answered no call of the client.
+   */
+  @ParameterizedTest
+  @CsvSource({"2, false", "30, false", "2, true", "30, true"})
+  void newClientOfANodeThatLeadsGetsNoStaleRead(long leadSeconds, boolean sendsEarlyRequest) {
+    writePoint(1);
+    follower.process.shiftWallClock(SECONDS.toNanos(leadSeconds));
+    readForSeconds(5);
+    Rpc newRpc = cluster.createClientRpc();
+    if (sendsEarlyRequest) {
+      newRpc.send(follower.address, new PingRequest());
+      readForSeconds(2);
+    }
+    acquireLease();
+    readerRpc = newRpc;
     checkReadAfterHiddenPause(SHORT_PAUSE_NANOS, false);
   }
 
@@ -260,8 +280,9 @@ final class PauseTest {
     assertThat(cluster.await(() -> client.get(POINT_ID)).orElseThrow()).containsExactly(2);
   }
 
+  /** A new sender uses no lease for 1.1 s. */
   private void acquireLease() {
-    for (int round = 0; round < 10; round++) {
+    for (int round = 0; round < 70; round++) {
       readFromFollower();
       cluster.events.runFor(MILLISECONDS.toNanos(20));
     }

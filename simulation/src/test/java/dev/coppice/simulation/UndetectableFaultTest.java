@@ -82,7 +82,8 @@ final class UndetectableFaultTest {
             .orElseThrow();
     Rpc reader = cluster.createClientRpc();
     writePoint(1);
-    for (int round = 0; round < 10; round++) {
+    // A new client uses no lease for 1.1 s.
+    for (int round = 0; round < 70; round++) {
       searchNode(reader, follower);
       cluster.events.runFor(MILLISECONDS.toNanos(20));
     }

@@ -51,6 +51,9 @@ public final class PauseDetector {
   /** The wall clock minus the monotonic clock, at the last check. */
   private volatile long clockOffsetMillis;
 
+  /** Until this time, a sender that lags suggests that this node's wall clock is ahead. */
+  private volatile long mayLeadUntilNanos = Long.MIN_VALUE;
+
   private volatile long lastCheckNanos = Long.MAX_VALUE;
   private volatile long inputSuspectUntilNanos;
   private volatile long leaseSuspectUntilNanos;
@@ -91,11 +94,20 @@ public final class PauseDetector {
     if (sender == null && clocksByOrigin.size() >= MAX_SENDER_COUNT) {
       clocksByOrigin.clear();
     }
+    if (lag == SenderLag.PRESENT && leadMillis < -MAX_CLOCK_LEAD_MILLIS) {
+      mayLeadUntilNanos = nowNanos + LEAD_RETENTION_NANOS;
+    }
     if (sender == null || sender.isOutdatedBy(lag)) {
+      // A new sender may not have compared its clock with this node's, whose lead hides a pause.
+      SenderLag initialLag =
+          lag == SenderLag.ABSENT && (isClient || nowNanos < mayLeadUntilNanos)
+              ? SenderLag.UNKNOWN
+              : lag;
       sender =
           clocksByOrigin.merge(
               key,
-              new Sender(new SenderClock(leadMillis, nowNanos, lag), lag, isLocalAddress(origin)),
+              new Sender(
+                  new SenderClock(leadMillis, nowNanos, initialLag), lag, isLocalAddress(origin)),
               (known, added) -> known.isOutdatedBy(lag) ? added : known);
     }
     return !sender.clock().recordLead(leadMillis, nowNanos, lag)

@@ -58,9 +58,9 @@ final class LocalSenderTest {
     detector.setHasOtherMachines(hasOtherMachines);
     InetAddress origin = InetAddress.ofLiteral(address);
 
-    // A new HTTP caller uses no lease for 1.1 s.
+    // A new client uses no lease for 1.1 s.
     assertThat(detector.recordSendTime(origin, CLOCK_ID, NOW_MILLIS, isClient, lag))
-        .isEqualTo(expectsLease && !usesHttp);
+        .isEqualTo(expectsLease && !isClient);
     elapsedMillis = 1200;
     assertThat(detector.recordSendTime(origin, CLOCK_ID, NOW_MILLIS + elapsedMillis, isClient, lag))
         .isEqualTo(expectsLease);
@@ -90,9 +90,16 @@ final class LocalSenderTest {
       var ping = new Envelope(1, false, 0, 0, new PingRequest());
       loop.execute(() -> transport.getConnection(address).send(ping));
 
+      detector.recordSendTime(
+          origin.get(), CLOCK_ID, NOW_MILLIS, /* isClient= */ true, SenderLag.ABSENT);
+      elapsedMillis = 1200;
       assertThat(
               detector.recordSendTime(
-                  origin.get(), CLOCK_ID, NOW_MILLIS, /* isClient= */ true, SenderLag.ABSENT))
+                  origin.get(),
+                  CLOCK_ID,
+                  NOW_MILLIS + elapsedMillis,
+                  /* isClient= */ true,
+                  SenderLag.ABSENT))
           .isTrue();
     }
   }

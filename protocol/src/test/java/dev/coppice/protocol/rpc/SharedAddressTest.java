@@ -1,6 +1,7 @@
 package dev.coppice.protocol.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.runtime.Connection;
@@ -80,6 +81,27 @@ final class SharedAddressTest {
     assertThat(sendHttpRequest(2, 0)).isTrue();
   }
 
+  /** The receiver's wall clock is ahead by the pause, so the new sender's lead is 0. */
+  @Test
+  void newNodeGetsNoLeaseIfAnotherHasReportedALag() {
+    sendNodeRequest(1, -PAUSE_MILLIS, SenderLag.PRESENT);
+    elapsedMillis = 5000;
+
+    assertThat(sendNodeRequest(2, 0, SenderLag.ABSENT)).isFalse();
+    elapsedMillis += 1200;
+    assertThat(sendNodeRequest(2, 0, SenderLag.ABSENT)).isTrue();
+  }
+
+  /** Expected to fail; see the README's known issues. */
+  @Test
+  void newNodeGetsNoLeaseIfNoLagWasReported() {
+    boolean hasLease = sendNodeRequest(1, -30_000 + PAUSE_MILLIS, SenderLag.ABSENT);
+
+    assertThatThrownBy(() -> assertThat(hasLease).isFalse())
+        .as("the known issue is fixed; make this a normal test")
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void excessClockIdsMakeASenderNew() {
     sendHttpRequest(1, 0);
@@ -100,6 +122,12 @@ final class SharedAddressTest {
     long sendMillis = START_MILLIS + elapsedMillis + leadMillis;
     rpc.onEnvelope(connection, new Envelope(1, false, 0, clockState, sendMillis, search));
     return mayUseLease;
+  }
+
+  private boolean sendNodeRequest(long clockId, long leadMillis, SenderLag lag) {
+    long sendMillis = START_MILLIS + elapsedMillis + leadMillis;
+    return rpc.getPauseDetector()
+        .recordSendTime(ORIGIN, clockId, sendMillis, /* isClient= */ false, lag);
   }
 
   private boolean sendHttpRequest(long clockId, long leadMillis) {
