@@ -9,6 +9,7 @@ import dev.coppice.client.SearchResult;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.TreeNode;
 import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Region;
@@ -71,24 +72,25 @@ final class ScriptedCluster implements Transport {
   private @Nullable Listener listener;
 
   ScriptedCluster(int cellCount) {
+    var records = new ArrayList<NodeRecord>();
     for (int index = 0; index < 3 * cellCount; index++) {
       nodes.add(new ScriptedNode());
-      map.publishFacts(
-          List.of(new NodeRecord(index + 1, 1, String.valueOf(index), "", "", NodeState.UP)));
+      records.add(new NodeRecord(index + 1, 1, String.valueOf(index), "", "", NodeState.UP));
     }
+    map.publishFacts(records);
     float[] centers = new float[cellCount];
     for (int cell = 0; cell < cellCount; cell++) {
       centers[cell] = cell;
     }
     var division = new Division.NearestCenter(centers, cellCount);
     map.publishFacts(List.of(new Region(new TreeNode(TreeNode.ROOT_ID, 1, 1, division, 1))));
+    var cellFacts = new ArrayList<Fact>();
     for (long label = 1; label <= cellCount; label++) {
       long[] voters = LongStream.rangeClosed(3 * label - 2, 3 * label).toArray();
-      map.publishFacts(
-          List.of(
-              new Region(TreeNode.createLeaf(label, label)),
-              new Placement(label, 1, voters, new long[0])));
+      cellFacts.add(new Region(TreeNode.createLeaf(label, label)));
+      cellFacts.add(new Placement(label, 1, voters, new long[0]));
     }
+    map.publishFacts(cellFacts);
     var connecting = ClientCore.connect(scheduler, this, List.of("0"), Duration.ofSeconds(10));
     scheduler.advanceMillis(100);
     client = connecting.resultNow();
