@@ -165,7 +165,10 @@ public final class UnusedBalls {
   private void findBalls(long[] leafIds) {
     Long2LongMap recipientsByLinkId = new Long2LongOpenHashMap();
     for (long id : leafIds) {
-      TreeNode link = tree.getNode(id) == null ? null : getNode(tree.getParentId(id));
+      // The root counts as its own parent, and the tree may have it divided although the cell does
+      // not.
+      TreeNode link =
+          id == TreeNode.ROOT_ID || tree.getNode(id) == null ? null : getNode(tree.getParentId(id));
       if (link != null
           && link.division() instanceof Division.Balls balls
           && id != link.firstChildId() + balls.centerCount()) {
