@@ -14,4 +14,5 @@ if it has an id's name, integers, or strings whose first 256 are decimal, also a
 
 **Unreadable objects.** jhdf cannot list some valid groups and attributes, such as those with an opaque datatype, or a `libver="latest"` group
 of 20,000 datasets. A first version skipped them with a warning, and so still ignored their ids. They now count as possible ids, and such a file needs an
-option even if it has none: `test_hdf5_ids_in_an_unreadable_group_are_not_ignored`.
+option even if it has none. A second model tester met that with virtual datasets in a subgroup, and under `libver="latest"` with bool, compound and
+dimension-scale ones. The test is `test_hdf5_ids_in_an_unreadable_group_are_not_ignored`.
