@@ -3,14 +3,20 @@ package dev.coppice.server.http;
 import static dev.coppice.server.http.TestConnection.formatRequest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.message.PipelinePosition;
 import dev.coppice.protocol.net.TransportSecurity;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.group.ChannelGroup;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -105,6 +111,30 @@ final class PipelinedWriteTest {
     assertThat(isNextWriteDatedBeforeGap(/* expectsGap= */ false)).isFalse();
   }
 
+  /** Expected to fail; see journal/pipelined-writes-miss-gap.md. */
+  @Test
+  void idleGapAppliesIfTheEndOfInputIsReadLate() throws Exception {
+    delayIoThreadAfterEachRead();
+    // A write is fenced when it starts, so a later detection of the close does not protect it.
+    var isDatedBeforeGapAtStart = new CompletableFuture<Boolean>();
+    Function<Write, CompletableFuture<Void>> queueWrite = cluster.writeHandler;
+    cluster.writeHandler =
+        write -> {
+          isDatedBeforeGapAtStart.complete(isDatedBeforeGap((HttpWriteCaller) cluster.lastCaller));
+          return queueWrite.apply(write);
+        };
+    waitForGap();
+    connection.send(WRITE.repeat(2));
+    connection.closeOutput();
+
+    assertThat(isNextWriteDatedBeforeGap(/* expectsGap= */ true)).isTrue();
+    assertThat(isNextWriteDatedBeforeGap(/* expectsGap= */ true)).isTrue();
+    assertThatThrownBy(
+            () -> assertThat(isDatedBeforeGapAtStart.join()).isTrue(),
+            "the known issue no longer shows")
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void onlyWritesOfOneConnectionWithoutATokenAreOrderedByPosition() throws Exception {
     connection.send(WRITE.repeat(2));
@@ -153,6 +183,30 @@ final class PipelinedWriteTest {
     return stalls;
   }
 
+  /**
+   * Blocks the I/O thread for longer than a write's 2 ms wait for the end of input. A read that
+   * does not fill its buffer ends Netty's read loop, so the expired timer runs before the next
+   * read.
+   */
+  private void delayIoThreadAfterEachRead() throws ReflectiveOperationException {
+    Field connectionsField = HttpServer.class.getDeclaredField("connections");
+    connectionsField.setAccessible(true);
+    var connections = (ChannelGroup) connectionsField.get(server);
+    connections
+        .iterator()
+        .next()
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object bytes)
+                  throws InterruptedException {
+                context.fireChannelRead(bytes);
+                Thread.sleep(100);
+              }
+            });
+  }
+
   private void waitForGap() throws InterruptedException {
     Thread.sleep(GAP_MILLIS);
     gapMiddleNanos = System.nanoTime();
@@ -162,15 +216,17 @@ final class PipelinedWriteTest {
   /** With {@code expectsGap}, allows the server 5 s to read the input behind the write. */
   private boolean isNextWriteDatedBeforeGap(boolean expectsGap) throws InterruptedException {
     PendingWrite write = pendingWrites.take();
-    for (int attempt = 0; attempt < 500 && expectsGap && !isDatedBeforeGap(write); attempt++) {
+    for (int attempt = 0;
+        attempt < 500 && expectsGap && !isDatedBeforeGap(write.caller());
+        attempt++) {
       Thread.sleep(10);
     }
-    boolean isDatedBeforeGap = isDatedBeforeGap(write);
+    boolean isDatedBeforeGap = isDatedBeforeGap(write.caller());
     write.completion().complete(null);
     return isDatedBeforeGap;
   }
 
-  private boolean isDatedBeforeGap(PendingWrite write) {
-    return write.caller().getNanosSinceWaiting() > System.nanoTime() - gapMiddleNanos;
+  private boolean isDatedBeforeGap(HttpWriteCaller caller) {
+    return caller.getNanosSinceWaiting() > System.nanoTime() - gapMiddleNanos;
   }
 }
