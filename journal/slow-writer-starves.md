@@ -23,3 +23,27 @@ more maps of at most 256 requests.
 **Still open.** A retry that takes 3 s or more starves, unless the Python client can reduce it: `callerWhoseUploadTakesFourSecondsIsAdmitted`.
 A limit of 5 s was rejected, because two such reservations block the other writers for 10 s. A complete fix
 needs a token that is issued after the upload, which is a change of the protocol.
+
+## Open regression: four slow writers fail a fast client's writes
+
+**Found** by a model tester on three real nodes. HTTP callers write one id and retry a 409 after a delay. A Java client with default timeouts
+starts ten writes of that id per second. They fail with `UNAVAILABLE`; no answer is wrong, and other ids are unaffected.
+
+| Slow writers | Retry delay | Failed Java writes of 250 |
+|---|---|---|
+| 1 to 3 | 1.3 s | 0 |
+| 4 | 1.3 s | 156 and 127 in two runs |
+| 4 | 0.4 s | 148 |
+| 12 | 0.4 s | 174 |
+| 4 or 12 | none | 0 |
+
+Before the fix no Java write failed, but no slow writer succeeded.
+
+**Cause** (from the code; not traced). The reservations of an id queue up, and each admission makes the others stale again, so their waits add up.
+Above 2 s each Java attempt gets `OVERLOADED`. Its retry waits for the client's later write (`OrderedShardWrite`), which gets `OVERLOADED` too.
+
+**Untried fix.** Bound the total wait behind absent retries of one id below 2 s.
+
+**The fix above is kept,** because the old bug needed only one slow writer, and this one needed four.
+
+**No test.** In the simulator, 4 to 12 slow writers with retry delays of 0.4 to 1.6 s failed none of 250 writes. The reason is unknown.
