@@ -30,3 +30,8 @@ cells from the latest ID shard, drops the returned node's points where they are 
 **Tests.** `DivergedRebuildTest`; `newWritesSurviveASplitOfTheLostHistory` is expected to fail.
 
 **Cost.** Each such survey reads the shard's rows once per replica whose log ends in another term than the latest.
+
+**A second model tester** found that the error could name every node as the one to stop: it took the highest term for the later history, but random
+terms do not order histories. It now tells the sides apart by which nodes were absent during the restore. With the setting `--trust-disks`,
+the returned node can also win an election after all have restarted, and then silently replaces the later writes. That is open, predates this
+change, and has no test of its own; no fix was tried.

@@ -30,7 +30,11 @@ final class DivergedRebuildTest {
 
     RecoveryReport report = runRecovery();
     assertThat(report.state()).isEqualTo(State.FAILED);
-    assertThat(report.error()).contains("stop " + returned.address, "Nothing was changed");
+    assertThat(report.error())
+        .contains(
+            "on " + returned.address + " conflict",
+            "absent during the restore",
+            "Nothing was changed");
     assertThat(returned.node.getContext().map().getRecovery().isRunning()).isFalse();
 
     returned.kill();

@@ -151,8 +151,9 @@ final class RecoveryRun {
     if (!survey.getConflictingAddresses().isEmpty()) {
       throw RecoveryCaller.createFailure(
           ("two histories of an ID shard have used the same versions, so a merge would drop points"
-                  + " of both; stop %s to keep the later history, or the shard's other voters to"
-                  + " keep the earlier one, and run the command again. If cells have split or"
+                  + " of both. The replicas on %s conflict with other voters. Stop the nodes that"
+                  + " were absent during the restore to keep the later history, or the restored"
+                  + " ones to keep the earlier, and run the command again. If cells have split or"
                   + " merged in the stopped history, points of the kept one can still be lost, so"
                   + " copy every data directory first. Nothing was changed")
               .formatted(String.join(", ", survey.getConflictingAddresses())));
