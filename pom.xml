@@ -15,7 +15,12 @@
     <module>raft</module>
     <module>protocol</module>
     <module>client</module>
+    <module>formats</module>
+    <module>gateway</module>
+    <module>planner</module>
     <module>server</module>
+    <module>repair</module>
+    <module>node</module>
     <module>bench</module>
     <module>simulation</module>
     <module>cli</module>
@@ -23,7 +28,7 @@
 
   <properties>
     <!-- The version of the release. python/pyproject.toml repeats it, which a test checks. -->
-    <revision>0.6.0</revision>
+    <revision>0.7.0</revision>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <netty.version>4.2.21.Final</netty.version>
@@ -40,6 +45,7 @@
       <dependency><groupId>io.netty</groupId><artifactId>netty-bom</artifactId><version>${netty.version}</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>org.junit</groupId><artifactId>junit-bom</artifactId><version>6.1.3</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId><version>8.5.18</version></dependency>
+      <dependency><groupId>commons-io</groupId><artifactId>commons-io</artifactId><version>2.20.0</version></dependency>
       <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
       <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId><version>3.3.0</version></dependency>
       <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><version>2.2.2</version></dependency>

@@ -6,7 +6,7 @@
   <artifactId>coppice-bench</artifactId>
 
   <dependencies>
-    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-formats</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>it.unimi.dsi</groupId><artifactId>fastutil-core</artifactId></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>

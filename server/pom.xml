@@ -6,28 +6,30 @@
   <artifactId>coppice-server</artifactId>
 
   <dependencies>
-    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-index</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-planner</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-raft</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.bouncycastle</groupId><artifactId>bcpkix-jdk18on</artifactId><version>1.84</version></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>
-    <dependency><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId></dependency>
-    <dependency><groupId>io.prometheus</groupId><artifactId>prometheus-metrics-exposition-textformats</artifactId><version>1.10.0</version></dependency>
-    <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
+    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-client</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 
+  <profiles>
+    <profile>
+      <id>compile-tests</id>
+      <activation><property><name>!maven.test.skip</name></property></activation>
+      <dependencies>
+        <dependency><groupId>dev.coppice</groupId><artifactId>coppice-protocol</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+      </dependencies>
+    </profile>
+  </profiles>
+
   <build>
-    <resources>
-      <!-- Only the OpenAPI description gets the version, because the dashboard's scripts use the same placeholder syntax. -->
-      <resource>
-        <directory>src/main/resources</directory>
-        <filtering>true</filtering>
-        <includes><include>**/openapi.json</include></includes>
-      </resource>
-      <resource>
-        <directory>src/main/resources</directory>
-        <excludes><exclude>**/openapi.json</exclude></excludes>
-      </resource>
-    </resources>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions><execution><goals><goal>test-jar</goal></goals></execution></executions>
+      </plugin>
+    </plugins>
   </build>
 </project>

@@ -6,7 +6,7 @@
   <artifactId>coppice-simulation</artifactId>
 
   <dependencies>
-    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-server</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>dev.coppice</groupId><artifactId>coppice-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.coppice</groupId><artifactId>coppice-bench</artifactId><version>${project.version}</version></dependency>
   </dependencies>
 </project>

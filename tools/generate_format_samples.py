@@ -1,4 +1,4 @@
-"""Writes cli/src/test/resources/format-samples.zip, the input of PythonFilesTest.
+"""Writes formats/src/test/resources/format-samples.zip, the input of PythonFilesTest.
 
 Run it from the project's root. It needs NumPy, pandas, PyArrow, fastparquet, hdf5plugin, and h5py
 with HDF5 2.0 or later.
@@ -238,7 +238,7 @@ def write_oversized_page_sample() -> None:
 
 
 def main() -> None:
-    archive_path = Path("cli/src/test/resources/format-samples.zip").resolve()
+    archive_path = Path("formats/src/test/resources/format-samples.zip").resolve()
     with tempfile.TemporaryDirectory() as directory:
         os.chdir(directory)
         write_hdf5_samples()

@@ -6,7 +6,7 @@ import dev.coppice.bench.history.HistoryFile;
 import dev.coppice.bench.history.HistoryReport;
 import dev.coppice.bench.history.Promise;
 import dev.coppice.bench.history.Violation;
-import dev.coppice.cli.format.Table;
+import dev.coppice.formats.Table;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;

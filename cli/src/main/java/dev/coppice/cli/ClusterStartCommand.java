@@ -1,6 +1,6 @@
 package dev.coppice.cli;
 
-import static dev.coppice.cli.format.Counts.formatCount;
+import static dev.coppice.formats.Counts.formatCount;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.cli.cluster.LocalCluster;

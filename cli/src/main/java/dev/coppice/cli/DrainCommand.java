@@ -1,10 +1,10 @@
 package dev.coppice.cli;
 
-import static dev.coppice.cli.format.Counts.formatCount;
+import static dev.coppice.formats.Counts.formatCount;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
-import dev.coppice.cli.format.Json;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.formats.Json;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.CoppiceException;

@@ -1,6 +1,6 @@
 package dev.coppice.cli;
 
-import dev.coppice.bench.npy.NpyFileException;
+import dev.coppice.formats.npy.NpyFileException;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.server.storage.CorruptLogException;

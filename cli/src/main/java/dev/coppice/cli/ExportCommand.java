@@ -1,11 +1,11 @@
 package dev.coppice.cli;
 
-import static dev.coppice.cli.format.Counts.formatCount;
+import static dev.coppice.formats.Counts.formatCount;
 
-import dev.coppice.cli.format.Json;
-import dev.coppice.cli.format.PartWriter;
-import dev.coppice.cli.format.PointWriter;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.formats.Json;
+import dev.coppice.formats.PartWriter;
+import dev.coppice.formats.PointWriter;
 import dev.coppice.protocol.cluster.Ids;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package dev.coppice.cli;
 
-import dev.coppice.cli.format.FileFormat;
-import dev.coppice.cli.format.ReadOptions;
+import dev.coppice.formats.FileFormat;
+import dev.coppice.formats.ReadOptions;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

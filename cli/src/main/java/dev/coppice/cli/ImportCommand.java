@@ -1,10 +1,10 @@
 package dev.coppice.cli;
 
-import static dev.coppice.cli.format.Counts.formatCount;
+import static dev.coppice.formats.Counts.formatCount;
 
-import dev.coppice.cli.format.Json;
-import dev.coppice.cli.format.PointSource;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.formats.Json;
+import dev.coppice.formats.PointSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -3,12 +3,12 @@ package dev.coppice.cli;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.cli.format.ImportCheckpoint;
-import dev.coppice.cli.format.Json;
-import dev.coppice.cli.format.PointSource;
 import dev.coppice.client.BulkImporter;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
+import dev.coppice.formats.ImportCheckpoint;
+import dev.coppice.formats.Json;
+import dev.coppice.formats.PointSource;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.coppice.cli;
 
-import dev.coppice.server.NodeProcess;
+import dev.coppice.node.NodeProcess;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;

@@ -3,10 +3,10 @@ package dev.coppice.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.coppice.cli.cluster.LocalClusterOptions;
+import dev.coppice.node.NodeOptions;
+import dev.coppice.node.NodeProcess;
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.net.HostAndPort;
-import dev.coppice.server.NodeOptions;
-import dev.coppice.server.NodeProcess;
 import dev.coppice.server.runtime.ProcessPriority;
 import java.nio.file.Path;
 import java.util.List;

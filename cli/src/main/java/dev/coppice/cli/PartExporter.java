@@ -1,8 +1,8 @@
 package dev.coppice.cli;
 
-import dev.coppice.cli.format.PartWriter;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
+import dev.coppice.formats.PartWriter;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import java.io.IOException;

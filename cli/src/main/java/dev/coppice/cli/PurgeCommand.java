@@ -1,10 +1,10 @@
 package dev.coppice.cli;
 
-import static dev.coppice.cli.format.Counts.formatCount;
+import static dev.coppice.formats.Counts.formatCount;
 
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.protocol.message.ClientMessage.PurgeReply;
+import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;

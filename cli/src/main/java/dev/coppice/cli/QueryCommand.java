@@ -1,13 +1,13 @@
 package dev.coppice.cli;
 
-import dev.coppice.cli.format.PointReader;
-import dev.coppice.cli.format.Table;
-import dev.coppice.cli.format.TextValues;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult;
+import dev.coppice.formats.PointReader;
+import dev.coppice.formats.Table;
+import dev.coppice.formats.TextValues;
+import dev.coppice.gateway.JsonResponses;
 import dev.coppice.protocol.message.Limits;
-import dev.coppice.server.http.JsonResponses;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,12 +1,12 @@
 package dev.coppice.cli;
 
-import static dev.coppice.cli.format.Counts.formatCount;
+import static dev.coppice.formats.Counts.formatCount;
 import static java.util.Objects.requireNonNull;
 
-import dev.coppice.cli.format.Json;
-import dev.coppice.cli.format.Table;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.RecoveryOptions;
+import dev.coppice.formats.Json;
+import dev.coppice.formats.Table;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;

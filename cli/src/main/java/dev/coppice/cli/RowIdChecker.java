@@ -1,8 +1,8 @@
 package dev.coppice.cli;
 
-import dev.coppice.cli.format.PointSource;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.PointBatch;
+import dev.coppice.formats.PointSource;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;

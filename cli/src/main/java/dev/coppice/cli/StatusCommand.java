@@ -1,10 +1,11 @@
 package dev.coppice.cli;
 
-import static dev.coppice.cli.format.Counts.formatCount;
+import static dev.coppice.formats.Counts.formatCount;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.coppice.cli.format.Table;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.formats.Table;
+import dev.coppice.gateway.ClusterStatusJson;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.status.ClusterHealth.Problem;
@@ -16,7 +17,6 @@ import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
 import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
 import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
-import dev.coppice.server.http.ClusterStatusJson;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

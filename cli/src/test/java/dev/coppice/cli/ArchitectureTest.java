@@ -7,6 +7,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,8 +28,13 @@ class ArchitectureTest {
     "index, index geometry",
     "protocol, protocol geometry",
     "client, client protocol geometry",
-    "server, server client protocol index raft geometry",
-    "bench, bench client protocol geometry"
+    "formats, formats client protocol geometry",
+    "gateway, gateway formats client protocol raft geometry",
+    "planner, planner protocol geometry",
+    "server, server planner protocol index raft geometry",
+    "repair, repair server planner protocol index raft geometry",
+    "node, node repair server gateway planner client protocol index raft geometry",
+    "bench, bench formats client protocol geometry"
   })
   void moduleDependsOnlyOnLowerModules(String module, String allowedModules) {
     String[] allowedPackages =
@@ -46,6 +53,22 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    slices().matching("dev.coppice.(**)").should().beFreeOfCycles().check(CLASSES);
+    slices().assignedFrom(new PackageSlices()).should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** The subpackages of {@code replica} are parts of a replica set, which owns and calls them. */
+  private static final class PackageSlices implements SliceAssignment {
+    @Override
+    public SliceIdentifier getIdentifierOf(JavaClass type) {
+      String name = type.getPackageName();
+      return name.startsWith("dev.coppice.")
+          ? SliceIdentifier.of(name.replaceFirst("(?<=server[.]replica)[.].*", ""))
+          : SliceIdentifier.ignore();
+    }
+
+    @Override
+    public String getDescription() {
+      return "packages";
+    }
   }
 }

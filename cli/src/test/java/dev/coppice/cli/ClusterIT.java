@@ -4,12 +4,12 @@ import static dev.coppice.cli.Launcher.runCoppice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.coppice.bench.npy.NpyType;
-import dev.coppice.bench.npy.NpyWriter;
-import dev.coppice.cli.format.Json;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
 import dev.coppice.client.SearchResult.Neighbor;
+import dev.coppice.formats.Json;
+import dev.coppice.formats.npy.NpyType;
+import dev.coppice.formats.npy.NpyWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

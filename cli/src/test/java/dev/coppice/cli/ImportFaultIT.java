@@ -2,8 +2,8 @@ package dev.coppice.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.cli.format.Json;
 import dev.coppice.client.CoppiceClient;
+import dev.coppice.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

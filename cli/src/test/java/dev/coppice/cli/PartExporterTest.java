@@ -4,8 +4,8 @@ import static dev.coppice.protocol.message.ErrorCode.OVERLOADED;
 import static dev.coppice.protocol.message.ErrorCode.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.cli.format.PartWriter;
 import dev.coppice.client.PointBatch;
+import dev.coppice.formats.PartWriter;
 import dev.coppice.protocol.message.CoppiceException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

@@ -3,9 +3,9 @@ package dev.coppice.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.coppice.cli.format.Json;
 import dev.coppice.client.CoppiceClient;
 import dev.coppice.client.Query;
+import dev.coppice.formats.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -2,11 +2,11 @@ package dev.coppice.client;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage.GetReply;
-import dev.coppice.protocol.message.ClientMessage.GetRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.LookupMessage.GetReply;
+import dev.coppice.protocol.message.LookupMessage.GetRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;

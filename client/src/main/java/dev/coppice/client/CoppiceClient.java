@@ -2,11 +2,11 @@ package dev.coppice.client;
 
 import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.codec.MessageCodec;
+import dev.coppice.protocol.message.AdminMessage.PurgeReply;
 import dev.coppice.protocol.message.ClientMessage;
-import dev.coppice.protocol.message.ClientMessage.ClockReply;
-import dev.coppice.protocol.message.ClientMessage.PurgeReply;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.status.ClusterStatus;

@@ -1,7 +1,7 @@
 package dev.coppice.client;
 
-import dev.coppice.protocol.message.ClientMessage.ExportReply;
 import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.LookupMessage.ExportReply;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -2,10 +2,10 @@ package dev.coppice.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
+import dev.coppice.protocol.message.AdminMessage.RecoverReply;
+import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
-import dev.coppice.protocol.message.ClientMessage.RecoverReply;
-import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;

@@ -3,9 +3,9 @@ package dev.coppice.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.protocol.message.ClientMessage.SearchReply;
-import dev.coppice.protocol.message.ClientMessage.SearchRequest;
-import dev.coppice.protocol.message.ClientMessage.WideQueryReply;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.message.SearchMessage.WideQueryReply;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;

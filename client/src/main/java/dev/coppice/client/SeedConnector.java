@@ -3,10 +3,10 @@ package dev.coppice.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ClientMessage.MapPage;
-import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.MapMessage.MapPage;
+import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.rpc.Rpc;

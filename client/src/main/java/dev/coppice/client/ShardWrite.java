@@ -2,10 +2,10 @@ package dev.coppice.client;
 
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ClientMessage.WriteReply;
-import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.WriteFence;
+import dev.coppice.protocol.message.WriteMessage.WriteReply;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.message.WriteToken;
 import dev.coppice.protocol.rpc.ClockGains;
 import dev.coppice.protocol.rpc.GroupCaller;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.server.runtime.Workers.Lane;
+import dev.coppice.protocol.runtime.Workers.Lane;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.SimulatedNetwork.Rule;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.server.message.NodeMessage.PrepareGroup;
+import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.Operator.Order;

@@ -3,13 +3,13 @@ package dev.coppice.simulation;
 import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.planner.message.Operation;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
-import dev.coppice.server.message.NodeMessage.OperationOrder;
-import dev.coppice.server.message.Operation;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.Query;
 import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.runtime.Workers.Lane;
 import dev.coppice.server.replica.Replica;
-import dev.coppice.server.runtime.Workers.Lane;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.Operator.Order;
 import dev.coppice.simulation.SimulatedNetwork.Rule;

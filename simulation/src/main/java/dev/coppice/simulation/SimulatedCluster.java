@@ -1,8 +1,8 @@
 package dev.coppice.simulation;
 
+import dev.coppice.node.NodeConfig;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.server.NodeConfig;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package dev.coppice.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.coppice.node.Node;
+import dev.coppice.node.NodeConfig;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.runtime.Transport;
-import dev.coppice.server.Node;
-import dev.coppice.server.NodeConfig;
 import dev.coppice.server.loop.QueryLoops;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.CorruptLogException;

@@ -1,6 +1,6 @@
 package dev.coppice.simulation;
 
-import dev.coppice.server.runtime.Workers;
+import dev.coppice.protocol.runtime.Workers;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package dev.coppice.simulation;
 
+import dev.coppice.node.Node;
 import dev.coppice.protocol.cluster.Fact.Placement;
-import dev.coppice.server.Node;
 import dev.coppice.server.cell.Cell;
 import dev.coppice.server.cell.OutgoingHandoff;
 import dev.coppice.server.replica.Replica;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage.SearchReply;
-import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;

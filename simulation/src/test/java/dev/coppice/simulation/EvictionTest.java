@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.protocol.message.ClientMessage.RecoverReply;
-import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.AdminMessage.RecoverReply;
+import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.storage.InMemoryDisk;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage.StatusReply;
-import dev.coppice.protocol.message.ClientMessage.StatusRequest;
+import dev.coppice.protocol.message.AdminMessage.StatusReply;
+import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.StatusReplies;
 import dev.coppice.protocol.status.ClusterHealth;

@@ -6,10 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.client.Query;
+import dev.coppice.node.Node;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
-import dev.coppice.server.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

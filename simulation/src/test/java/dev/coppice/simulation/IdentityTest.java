@@ -11,7 +11,7 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.protocol.message.ClientMessage.DrainRequest;
+import dev.coppice.protocol.message.AdminMessage.DrainRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.membership.ClusterJoiner;
 import dev.coppice.server.runtime.NodeConflictException;

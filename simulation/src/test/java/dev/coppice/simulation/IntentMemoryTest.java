@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage.WriteReply;
-import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.WriteMessage.WriteReply;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.server.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,7 @@ import dev.coppice.protocol.cluster.ClusterSettings;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.protocol.message.ClientMessage.DrainRequest;
+import dev.coppice.protocol.message.AdminMessage.DrainRequest;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.simulation.ManualCluster.Server;
 import java.util.List;

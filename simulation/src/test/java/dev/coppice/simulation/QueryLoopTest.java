@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.message.AdminMessage.StatsRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
-import dev.coppice.protocol.message.ClientMessage.StatsRequest;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
-import dev.coppice.protocol.message.ClientMessage.RecoverReply;
-import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
+import dev.coppice.protocol.message.AdminMessage.RecoverReply;
+import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
-import dev.coppice.server.message.NodeMessage.RecoveryRequest;
+import dev.coppice.server.message.RepairMessage.RecoveryRequest;
 import dev.coppice.server.storage.InMemoryDisk;
 import dev.coppice.simulation.ManualCluster.Server;
 import dev.coppice.simulation.SimulatedNetwork.Rule;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.protocol.message.ClientMessage.StatusReply;
-import dev.coppice.protocol.message.ClientMessage.StatusRequest;
+import dev.coppice.protocol.message.AdminMessage.StatusReply;
+import dev.coppice.protocol.message.AdminMessage.StatusRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.StatusReplies;
 import dev.coppice.protocol.status.ClusterHealth.Level;

@@ -3,9 +3,9 @@ package dev.coppice.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.protocol.message.ClientMessage.RecoverPoll;
-import dev.coppice.protocol.message.ClientMessage.RecoverReply;
-import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
+import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
+import dev.coppice.protocol.message.AdminMessage.RecoverReply;
+import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.status.RecoveryReport;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.simulation.ManualCluster.Server;

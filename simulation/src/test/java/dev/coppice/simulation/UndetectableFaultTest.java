@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.client.ClientCore;
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage.RecoverReply;
-import dev.coppice.protocol.message.ClientMessage.RecoverRequest;
-import dev.coppice.protocol.message.ClientMessage.SearchReply;
-import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.AdminMessage.RecoverReply;
+import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.status.RecoveryReport.State;
 import dev.coppice.server.storage.InMemoryDisk;

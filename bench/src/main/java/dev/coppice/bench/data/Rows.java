@@ -1,6 +1,6 @@
 package dev.coppice.bench.data;
 
-import dev.coppice.bench.npy.NpyArray;
+import dev.coppice.formats.npy.NpyArray;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.LongFunction;

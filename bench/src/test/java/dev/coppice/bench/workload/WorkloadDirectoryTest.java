@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.coppice.bench.data.Family;
-import dev.coppice.bench.npy.NpyType;
-import dev.coppice.bench.npy.NpyWriter;
+import dev.coppice.formats.npy.NpyType;
+import dev.coppice.formats.npy.NpyWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.coppice.cli.cluster;
 
-import dev.coppice.cli.format.Json;
+import dev.coppice.formats.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,10 +7,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.coppice.cli.cluster.ClusterFiles.NodeEntry;
 import dev.coppice.client.ClientOptions;
+import dev.coppice.node.NodeProcess;
 import dev.coppice.protocol.net.CredentialFiles;
 import dev.coppice.protocol.net.TransportSecurity;
 import dev.coppice.protocol.runtime.Role;
-import dev.coppice.server.NodeProcess;
 import dev.coppice.server.storage.FileDisk;
 import java.io.Closeable;
 import java.io.IOException;

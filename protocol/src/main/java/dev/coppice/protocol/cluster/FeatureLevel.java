@@ -10,7 +10,12 @@ import java.util.Collection;
  * and earlier.
  */
 public final class FeatureLevel {
-  public static final int CURRENT = 3;
+  /**
+   * The level of 0.7.0: reads, departures and write tokens need no clock, and histories have ids.
+   */
+  public static final int CLOCK_FREE = 4;
+
+  public static final int CURRENT = CLOCK_FREE;
 
   /** The level of 0.5.0, which neither commits a level nor opens a stored map that has one. */
   public static final int MAX_UNCOMMITTED = 2;

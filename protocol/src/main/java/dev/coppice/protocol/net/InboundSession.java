@@ -4,15 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ClientMessage.ExportRequest;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.ClientMessage.PingRequest;
-import dev.coppice.protocol.message.ClientMessage.RelayedWrite;
-import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.LookupMessage.ExportRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.net.DescriptorBudget.Purpose;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;

@@ -2,8 +2,8 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.runtime.Backoff;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.message.ClientMessage.MapPage;
-import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
+import dev.coppice.protocol.message.MapMessage.MapPage;
+import dev.coppice.protocol.message.MapMessage.MapPageRequest;
 import java.util.List;
 import java.util.stream.Stream;
 

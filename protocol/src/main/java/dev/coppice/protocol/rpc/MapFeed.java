@@ -1,6 +1,6 @@
 package dev.coppice.protocol.rpc;
 
-import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.function.Consumer;
 

@@ -6,12 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.protocol.message.ClientMessage.MapCursor;
-import dev.coppice.protocol.message.ClientMessage.MapDelta;
-import dev.coppice.protocol.message.ClientMessage.MapPage;
-import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
-import dev.coppice.protocol.message.ClientMessage.SyncReply;
-import dev.coppice.protocol.message.ClientMessage.SyncRequest;
+import dev.coppice.protocol.message.MapMessage.MapCursor;
+import dev.coppice.protocol.message.MapMessage.MapDelta;
+import dev.coppice.protocol.message.MapMessage.MapPage;
+import dev.coppice.protocol.message.MapMessage.MapPageRequest;
+import dev.coppice.protocol.message.MapMessage.SyncReply;
+import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;

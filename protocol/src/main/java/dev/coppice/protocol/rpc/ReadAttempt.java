@@ -2,11 +2,11 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
-import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.BusyReply;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import java.util.random.RandomGenerator;
 
 /** One request of a {@link ReplicaCall}, and the credits that it holds. */

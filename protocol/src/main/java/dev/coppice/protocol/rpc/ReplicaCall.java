@@ -2,12 +2,12 @@ package dev.coppice.protocol.rpc;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.protocol.message.ClientMessage.BusyReply;
 import dev.coppice.protocol.message.ClientMessage.ErrorReply;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
-import dev.coppice.protocol.message.ClientMessage.SearchReply;
 import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.BusyReply;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
 import dev.coppice.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;

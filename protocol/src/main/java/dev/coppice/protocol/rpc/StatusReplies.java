@@ -1,7 +1,7 @@
 package dev.coppice.protocol.rpc;
 
 import dev.coppice.protocol.codec.RecordCodec;
-import dev.coppice.protocol.message.ClientMessage.StatusReply;
+import dev.coppice.protocol.message.AdminMessage.StatusReply;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
 import dev.coppice.protocol.status.ClusterHealth.Problem;

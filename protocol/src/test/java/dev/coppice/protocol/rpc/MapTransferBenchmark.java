@@ -2,10 +2,10 @@ package dev.coppice.protocol.rpc;
 
 import dev.coppice.protocol.codec.MessageCodec;
 import dev.coppice.protocol.message.ClientMessage;
-import dev.coppice.protocol.message.ClientMessage.MapPage;
-import dev.coppice.protocol.message.ClientMessage.MapPageRequest;
-import dev.coppice.protocol.message.ClientMessage.SyncRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.MapMessage.MapPage;
+import dev.coppice.protocol.message.MapMessage.MapPageRequest;
+import dev.coppice.protocol.message.MapMessage.SyncRequest;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.net.TransportSecurity;

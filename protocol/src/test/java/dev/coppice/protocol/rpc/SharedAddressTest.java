@@ -3,7 +3,7 @@ package dev.coppice.protocol.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Role;

@@ -1,6 +1,6 @@
 package dev.coppice.server.cell;
 
-import static dev.coppice.server.runtime.Invariants.checkState;
+import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.geometry.LeafPaths;
@@ -23,12 +23,12 @@ import dev.coppice.server.cell.CellCommand.Seal;
 import dev.coppice.server.cell.CellCommand.Stage;
 import dev.coppice.server.cell.CellCommand.StageChunk;
 import dev.coppice.server.cell.CellCommand.Write;
+import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
 import dev.coppice.server.message.Departure;
 import dev.coppice.server.message.HandoffAttempt;
+import dev.coppice.server.message.HandoffMessage.HandoffReply;
+import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.message.LeafTransfer;
-import dev.coppice.server.message.NodeMessage.CellWriteReply;
-import dev.coppice.server.message.NodeMessage.HandoffReply;
-import dev.coppice.server.message.NodeMessage.HandoffStatus;
 import dev.coppice.server.message.PointChanges;
 import dev.coppice.server.message.Watermark;
 import dev.coppice.server.replica.StateMachine;

@@ -2,13 +2,13 @@ package dev.coppice.server.handoff;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.planner.message.Operation.Reconfigure;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.server.cell.Cell;
-import dev.coppice.server.message.NodeMessage.HandoffReadiness;
-import dev.coppice.server.message.NodeMessage.HandoffReply;
-import dev.coppice.server.message.NodeMessage.HandoffStatus;
-import dev.coppice.server.message.NodeMessage.OperationOrder;
-import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
+import dev.coppice.server.message.HandoffMessage.HandoffReply;
+import dev.coppice.server.message.HandoffMessage.HandoffStatus;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;

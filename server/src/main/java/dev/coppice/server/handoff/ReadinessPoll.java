@@ -2,8 +2,8 @@ package dev.coppice.server.handoff;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.coppice.server.message.NodeMessage.HandoffReadiness;
-import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
+import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

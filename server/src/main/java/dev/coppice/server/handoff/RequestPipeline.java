@@ -1,7 +1,7 @@
 package dev.coppice.server.handoff;
 
 import dev.coppice.protocol.message.Message;
-import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.coppice.server.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.coppice.planner.PlannerRunner;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.Message;
@@ -12,7 +13,6 @@ import dev.coppice.protocol.status.ClusterStatus;
 import dev.coppice.protocol.status.ClusterStatus.Sample;
 import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
-import dev.coppice.server.balancer.PlannerRunner;
 import dev.coppice.server.health.StatusBuilder.DirectoryView;
 import dev.coppice.server.health.StatusBuilder.Observation;
 import dev.coppice.server.health.StatusBuilder.Observations;

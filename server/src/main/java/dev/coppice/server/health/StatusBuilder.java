@@ -4,6 +4,7 @@ import static dev.coppice.protocol.cluster.ClusterSettings.CELL_VOTER_COUNT;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.planner.GroupLoad;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Fact.Recovery;
@@ -21,7 +22,6 @@ import dev.coppice.protocol.status.ClusterStatus.NodeStatus;
 import dev.coppice.protocol.status.ClusterStatus.Sample;
 import dev.coppice.protocol.status.NodeHealth;
 import dev.coppice.protocol.status.NodeLoad;
-import dev.coppice.server.balancer.GroupLoad;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

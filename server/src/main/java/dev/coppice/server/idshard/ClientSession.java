@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
  * The admitted requests of one client in one ID shard, in increasing order of sequence. A node can
  * have millions of sessions, so one with a single request consists of two small objects.
  */
-final class ClientSession {
+public final class ClientSession {
   /** This object, its array's header, and its slots in a half-full table. */
   private static final int OVERHEAD_BYTES = 88;
 
   private static final int ARRAY_HEADER_BYTES = 16;
   private static final long[] EMPTY = {};
 
-  long minOpenSequence;
+  public long minOpenSequence;
   long lastUseMillis;
   boolean reliesOnSequence;
 
@@ -34,7 +34,7 @@ final class ClientSession {
   }
 
   /** Returns the index of a request, as {@link Arrays#binarySearch} does. */
-  int findRequest(long sequence) {
+  public int findRequest(long sequence) {
     int index = getRequestCount() - 1;
     while (index >= 0 && getSequence(index) > sequence) {
       index--;
@@ -42,20 +42,20 @@ final class ClientSession {
     return index >= 0 && getSequence(index) == sequence ? index : -index - 2;
   }
 
-  long getSequence(int index) {
+  public long getSequence(int index) {
     return requests[2 * index];
   }
 
-  long getContentHash(int index) {
+  public long getContentHash(int index) {
     return requests[2 * index + 1];
   }
 
-  long[] getRefusedIds(int index) {
+  public long[] getRefusedIds(int index) {
     return refusedIds == null ? EMPTY : refusedIds[index];
   }
 
   /** Adds a request, or replaces the one with {@code sequence}. */
-  void putRequest(long sequence, long contentHash, long[] newRefusedIds) {
+  public void putRequest(long sequence, long contentHash, long[] newRefusedIds) {
     int found = findRequest(sequence);
     int index = found >= 0 ? found : -found - 1;
     int addedCount = found >= 0 ? 0 : 1;
@@ -77,7 +77,7 @@ final class ClientSession {
   }
 
   /** Keeps only the last {@code keptCount} of the requests below {@code minOpenSequence}. */
-  void removeClosedRequests(int keptCount) {
+  public void removeClosedRequests(int keptCount) {
     int found = findRequest(minOpenSequence);
     int removedCount = (found >= 0 ? found : -found - 1) - keptCount;
     if (removedCount > 0) {
@@ -119,7 +119,7 @@ final class ClientSession {
     return getSequence(index) < endSequence && getRefusedIds(index).length > 0;
   }
 
-  IntStream streamIndexes() {
+  public IntStream streamIndexes() {
     return IntStream.range(0, getRequestCount());
   }
 

@@ -1,6 +1,6 @@
 package dev.coppice.server.idshard;
 
-import static dev.coppice.server.runtime.Invariants.checkState;
+import static dev.coppice.protocol.runtime.Invariants.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.coppice.index.PointStore;
@@ -77,36 +77,36 @@ public final class IdShard implements StateMachine {
     return lastVersion;
   }
 
-  int getShardIndex() {
+  public int getShardIndex() {
     return shardIndex;
   }
 
-  SessionTable getSessions() {
+  public SessionTable getSessions() {
     return sessions;
   }
 
-  WriteOrder getOrder() {
+  public WriteOrder getOrder() {
     return order;
   }
 
-  Collection<Intent> getOpenIntents() {
+  public Collection<Intent> getOpenIntents() {
     return openByVersion.values();
   }
 
-  @Nullable Intent findOpenIntent(long id) {
+  public @Nullable Intent findOpenIntent(long id) {
     return openById.get(id);
   }
 
-  boolean isOpen(Intent intent) {
+  public boolean isOpen(Intent intent) {
     return openByVersion.containsKey(intent.version());
   }
 
-  void setIntentListener(Consumer<Intent> intentListener) {
+  public void setIntentListener(Consumer<Intent> intentListener) {
     this.intentListener = intentListener;
   }
 
   /** Returns which versions up to {@code version} have completed. */
-  Watermark createWatermark(long version) {
+  public Watermark createWatermark(long version) {
     return new Watermark(
         shardIndex,
         version,

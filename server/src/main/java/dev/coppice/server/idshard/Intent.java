@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param newVector null for a delete
  * @param oldVector null if the id was absent
  */
-record Intent(
+public record Intent(
     long id,
     long version,
     float @Nullable [] newVector,
@@ -17,11 +17,11 @@ record Intent(
   /** The record, its entries in two maps, and the leader's task. */
   private static final int OVERHEAD_BYTES = 200;
 
-  static long getMaxHeapBytes(int dimension) {
+  public static long getMaxHeapBytes(int dimension) {
     return OVERHEAD_BYTES + 2L * Float.BYTES * dimension;
   }
 
-  long estimateHeapBytes() {
+  public long estimateHeapBytes() {
     long componentCount =
         (newVector == null ? 0L : newVector.length) + (oldVector == null ? 0L : oldVector.length);
     return OVERHEAD_BYTES + Float.BYTES * componentCount;

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import dev.coppice.protocol.codec.Added;
-import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Remembers the requests that each client has had admitted, so that a retry is applied at most
  * once.
  */
-final class SessionTable {
+public final class SessionTable {
   /**
    * Far longer than the longest request timeout, so that a forgotten request is no longer retried.
    */
@@ -146,27 +146,27 @@ final class SessionTable {
   /**
    * Returns the {@link RefusedRows} of an admitted request, or null if the request is not known.
    */
-  long @Nullable [] getRefusedIds(String clientId, long sequence) {
+  public long @Nullable [] getRefusedIds(String clientId, long sequence) {
     ClientSession session = findSession(clientId);
     int index = session == null ? -1 : session.findRequest(sequence);
     return session == null || index < 0 ? null : session.getRefusedIds(index);
   }
 
   /** Returns false if the admitted request is known to have had another {@code contentHash}. */
-  boolean hasContent(String clientId, long sequence, long contentHash) {
+  public boolean hasContent(String clientId, long sequence, long contentHash) {
     long knownHash = getContentHash(clientId, sequence);
     return knownHash == 0 || knownHash == contentHash;
   }
 
   /** Returns the stored hash of an admitted request, or 0. */
-  long getContentHash(String clientId, long sequence) {
+  public long getContentHash(String clientId, long sequence) {
     ClientSession session = findSession(clientId);
     int index = session == null ? -1 : session.findRequest(sequence);
     return session == null || index < 0 ? 0 : session.getContentHash(index);
   }
 
   /** Returns whether the client has moved past {@code sequence}, which must then change nothing. */
-  boolean isAbandoned(String clientId, long sequence) {
+  public boolean isAbandoned(String clientId, long sequence) {
     ClientSession session = findSession(clientId);
     return sequence
         < (session == null
@@ -178,7 +178,7 @@ final class SessionTable {
    * Returns whether an expired session whose writes all had tokens had moved past {@code sequence}.
    * That matters only to a request without a token, which nothing else orders.
    */
-  boolean precedesExpiredFencedSession(String clientId, long sequence) {
+  public boolean precedesExpiredFencedSession(String clientId, long sequence) {
     return sequence < expiredFencedSequences.getOrDefault(clientId, sequence);
   }
 
@@ -188,7 +188,7 @@ final class SessionTable {
    *
    * @param maxSurplusBytes the limit of the retained sessions beyond {@link #MAX_SESSION_COUNT}
    */
-  @Nullable String findRefusalReason(String clientId, long maxSurplusBytes) {
+  public @Nullable String findRefusalReason(String clientId, long maxSurplusBytes) {
     if (findSession(clientId) != null) {
       return null;
     }
@@ -203,7 +203,7 @@ final class SessionTable {
   }
 
   /** Returns whether {@link #findRefusalReason} may depend on {@link #advanceClock}. */
-  boolean mayRefuseClients() {
+  public boolean mayRefuseClients() {
     return mayLackSessions() || retainedSessions.size() >= MAX_SESSION_COUNT;
   }
 
@@ -217,7 +217,7 @@ final class SessionTable {
     return clockMillis > 0 || !fencedSessions.isEmpty() || !retainedSessions.isEmpty();
   }
 
-  long getHeapBytes() {
+  public long getHeapBytes() {
     return heapBytes;
   }
 
@@ -225,7 +225,7 @@ final class SessionTable {
    * Returns whether a request may be recorded. New clients are refused first, and established ones,
    * whose next request replaces an old one or releases its refused ids, last.
    */
-  boolean hasRoom(WriteRequest request, boolean reliesOnSequence, long limitBytes) {
+  public boolean hasRoom(WriteRequest request, boolean reliesOnSequence, long limitBytes) {
     ClientSession session = findSession(request.clientId());
     int allowedEighths;
     if (session == null) {
@@ -244,11 +244,11 @@ final class SessionTable {
    * Records that the shard replaces one whose sessions are lost. That is not stored, because the
    * image of an earlier release would lack it.
    */
-  void recordRebuild() {
+  public void recordRebuild() {
     isRebuilt = true;
   }
 
-  void recordAdmission(ShardBatch.Admission admission) {
+  public void recordAdmission(ShardBatch.Admission admission) {
     renewSession(
         admission.clientId(),
         session -> {
@@ -260,7 +260,7 @@ final class SessionTable {
         });
   }
 
-  void advanceClock(long elapsedMillis) {
+  public void advanceClock(long elapsedMillis) {
     clockMillis += elapsedMillis;
     while (isOldestExpired(retainedSessions, RETENTION_MILLIS)) {
       String clientId = retainedSessions.firstKey();

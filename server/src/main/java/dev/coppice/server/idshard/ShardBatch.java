@@ -14,16 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param completedVersions intents that the cells have applied; they close before any new one opens
  * @param refill the only content of an entry of a recovery
  */
-record ShardBatch(
+public record ShardBatch(
     long elapsedMillis,
     long[] completedVersions,
     List<Admission> admissions,
     @Nullable Refill refill) {
-  ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> admissions) {
+  public ShardBatch(long elapsedMillis, long[] completedVersions, List<Admission> admissions) {
     this(elapsedMillis, completedVersions, admissions, null);
   }
 
-  static final RecordCodec<ShardBatch> CODEC = RecordCodec.of(ShardBatch.class);
+  public static final RecordCodec<ShardBatch> CODEC = RecordCodec.of(ShardBatch.class);
 
   /**
    * The part of a request that is admitted. {@code vectors} is empty for a delete.
@@ -34,7 +34,7 @@ record ShardBatch(
    * @param reliesOnSequence see {@link dev.coppice.protocol.message.WriteFence}; false below that
    *     level
    */
-  record Admission(
+  public record Admission(
       String clientId,
       long sequence,
       long minOpenSequence,

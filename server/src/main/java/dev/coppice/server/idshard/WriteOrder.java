@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * issues tokens and checks fences. It is not replicated state: a replica that knows less only finds
  * more fences stale.
  */
-final class WriteOrder {
+public final class WriteOrder {
   private final NodeContext context;
   private final RecentWrites recentWrites;
   private final VersionHistory versions;
@@ -95,12 +95,12 @@ final class WriteOrder {
    * Replaces the time at which an admission of the last batch was appended by the earlier bound
    * that its leader knows, so that the writes that queued behind it are not stale.
    */
-  void setStartNanos(int admissionIndex, long startNanos) {
+  public void setStartNanos(int admissionIndex, long startNanos) {
     lastBatchEntries.get(admissionIndex).startNanos = startNanos;
   }
 
   /** Returns null if the write has no position. Call it before {@code ids} are admitted. */
-  PipelinedWrites.@Nullable Admission createPipelinedAdmission(
+  public PipelinedWrites.@Nullable Admission createPipelinedAdmission(
       @Nullable WriteFence fence, LongStream ids) {
     if (fence == null || fence.position().connectionId() == 0) {
       return null;
@@ -125,7 +125,7 @@ final class WriteOrder {
   }
 
   /** Records the connection of an admission of the last batch. */
-  void recordPipelinedAdmission(int admissionIndex, PipelinedWrites.Admission admission) {
+  public void recordPipelinedAdmission(int admissionIndex, PipelinedWrites.Admission admission) {
     recentWrites.getPipelinedWrites().addAdmission(lastBatchEntries.get(admissionIndex), admission);
   }
 
@@ -135,19 +135,19 @@ final class WriteOrder {
   }
 
   /** Returns a time by which a request that arrived at {@code arrivalNanos} had started. */
-  long getRequestStartNanos(WriteFence fence, long arrivalNanos) {
+  public long getRequestStartNanos(WriteFence fence, long arrivalNanos) {
     return fence.isRenewed() && isOwnToken(fence.latestToken())
         ? Math.min(arrivalNanos, fence.latestToken().requestStartNanos())
         : arrivalNanos;
   }
 
   /** Returns a time by which the recorded writes of {@code id} had started. */
-  long getLastStartNanos(long id) {
+  public long getLastStartNanos(long id) {
     WriteTable.Entry entry = recentWrites.findEntry(id);
     return entry == null ? Long.MIN_VALUE : entry.startNanos;
   }
 
-  WriteToken createToken(long requestStartNanos) {
+  public WriteToken createToken(long requestStartNanos) {
     return new WriteToken(
         recentWrites.getClockId(),
         context.nanoTime(),
@@ -160,7 +160,7 @@ final class WriteOrder {
    * Returns whether {@code id} may have had a write that started after the fence. For a final
    * fence, which no new token can help, {@link #mayHaveDroppedWrite} must be checked too.
    */
-  boolean isStale(WriteFence fence, long id) {
+  public boolean isStale(WriteFence fence, long id) {
     if (hasLaterEntry(fence, id) || (!fence.isFinal() && precedesHorizon(fence, recentWrites))) {
       return true;
     }
@@ -174,7 +174,7 @@ final class WriteOrder {
    * started after the fence and that the table of all writes has dropped. The last write of an
    * absent id was a delete. That of a present one left its version or changed nothing.
    */
-  boolean mayHaveDroppedWrite(WriteFence fence, long id, @Nullable Row row) {
+  public boolean mayHaveDroppedWrite(WriteFence fence, long id, @Nullable Row row) {
     if (!precedesHorizon(fence, recentWrites)) {
       return false;
     }
@@ -194,7 +194,7 @@ final class WriteOrder {
   }
 
   /** Returns whether a recorded write of {@code id} may have started after the fence. */
-  boolean hasLaterEntry(WriteFence fence, long id) {
+  public boolean hasLaterEntry(WriteFence fence, long id) {
     return hasLaterEntry(fence, id, recentWrites);
   }
 

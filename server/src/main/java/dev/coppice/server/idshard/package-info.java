@@ -1,4 +1,7 @@
-/** The ID shards, which order the writes to each id and carry them out in the cells. */
+/**
+ * The replicated state of an ID shard: each id's version and vector, open intents and client
+ * sessions.
+ */
 @NullMarked
 package dev.coppice.server.idshard;
 

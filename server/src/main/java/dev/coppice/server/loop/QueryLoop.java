@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
-import dev.coppice.protocol.message.ClientMessage.MapDelta;
-import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.MapMessage.MapDelta;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.runtime.Connection;
 import dev.coppice.protocol.runtime.Envelope;
 import dev.coppice.protocol.runtime.Loop;
-import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.runtime.Counters;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;

@@ -2,7 +2,7 @@ package dev.coppice.server.loop;
 
 import dev.coppice.protocol.runtime.Loop;
 import dev.coppice.protocol.runtime.Transport;
-import dev.coppice.server.runtime.Workers;
+import dev.coppice.protocol.runtime.Workers;
 
 /**
  * What one query loop runs on.

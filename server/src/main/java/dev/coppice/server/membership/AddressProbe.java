@@ -4,8 +4,8 @@ import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Transport;
-import dev.coppice.server.message.NodeMessage.JoinReply;
-import dev.coppice.server.message.NodeMessage.JoinRequest;
+import dev.coppice.server.message.MembershipMessage.JoinReply;
+import dev.coppice.server.message.MembershipMessage.JoinRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 

@@ -1,9 +1,9 @@
 package dev.coppice.server.membership;
 
 import dev.coppice.geometry.partition.QueryBall;
+import dev.coppice.planner.message.ReplicaReport.CoVisit;
 import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.server.cell.Cell;
-import dev.coppice.server.message.ReplicaReport.CoVisit;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
-import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import dev.coppice.server.runtime.NodeContext;
 
 /** Confirms that the directory has a quorum, because a deposed leader still answers reports. */

@@ -3,8 +3,8 @@ package dev.coppice.server.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.planner.message.ReplicaReport;
 import dev.coppice.protocol.status.NodeLoad;
-import dev.coppice.server.message.ReplicaReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

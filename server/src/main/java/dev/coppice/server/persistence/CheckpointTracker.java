@@ -2,8 +2,8 @@ package dev.coppice.server.persistence;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
-import dev.coppice.server.runtime.Workers;
 import dev.coppice.server.storage.DiskSegmentStorage;
 import dev.coppice.server.storage.WriteAheadLog;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

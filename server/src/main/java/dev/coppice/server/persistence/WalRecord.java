@@ -1,7 +1,7 @@
 package dev.coppice.server.persistence;
 
 import dev.coppice.protocol.cluster.Fact;
-import dev.coppice.protocol.message.ClientMessage.MapDelta;
+import dev.coppice.protocol.message.MapMessage.MapDelta;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;
 import dev.coppice.raft.PersistentState;

@@ -5,10 +5,10 @@ import static dev.coppice.protocol.message.Limits.MAX_SCAN_DELAY_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.runtime.MovingAverage;
 import dev.coppice.protocol.runtime.Scheduler;
-import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.message.ScanMessage.ScanRequest;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,7 +2,7 @@ package dev.coppice.server.query;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import dev.coppice.protocol.message.ClientMessage.SearchRequest;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 
 /**
  * Classifies queries by their estimated CPU time. Each class has its own queue on a node, so cheap

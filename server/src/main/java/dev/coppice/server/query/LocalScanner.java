@@ -1,7 +1,7 @@
 package dev.coppice.server.query;
 
 import dev.coppice.protocol.message.Message;
-import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.message.ScanMessage.ScanRequest;
 import java.util.function.Consumer;
 
 /** The replicas on the coordinator's own node. */

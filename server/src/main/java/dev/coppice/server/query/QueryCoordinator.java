@@ -1,9 +1,9 @@
 package dev.coppice.server.query;
 
-import dev.coppice.protocol.message.ClientMessage.BusyReply;
-import dev.coppice.protocol.message.ClientMessage.SearchReply;
-import dev.coppice.protocol.message.ClientMessage.SearchRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.BusyReply;
+import dev.coppice.protocol.message.SearchMessage.SearchReply;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;

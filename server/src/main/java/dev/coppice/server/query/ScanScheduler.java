@@ -3,8 +3,8 @@ package dev.coppice.server.query;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.index.Searcher;
+import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.runtime.NodeContext;
-import dev.coppice.server.runtime.Workers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -8,7 +8,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.server.cell.Cell;
-import dev.coppice.server.message.NodeMessage.ScanRequest;
+import dev.coppice.server.message.ScanMessage.ScanRequest;
 import dev.coppice.server.query.LocalScanner.Readiness;
 import dev.coppice.server.replica.Replica;
 import dev.coppice.server.replica.ReplicaSet;

@@ -8,6 +8,7 @@ import dev.coppice.raft.Entry;
 import dev.coppice.raft.HardState;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftNode;
+import dev.coppice.server.replica.restart.GroupFounder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;

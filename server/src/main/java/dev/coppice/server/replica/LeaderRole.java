@@ -3,7 +3,7 @@ package dev.coppice.server.replica;
 import dev.coppice.protocol.message.ClientMessage.OkReply;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 
 /** What a replica does while it leads. One instance lasts for one term. */
 public interface LeaderRole {

@@ -1,12 +1,13 @@
 package dev.coppice.server.replica;
 
-import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.planner.message.Operation.Reconfigure;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.server.message.NodeMessage.OperationOrder;
-import dev.coppice.server.message.NodeMessage.QuorumProbe;
-import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.message.WriteRestriction;
+import dev.coppice.server.replica.restart.VoterMonitor;
 import dev.coppice.server.runtime.Counters.Counter;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;

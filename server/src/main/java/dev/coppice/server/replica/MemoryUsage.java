@@ -9,7 +9,7 @@ import java.util.Map;
  * The heap that a node's state machines hold for recent writes, and its limits, which are fractions
  * of {@code NodeTuning.writeMemoryBytes}. See journal/write-backpressure.md.
  */
-final class MemoryUsage {
+public final class MemoryUsage {
   private static final int REPLICA_LIMIT_DIVISOR = 16;
 
   /** The ID shards use the part beyond the limit only for the leaves that keep up. */
@@ -34,7 +34,7 @@ final class MemoryUsage {
   }
 
   /** Measures {@code replica} again. Call it whenever its state machine has changed or closed. */
-  void updateReplica(Replica replica) {
+  public void updateReplica(Replica replica) {
     Usage usage = usageByReplica.computeIfAbsent(replica, _ -> new Usage());
     totalBufferedBytes -= usage.bufferedBytes;
     totalIntentBytes -= usage.intentBytes;
@@ -55,7 +55,7 @@ final class MemoryUsage {
    * Returns whether {@code store} must be flushed without waiting for its maintenance. Flushes
    * start at half of either limit, so that writes stop only if the disk is too slow.
    */
-  boolean isFlushUrgent(PointStore store) {
+  public boolean isFlushUrgent(PointStore store) {
     long bufferedBytes = store.getBufferedBytes();
     // While the total is above half of the limit, some replica has at least the mean.
     return 2 * bufferedBytes > limitBytes / REPLICA_LIMIT_DIVISOR
@@ -85,16 +85,16 @@ final class MemoryUsage {
     }
   }
 
-  boolean isAboveFlushThreshold() {
+  public boolean isAboveFlushThreshold() {
     return 2 * totalBufferedBytes > limitBytes;
   }
 
-  List<Replica> getReplicas() {
+  public List<Replica> getReplicas() {
     return List.copyOf(usageByReplica.keySet());
   }
 
   /** Returns whether {@code replica} has grown although the node is far beyond its limit. */
-  boolean isExhaustedBy(Replica replica) {
+  public boolean isExhaustedBy(Replica replica) {
     return totalBufferedBytes > limitBytes && hasOversizedBuffer(replica);
   }
 
@@ -103,24 +103,24 @@ final class MemoryUsage {
     return areAllBuffersFull() || hasOversizedBuffer(replica);
   }
 
-  boolean areAllBuffersFull() {
+  public boolean areAllBuffersFull() {
     return totalBufferedBytes > limitBytes;
   }
 
-  boolean hasBufferHeadroom() {
+  public boolean hasBufferHeadroom() {
     return totalBufferedBytes - limitBytes <= limitBytes / HEADROOM_DIVISOR;
   }
 
   /** Sets whether the node starts only deletes, which need no flush. */
-  void setRefusesUpserts(boolean refusesUpserts) {
+  public void setRefusesUpserts(boolean refusesUpserts) {
     this.refusesUpserts = refusesUpserts;
   }
 
-  boolean isAnyBufferFull() {
+  public boolean isAnyBufferFull() {
     return usageByReplica.keySet().stream().anyMatch(this::isBufferFull);
   }
 
-  long getTotalBufferedBytes() {
+  public long getTotalBufferedBytes() {
     return totalBufferedBytes;
   }
 
@@ -129,7 +129,7 @@ final class MemoryUsage {
   }
 
   /** Returns whether {@code replica} alone has too many buffered rows for a checkpoint. */
-  boolean hasOversizedBuffer(Replica replica) {
+  public boolean hasOversizedBuffer(Replica replica) {
     Usage usage = usageByReplica.get(replica);
     return usage != null && usage.bufferedBytes > limitBytes / REPLICA_LIMIT_DIVISOR;
   }

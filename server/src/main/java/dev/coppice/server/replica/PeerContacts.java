@@ -6,9 +6,10 @@ import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
-import dev.coppice.server.message.NodeMessage.BatchStamp;
-import dev.coppice.server.message.NodeMessage.RaftBatch;
-import dev.coppice.server.message.NodeMessage.ReplacementNotice;
+import dev.coppice.server.message.ReplicationMessage.BatchStamp;
+import dev.coppice.server.message.ReplicationMessage.RaftBatch;
+import dev.coppice.server.message.ReplicationMessage.ReplacementNotice;
+import dev.coppice.server.replica.restart.InstanceCheck;
 import dev.coppice.server.runtime.NodeConflictException;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.CommitPositions;
@@ -44,7 +45,7 @@ public final class PeerContacts {
   }
 
   /** Returns whether the node is silent, and no directory would mark it as down. */
-  boolean needsProbe(long nodeId) {
+  public boolean needsProbe(long nodeId) {
     return !isDirectoryAvailable && !isActive(nodeId, MAX_SILENCE_NANOS);
   }
 
@@ -106,7 +107,7 @@ public final class PeerContacts {
   }
 
   /** Returns the node that has taken over the address of {@code nodeId}. */
-  OptionalLong findSuccessor(long nodeId) {
+  public OptionalLong findSuccessor(long nodeId) {
     NodeRecord node = context.map().getNode(nodeId);
     if (node == null) {
       return OptionalLong.empty();

@@ -6,6 +6,7 @@ import static dev.coppice.server.replica.MemberIds.remove;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.coppice.planner.message.Operation.Reconfigure;
 import dev.coppice.protocol.cluster.Fact.NodeRecord;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
@@ -13,7 +14,7 @@ import dev.coppice.protocol.rpc.ClusterMap;
 import dev.coppice.protocol.runtime.Scheduler;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.RaftNode;
-import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.replica.disk.StalledNodes;
 import dev.coppice.server.runtime.NodeContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

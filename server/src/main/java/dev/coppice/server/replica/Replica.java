@@ -1,6 +1,6 @@
 package dev.coppice.server.replica;
 
-import static dev.coppice.server.runtime.Invariants.checkState;
+import static dev.coppice.protocol.runtime.Invariants.checkState;
 
 import dev.coppice.index.CorruptSegmentException;
 import dev.coppice.index.PointStore;
@@ -22,10 +22,13 @@ import dev.coppice.raft.RaftNode;
 import dev.coppice.raft.RaftOptions;
 import dev.coppice.raft.RecoveryState;
 import dev.coppice.raft.SnapshotMetadata;
-import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.message.ReplicationMessage.RaftPacket;
 import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.persistence.WalRecord.ReplicaAppend;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.replica.maintenance.Scrubber;
+import dev.coppice.server.replica.snapshot.PinnedImage;
+import dev.coppice.server.replica.snapshot.SnapshotFetch;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
 import dev.coppice.server.storage.CommitPositions;
@@ -198,7 +201,7 @@ public final class Replica {
   }
 
   /** See {@link Reconfigurer#isPacedCopy}. */
-  boolean isPacedCopy(long nodeId) {
+  public boolean isPacedCopy(long nodeId) {
     return leadership.isPacedCopy(nodeId);
   }
 
@@ -302,23 +305,23 @@ public final class Replica {
     leadership.handleRequest(request);
   }
 
-  RaftNode getRaft() {
+  public RaftNode getRaft() {
     return raft;
   }
 
-  long getLeaderNodeId() {
+  public long getLeaderNodeId() {
     return Ids.getNodeId(raft.getLeaderId());
   }
 
   /** Calls the Raft node, unless the replica is closed, and flushes it at the end of the turn. */
-  void updateRaft(Consumer<RaftNode> action) {
+  public void updateRaft(Consumer<RaftNode> action) {
     if (!isClosed) {
       action.accept(raft);
       scheduleFlush();
     }
   }
 
-  void probeLeader() {
+  public void probeLeader() {
     if (!raft.isLeader()) {
       updateRaft(RaftNode::probeLeader);
     }
@@ -338,7 +341,7 @@ public final class Replica {
   }
 
   /** Writes the whole state to the WAL, and returns the record's sequence. */
-  long writeCheckpoint() {
+  public long writeCheckpoint() {
     try (var pinned = new PinnedImage(machine)) {
       context.counters().increment(Counter.CHECKPOINTS);
       return owner.store.checkpointReplica(
@@ -348,7 +351,8 @@ public final class Replica {
   }
 
   /** Replaces the state by a fetched snapshot, whose files are durable, unless it is obsolete. */
-  void installSnapshot(SnapshotMetadata metadata, byte[] machineMetadata, List<PointStore> stores) {
+  public void installSnapshot(
+      SnapshotMetadata metadata, byte[] machineMetadata, List<PointStore> stores) {
     snapshotFetch = null;
     if (isClosed || !raft.installSnapshot(metadata)) {
       stores.forEach(PointStore::close);
@@ -376,11 +380,11 @@ public final class Replica {
     return snapshotFetch;
   }
 
-  void abandonSnapshotFetch() {
+  public void abandonSnapshotFetch() {
     snapshotFetch = null;
   }
 
-  void close() {
+  public void close() {
     isClosed = true;
     timer.cancel();
     leadership.close();

@@ -8,25 +8,41 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.message.ClientMessage.RedirectReply;
-import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.raft.ClockDrift;
 import dev.coppice.raft.Configuration;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.raft.RaftMessage;
 import dev.coppice.raft.RaftNode;
+import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.message.MachineImage;
-import dev.coppice.server.message.NodeMessage.CellWrite;
-import dev.coppice.server.message.NodeMessage.DiskStallNotice;
-import dev.coppice.server.message.NodeMessage.RaftBatch;
-import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.message.ReplicationMessage.DiskStallNotice;
+import dev.coppice.server.message.ReplicationMessage.RaftBatch;
+import dev.coppice.server.message.ReplicationMessage.RaftPacket;
 import dev.coppice.server.message.WriteRestriction;
 import dev.coppice.server.persistence.NodeStore;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.replica.disk.DiskMonitor;
+import dev.coppice.server.replica.disk.ReserveMonitor;
+import dev.coppice.server.replica.disk.StalledNodes;
+import dev.coppice.server.replica.maintenance.LogTruncator;
+import dev.coppice.server.replica.maintenance.RowPrefetcher;
+import dev.coppice.server.replica.maintenance.Scrubber;
+import dev.coppice.server.replica.maintenance.StoreMaintainer;
+import dev.coppice.server.replica.restart.DemotedVoterCheck;
+import dev.coppice.server.replica.restart.ErasureRule;
+import dev.coppice.server.replica.restart.GroupFounder;
+import dev.coppice.server.replica.restart.MembershipLease;
+import dev.coppice.server.replica.restart.ReplicaRecovery;
+import dev.coppice.server.replica.restart.SoleVoterCheck;
+import dev.coppice.server.replica.snapshot.SnapshotBudget;
+import dev.coppice.server.replica.snapshot.SnapshotFetch;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
-import dev.coppice.server.runtime.Workers;
+import dev.coppice.server.write.admission.LogBackpressure;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -49,11 +65,11 @@ public final class ReplicaSet {
   private static final int RUN_FENCE_FEATURE_LEVEL = 3;
   private static final int DISK_STALL_NOTICE_LEVEL = 3;
 
-  final NodeContext context;
-  final NodeStore store;
+  public final NodeContext context;
+  public final NodeStore store;
   final GroupFactory factory;
   final RaftOutbox outbox;
-  final SnapshotBudget snapshotBudget;
+  public final SnapshotBudget snapshotBudget;
   final LeaderMonitor leaderMonitor;
   final DemotedVoterCheck demotedVoterCheck;
   private final StoreMaintainer maintainer;
@@ -205,7 +221,7 @@ public final class ReplicaSet {
     return diskMonitor.isStalled();
   }
 
-  @Nullable SnapshotFetch findSnapshotFetch(long groupId) {
+  public @Nullable SnapshotFetch findSnapshotFetch(long groupId) {
     Replica replica = replicas.get(groupId);
     return replica == null ? null : replica.getSnapshotFetch();
   }
@@ -529,7 +545,7 @@ public final class ReplicaSet {
     return isStopping;
   }
 
-  boolean isNodeDown(long nodeId) {
+  public boolean isNodeDown(long nodeId) {
     NodeRecord node = context.map().getNode(nodeId);
     return node != null && (node.state() == NodeState.DOWN || node.state() == NodeState.REPLACED);
   }
@@ -552,7 +568,7 @@ public final class ReplicaSet {
     context.scheduler().defer(() -> remove(replica));
   }
 
-  void remove(Replica replica) {
+  public void remove(Replica replica) {
     if (!replica.isClosed()) {
       replicas.remove(replica.getGroupId());
       store.removeReplica(replica.getGroupId(), replica.getRaft().getMemberId());
@@ -564,7 +580,7 @@ public final class ReplicaSet {
   }
 
   /** Verifies and opens the stores of {@code image} off the owner thread. */
-  void openStores(
+  public void openStores(
       long groupId, MachineImage image, Consumer<List<PointStore>> onOpened, Runnable onCorrupt) {
     int dimension = context.getSettings().dimension();
     var stores = new ArrayList<PointStore>();
@@ -641,7 +657,7 @@ public final class ReplicaSet {
   }
 
   /** Replaces the group's stored state. The caller closes the previous replica, if there is one. */
-  void startEmptyReplica(long groupId, long memberId) {
+  public void startEmptyReplica(long groupId, long memberId) {
     startWithoutData(groupId, memberId, PersistentState.createEmpty());
     onStructureChanged();
   }
@@ -652,7 +668,7 @@ public final class ReplicaSet {
     return replica;
   }
 
-  Replica startReplica(
+  public Replica startReplica(
       long groupId,
       long memberId,
       PersistentState state,

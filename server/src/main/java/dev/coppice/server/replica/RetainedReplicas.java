@@ -4,6 +4,7 @@ import dev.coppice.index.PointStore;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.replica.snapshot.PinnedImage;
 import dev.coppice.server.runtime.NodeContext;
 import java.util.Arrays;
 import java.util.List;

@@ -1,14 +1,17 @@
 package dev.coppice.server.replica;
 
-import static dev.coppice.server.replica.WritePacer.SAMPLING_INTERVAL_NANOS;
+import static dev.coppice.server.write.admission.WritePacer.SAMPLING_INTERVAL_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.coppice.protocol.cluster.Ids;
-import dev.coppice.protocol.message.ClientMessage.WriteRequest;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
-import dev.coppice.server.message.NodeMessage.CellWrite;
+import dev.coppice.server.message.CellWriteMessage.CellWrite;
 import dev.coppice.server.runtime.Counters.Counter;
 import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.write.admission.WritePacer;
+import dev.coppice.server.write.admission.WriteQueue;
+import dev.coppice.server.write.admission.WriteThrottle;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 

@@ -1,7 +1,4 @@
-/**
- * Runs the Raft groups of a node: their messages, checkpoints, snapshots, reads and membership
- * changes. It knows nothing of what the groups store.
- */
+/** Runs the Raft groups of a node: their messages, checkpoints, reads and membership changes. */
 @NullMarked
 package dev.coppice.server.replica;
 

@@ -9,6 +9,7 @@ import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
 import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Workers;
 
 /** The services of a node that has joined a cluster. All of them belong to the owner thread. */
 public record NodeContext(

@@ -2,7 +2,8 @@ package dev.coppice.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.coppice.protocol.net.EventLoop;
-import dev.coppice.server.runtime.Workers.Lane;
+import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.protocol.runtime.Workers.Lane;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -1,8 +1,8 @@
 package dev.coppice.server.storage;
 
 import dev.coppice.protocol.runtime.Scheduler;
-import dev.coppice.server.runtime.Workers;
-import dev.coppice.server.runtime.Workers.Lane;
+import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.protocol.runtime.Workers.Lane;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;

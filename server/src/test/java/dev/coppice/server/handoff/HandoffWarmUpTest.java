@@ -5,13 +5,13 @@ import static dev.coppice.server.cell.CellFixture.RECIPIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.coppice.planner.message.Operation.Reconfigure;
 import dev.coppice.protocol.message.Message;
 import dev.coppice.server.cell.CellFixture;
-import dev.coppice.server.message.NodeMessage.HandoffReadiness;
-import dev.coppice.server.message.NodeMessage.HandoffReply;
-import dev.coppice.server.message.NodeMessage.HandoffStatus;
-import dev.coppice.server.message.NodeMessage.OperationOrder;
-import dev.coppice.server.message.Operation.Reconfigure;
+import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
+import dev.coppice.server.message.HandoffMessage.HandoffReply;
+import dev.coppice.server.message.HandoffMessage.HandoffStatus;
+import dev.coppice.server.message.MembershipMessage.OperationOrder;
 import dev.coppice.server.runtime.Counters.Counter;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -3,9 +3,9 @@ package dev.coppice.server.handoff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.message.Message;
-import dev.coppice.server.message.NodeMessage.HandoffInquiry;
-import dev.coppice.server.message.NodeMessage.HandoffReply;
-import dev.coppice.server.message.NodeMessage.HandoffStatus;
+import dev.coppice.server.message.HandoffMessage.HandoffInquiry;
+import dev.coppice.server.message.HandoffMessage.HandoffReply;
+import dev.coppice.server.message.HandoffMessage.HandoffStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -3,10 +3,10 @@ package dev.coppice.server.membership;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.planner.message.ReplicaReport;
+import dev.coppice.planner.message.ReplicaReport.LeaderReport;
 import dev.coppice.protocol.status.NodeLoad;
 import dev.coppice.server.membership.ReportFilter.Selection;
-import dev.coppice.server.message.ReplicaReport;
-import dev.coppice.server.message.ReplicaReport.LeaderReport;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -9,7 +9,7 @@ import dev.coppice.protocol.cluster.Fact.Placement;
 import dev.coppice.protocol.cluster.FeatureLevel;
 import dev.coppice.protocol.cluster.NodeState;
 import dev.coppice.protocol.rpc.ClusterMap;
-import dev.coppice.server.replica.ManualScheduler;
+import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.util.ArrayList;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.index.StoreManifest;
+import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.raft.PersistentState;
 import dev.coppice.server.message.MachineImage;
 import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
-import dev.coppice.server.replica.ManualScheduler;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.CorruptLogException;
 import dev.coppice.server.storage.Disk;

@@ -3,7 +3,7 @@ package dev.coppice.server.persistence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.coppice.server.replica.ManualScheduler;
+import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.server.runtime.NodeTuning;
 import dev.coppice.server.storage.InMemoryDisk;
 import java.io.UncheckedIOException;

@@ -3,8 +3,8 @@ package dev.coppice.server.query;
 import static dev.coppice.server.query.Admission.TARGET_DELAY_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.coppice.protocol.message.ClientMessage.SearchRequest;
-import dev.coppice.server.replica.ManualScheduler;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.runtime.ManualScheduler;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -9,7 +9,7 @@ import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.rpc.GroupCaller;
 import dev.coppice.protocol.rpc.MapSynchronizer;
 import dev.coppice.protocol.rpc.Rpc;
-import dev.coppice.server.message.NodeMessage.QuorumProbe;
+import dev.coppice.server.message.CellWriteMessage.QuorumProbe;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package dev.coppice.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.coppice.protocol.runtime.ManualScheduler;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.junit.jupiter.api.Test;
 

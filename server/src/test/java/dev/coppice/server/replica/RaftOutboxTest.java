@@ -3,9 +3,10 @@ package dev.coppice.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.runtime.ManualScheduler;
 import dev.coppice.raft.Entry;
 import dev.coppice.raft.RaftMessage;
-import dev.coppice.server.message.NodeMessage.RaftPacket;
+import dev.coppice.server.message.ReplicationMessage.RaftPacket;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

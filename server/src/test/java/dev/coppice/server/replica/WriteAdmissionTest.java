@@ -4,12 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.protocol.message.ClientMessage.OkReply;
-import dev.coppice.protocol.message.ClientMessage.WriteRequest;
 import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
 import dev.coppice.protocol.rpc.Request;
 import dev.coppice.protocol.runtime.Role;
 import dev.coppice.server.cell.CellFixture;
 import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.write.admission.WritePacer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

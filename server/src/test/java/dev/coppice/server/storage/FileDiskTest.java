@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.protocol.net.EventLoop;
+import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.server.runtime.ThreadWorkers;
-import dev.coppice.server.runtime.Workers;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.coppice.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.coppice.server.replica.ManualScheduler;
+import dev.coppice.protocol.runtime.ManualScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;

@@ -1,0 +1,183 @@
+package dev.coppice.formats;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.math.NumberUtils;
+
+/**
+ * The meaning of the columns of a CSV file.
+ *
+ * @param header the column names, or an empty list
+ * @param vectorColumn the column that holds each vector as a list, or {@link Columns#NONE} if every
+ *     column but the id holds components
+ * @param isIdColumnInferred whether only the row length suggests that the first column holds ids
+ */
+record CsvLayout(List<String> header, int idColumn, int vectorColumn, boolean isIdColumnInferred) {
+  private static final Predicate<String> IS_NUMERIC =
+      Pattern.compile("(?is)[-+\u2212]?([.,]?\\d.*|nan|inf(inity)?)|\\[.*").asMatchPredicate();
+  static final Predicate<String> IS_INTEGER = Pattern.compile("-?\\d+").asMatchPredicate();
+  private static final Predicate<String> IS_COLUMN_NUMBER =
+      Pattern.compile("\\d{1,9}").asMatchPredicate();
+  private static final Predicate<String> IS_MISSING_VALUE =
+      Pattern.compile("(?i)na|<na>|#?n/a|null|none|nil|missing|\\\\N|#.+[!?]|[-.?]")
+          .asMatchPredicate();
+
+  /** One in 20,160 random rows of this length is monotonic. */
+  private static final int MIN_AXIS_VALUE_COUNT = 8;
+
+  /**
+   * Returns whether {@code firstRow} has names. If that is ambiguous, the error names an option.
+   */
+  static boolean isHeader(List<String> firstRow, List<String> secondRow, ReadOptions options) {
+    if (options.hasHeader() != null) {
+      return options.hasHeader();
+    }
+    if (!hasNumber(firstRow)) {
+      if (firstRow.stream().allMatch(IS_MISSING_VALUE)
+          || (firstRow.size() > 1 && firstRow.stream().distinct().count() == 1)) {
+        throw new IllegalArgumentException(
+            "the row %s could be a header or a missing vector; pass --header, or remove or fill it"
+                .formatted(Columns.quoteNames(firstRow)));
+      }
+      return true;
+    }
+    // Data frames name their columns 0, 1, 2, ... by default.
+    List<String> numbers = firstRow.stream().filter(Columns.IS_ID_NAME.negate()).toList();
+    boolean selectsByNumber =
+        options.hasColumnNames()
+            && Stream.of(options.idColumn(), options.vectorColumn())
+                .allMatch(column -> column == null || column.matches("[1-9]\\d*"));
+    if (options.hasColumnNames() && !selectsByNumber && !firstRow.stream().allMatch(IS_NUMERIC)) {
+      return true;
+    }
+    if (!couldBeColumnNumbers(numbers, secondRow) && !couldBeAxisValues(numbers, secondRow)) {
+      return false;
+    }
+    // An empty field is an unnamed index or a missing value.
+    if (numbers.size() == firstRow.size() || selectsByNumber || firstRow.lastIndexOf("") > 0) {
+      throw new IllegalArgumentException(
+          "the row %s could be a header or a point; pass --header or --no-header"
+              .formatted(Columns.quoteNames(firstRow)));
+    }
+    return true;
+  }
+
+  /**
+   * Returns the column names in the comment above the first row, where numpy.savetxt writes them,
+   * or an empty list.
+   */
+  static List<String> findCommentedHeader(
+      String comment, List<String> firstRow, ReadOptions options) {
+    if (Boolean.FALSE.equals(options.hasHeader()) || !hasNumber(firstRow) || firstRow.size() < 2) {
+      return List.of();
+    }
+    List<String> names = List.of(comment.split("\\s*[\t;|,]\\s*", 0));
+    if (names.size() == firstRow.size()
+        && (options.hasColumnNames() || names.stream().noneMatch(name -> name.contains(" ")))) {
+      return names;
+    }
+    // Words between spaces may just as well be a sentence.
+    List<String> words = names.size() == firstRow.size() ? names : List.of(comment.split(" +", 0));
+    if (words.size() != firstRow.size() || options.hasColumnNames()) {
+      return words.size() == firstRow.size() ? words : List.of();
+    }
+    int firstComponent = firstRow.size() > options.dimension() ? 1 : 0;
+    if (options.hasHeader() != null
+        || words.stream().skip(firstComponent).anyMatch(Columns.IS_ID_NAME)) {
+      throw new IllegalArgumentException(
+          "the comment %s could be a header; remove it or its '#', or pass --id-column NAME or --no-header"
+              .formatted(TextValues.quote(comment)));
+    }
+    return List.of();
+  }
+
+  static CsvLayout parseHeader(List<String> names, List<String> firstRow, ReadOptions options) {
+    if (options.vectorColumn() == null) {
+      return new CsvLayout(
+          names, Columns.findIdAmongComponents(names, options), Columns.NONE, false);
+    }
+    int vectorColumn = Columns.findNamed(names, "--vector-column", options.vectorColumn());
+    int idColumn =
+        Columns.findIdAmongFields(
+            names,
+            "id",
+            column ->
+                column != vectorColumn
+                    && column < firstRow.size()
+                    && TextValues.isId(firstRow.get(column)),
+            options);
+    return new CsvLayout(names, idColumn, vectorColumn, false);
+  }
+
+  /** Returns the layout of a file without names, where the options give column numbers. */
+  static CsvLayout inferFromRow(List<String> firstRow, ReadOptions options) {
+    if (options.hasColumnNames()) {
+      List<String> numbers =
+          IntStream.rangeClosed(1, firstRow.size()).mapToObj(Integer::toString).toList();
+      CsvLayout layout = parseHeader(numbers, firstRow, options);
+      return new CsvLayout(List.of(), layout.idColumn, layout.vectorColumn, false);
+    }
+    int valueCount = firstRow.stream().mapToInt(field -> splitField(field).length).sum();
+    if (valueCount != options.dimension() + 1 || firstRow.getFirst().startsWith("[")) {
+      return new CsvLayout(List.of(), Columns.NONE, Columns.NONE, false);
+    }
+    if (!IS_INTEGER.test(firstRow.getFirst())) {
+      throw new IllegalArgumentException(
+          "the row has %d values, but the cluster has dimension=%d; if one is the id, pass --id-column NUMBER"
+              .formatted(valueCount, options.dimension()));
+    }
+    return new CsvLayout(List.of(), 0, Columns.NONE, !firstRow.getLast().startsWith("["));
+  }
+
+  static boolean hasNumber(List<String> fields) {
+    return fields.stream().anyMatch(IS_NUMERIC);
+  }
+
+  /** Returns the vector components in {@code field}, which is not the id. */
+  String[] splitComponents(int column, String field) {
+    if (vectorColumn == Columns.NONE) {
+      return splitField(field);
+    }
+    return column == vectorColumn ? TextValues.splitList(field) : new String[0];
+  }
+
+  private static String[] splitField(String field) {
+    return field.startsWith("[") ? TextValues.splitList(field) : new String[] {field};
+  }
+
+  /** Names such as wavelengths are monotonic. So are the rows of some data sets, but then all. */
+  private static boolean couldBeAxisValues(List<String> fields, List<String> nextRow) {
+    return fields.size() >= MIN_AXIS_VALUE_COUNT
+        && nextRow.size() >= fields.size()
+        && isStrictlyMonotonic(fields)
+        && !isStrictlyMonotonic(nextRow.subList(nextRow.size() - fields.size(), nextRow.size()));
+  }
+
+  private static boolean isStrictlyMonotonic(List<String> fields) {
+    double[] values =
+        fields.stream()
+            .mapToDouble(field -> NumberUtils.toDouble(field.replace(',', '.'), Double.NaN))
+            .toArray();
+    return IntStream.range(1, values.length).allMatch(index -> values[index] > values[index - 1])
+        || IntStream.range(1, values.length).allMatch(index -> values[index] < values[index - 1]);
+  }
+
+  /** Numeric names are increasing integers: evenly spaced, or above a row with other numbers. */
+  private static boolean couldBeColumnNumbers(List<String> fields, List<String> nextRow) {
+    if (fields.isEmpty() || !fields.stream().allMatch(IS_COLUMN_NUMBER)) {
+      return false;
+    }
+    int[] numbers = fields.stream().mapToInt(Integer::parseInt).toArray();
+    int[] steps =
+        IntStream.range(1, numbers.length)
+            .map(index -> numbers[index] - numbers[index - 1])
+            .distinct()
+            .toArray();
+    boolean isEvenlySpaced = steps.length == 1 && (numbers.length > 2 || steps[0] == 1);
+    return IntStream.of(steps).allMatch(step -> step > 0)
+        && (isEvenlySpaced || !nextRow.stream().allMatch(IS_INTEGER));
+  }
+}

@@ -1,0 +1,286 @@
+package dev.coppice.formats;
+
+import io.jhdf.HdfFile;
+import io.jhdf.api.Attribute;
+import io.jhdf.api.Dataset;
+import io.jhdf.api.Group;
+import io.jhdf.api.Link;
+import io.jhdf.api.Node;
+import io.jhdf.dataset.CompactDataset;
+import io.jhdf.dataset.DatasetBase;
+import io.jhdf.dataset.DatasetReader;
+import io.jhdf.dataset.chunked.ChunkedDatasetBase;
+import io.jhdf.object.datatype.FixedPoint;
+import io.jhdf.object.datatype.FloatingPoint;
+import io.jhdf.object.message.DataTypeMessage;
+import java.io.IOException;
+import java.lang.reflect.Array;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads points from HDF5 files, such as those of ann-benchmarks. */
+final class Hdf5Files {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Hdf5Files.class);
+  private static final int IDS_PER_READ = 1 << 16;
+
+  private Hdf5Files() {}
+
+  static HdfFile openFile(Path path) {
+    return callLibrary(() -> new HdfFile(path));
+  }
+
+  static FileContent openContent(HdfFile file, ReadOptions options) throws IOException {
+    checkComplete(file);
+    String name = callLibrary(() -> findVectorName(file, options));
+    Dataset vectors = callLibrary(() -> openVectors(file, name, options));
+    Dataset ids = callLibrary(() -> findIds(file, name, vectors, options));
+    warnAboutDistance(file);
+    long[] shape = vectors.getDimensionsAsLong();
+    BiFunction<Long, Integer, Object> reader = createReader(vectors);
+    return new FileContent(
+        new Matrix(
+            shape[0],
+            (int) shape[1],
+            (firstRow, count, target) -> copyFloats(reader.apply(firstRow, count), target)),
+        ids == null ? null : readIds(ids, shape[0]));
+  }
+
+  /** jhdf fills a read past the end of a file with copies of its last bytes. */
+  private static void checkComplete(HdfFile file) {
+    long expectedBytes = file.getHdfBackingStorage().getSuperblock().getEndOfFileAddress();
+    if (file.size() < expectedBytes) {
+      throw new IllegalArgumentException(
+          "%s is truncated: it has %d of %d bytes"
+              .formatted(file.getName(), file.size(), expectedBytes));
+    }
+  }
+
+  private static void warnAboutDistance(HdfFile file) {
+    try {
+      Attribute distance = file.getAttribute("distance");
+      if (distance != null && !"euclidean".equals(distance.getData())) {
+        LOGGER.warn(
+            "{} is meant for distance={}, but Coppice uses Euclidean distance",
+            file.getName(),
+            distance.getData());
+      }
+    } catch (RuntimeException e) {
+      LOGGER.warn(
+          "Cannot read the attributes of {}; Coppice uses Euclidean distance: {}",
+          file.getName(),
+          TextValues.describeRootCause(e));
+    }
+  }
+
+  private static String findVectorName(HdfFile file, ReadOptions options) {
+    String name = options.dataset();
+    return name != null && name.contains("/")
+        ? name
+        : Columns.findDataset(List.copyOf(file.getChildren().keySet()), options);
+  }
+
+  private static Dataset openVectors(HdfFile file, String name, ReadOptions options) {
+    Dataset dataset = file.getDatasetByPath(name);
+    checkInlineType(dataset);
+    long[] shape = dataset.getDimensionsAsLong();
+    if (shape.length != 2 || !(isInteger(dataset) || isIeeeFloat(dataset))) {
+      throw new IllegalArgumentException(
+          "--dataset=%s has shape=%s and type=%s; it must be a matrix of integers or IEEE floats"
+              .formatted(name, Arrays.toString(shape), dataset.getJavaType().getSimpleName()));
+    }
+    options.checkDimension(shape[1]);
+    return dataset;
+  }
+
+  /** Looks for the ids in the group of {@code vectorName}, which may be a link. */
+  private static @Nullable Dataset findIds(
+      HdfFile file, String vectorName, Dataset vectors, ReadOptions options) {
+    if (options.ignoresIds()) {
+      return null;
+    }
+    long rowCount = vectors.getDimensionsAsLong()[0];
+    String idName = options.idColumn();
+    if (idName != null && idName.contains("/")) {
+      return checkIds(file.getDatasetByPath(idName), rowCount);
+    }
+    String groupPath = vectorName.substring(0, Math.max(0, vectorName.lastIndexOf('/')));
+    String datasetName = vectorName.substring(vectorName.lastIndexOf('/') + 1);
+    Group group = groupPath.isEmpty() ? file : (Group) file.getByPath(groupPath);
+    List<Node> others =
+        group.getChildren().values().stream()
+            .filter(node -> !node.getName().equals(datasetName))
+            .toList();
+    int index =
+        Columns.findIdAmongFields(
+            others.stream().map(Node::getName).toList(),
+            "ids",
+            other -> couldHoldIds(others.get(other), rowCount),
+            options);
+    if (index != Columns.NONE) {
+      return checkIds(group.getDatasetByPath(others.get(index).getName()), rowCount);
+    }
+    if (options.idsFile() == null) {
+      checkNoIds(vectors.getParent(), rowCount);
+      checkNoIds(file, rowCount);
+      for (Group ancestor = group; ancestor != null; ancestor = ancestor.getParent()) {
+        checkNoIds(ancestor, rowCount);
+      }
+      Hdf5IdSearch.checkNoCandidates(List.of(file, vectors.getHdfFile()), rowCount);
+    }
+    return null;
+  }
+
+  /** Ids in another group may or may not belong to the vectors. */
+  private static void checkNoIds(Group group, long rowCount) {
+    for (Node node : group.getChildren().values()) {
+      if (node.getName().equalsIgnoreCase("ids") || couldHoldIds(node, rowCount)) {
+        throw new IllegalArgumentException(
+            ("%s in %s could hold the ids; pass --id-column PATH or --ids, or --row-ids to use the"
+                    + " row index")
+                .formatted(node.getPath(), node.getHdfFile().getName()));
+      }
+    }
+  }
+
+  private static boolean couldHoldIds(Node node, long rowCount) {
+    try {
+      Node target = node instanceof Link link && !link.isBrokenLink() ? link.getTarget() : node;
+      return target instanceof Dataset dataset && hasOneIntegerPerRow(dataset, rowCount);
+    } catch (StackOverflowError _) {
+      // jhdf follows a cycle of links without a limit.
+      return false;
+    }
+  }
+
+  private static Dataset checkIds(Dataset ids, long rowCount) {
+    checkInlineType(ids);
+    if (!hasOneIntegerPerRow(ids, rowCount)) {
+      throw new IllegalArgumentException(
+          "%s does not hold one integer for each of the %d vectors; pass --row-ids to ignore it"
+              .formatted(ids.getPath(), rowCount));
+    }
+    return ids;
+  }
+
+  private static boolean hasOneIntegerPerRow(Dataset dataset, long rowCount) {
+    long[] shape = dataset.getDimensionsAsLong();
+    return (Arrays.equals(shape, new long[] {rowCount})
+            || Arrays.equals(shape, new long[] {rowCount, 1}))
+        && (hasSharedType(dataset) || isInteger(dataset));
+  }
+
+  /** jhdf parses the reference to such a type as if it were the type. */
+  static boolean hasSharedType(Dataset dataset) {
+    return ((DatasetBase) dataset)
+        .getHeader()
+        .getMessageOfType(DataTypeMessage.class)
+        .isMessageShared();
+  }
+
+  private static void checkInlineType(Dataset dataset) {
+    if (hasSharedType(dataset)) {
+      throw new IllegalArgumentException(
+          "%s has a committed or shared datatype, which is not supported; copy it to a dataset with a plain dtype"
+              .formatted(dataset.getPath()));
+    }
+  }
+
+  private static boolean isInteger(Dataset dataset) {
+    return dataset.getDataType() instanceof FixedPoint type
+        && type.getBitPrecision() == Byte.SIZE * type.getSize();
+  }
+
+  /** jhdf would decode any 16-bit float, bfloat16 included, as float16. */
+  private static boolean isIeeeFloat(Dataset dataset) {
+    return dataset.getDataType() instanceof FloatingPoint type
+        && type.getMantissaSize()
+            == switch (type.getSize()) {
+              case 2 -> 10;
+              case 4 -> 23;
+              case 8 -> 52;
+              default -> -1;
+            };
+  }
+
+  private static LongUnaryOperator readIds(Dataset dataset, long rowCount) throws IOException {
+    BiFunction<Long, Integer, Object> reader = createReader(dataset);
+    try (var spool = new SpoolFile()) {
+      for (long firstRow = 0; firstRow < rowCount; firstRow += IDS_PER_READ) {
+        Object ids = reader.apply(firstRow, (int) Math.min(IDS_PER_READ, rowCount - firstRow));
+        for (int index = 0; index < Array.getLength(ids); index++) {
+          spool.appendLong(TextValues.parseId(Array.get(ids, index).toString()));
+        }
+      }
+      return spool.mapLongs();
+    }
+  }
+
+  /** Returns the function from a first row and a row count to a flat array of their elements. */
+  static BiFunction<Long, Integer, Object> createReader(Dataset dataset) {
+    long[] shape = dataset.getDimensionsAsLong();
+    // A link may lead to another file.
+    checkComplete(dataset.getHdfFile());
+    int columnCount = shape.length == 2 ? (int) shape[1] : 1;
+    BiFunction<Long, Integer, ByteBuffer> readBytes;
+    if (dataset instanceof ChunkedDatasetBase chunked) {
+      readBytes = callLibrary(() -> new Hdf5Chunks(chunked))::readRows;
+    } else if (dataset instanceof CompactDataset compact) {
+      ByteBuffer content = callLibrary(compact::getDataBuffer).slice();
+      int rowBytes = columnCount * dataset.getDataType().getSize();
+      readBytes =
+          (firstRow, count) ->
+              content.slice(Math.toIntExact(firstRow * rowBytes), count * rowBytes);
+    } else if (dataset.isEmpty() && shape[0] > 0) {
+      throw new IllegalArgumentException(dataset.getPath() + " was never written");
+    } else {
+      readBytes =
+          (firstRow, count) ->
+              ((DatasetBase) dataset)
+                  .getSliceDataBuffer(
+                      Arrays.copyOf(new long[] {firstRow}, shape.length),
+                      Arrays.copyOf(new int[] {count, columnCount}, shape.length));
+    }
+    return (firstRow, count) ->
+        callLibrary(
+            () ->
+                DatasetReader.readDataset(
+                    dataset.getDataType(),
+                    readBytes.apply(firstRow, count),
+                    count * columnCount,
+                    dataset.getHdfFile().getHdfBackingStorage()));
+  }
+
+  private static void copyFloats(Object elements, float[] target) {
+    if (elements instanceof float[] values) {
+      System.arraycopy(values, 0, target, 0, values.length);
+      return;
+    }
+    for (int index = 0; index < Array.getLength(elements); index++) {
+      target[index] = ((Number) Array.get(elements, index)).floatValue();
+    }
+  }
+
+  /** jhdf reports a structure that it cannot parse with any kind of unchecked exception. */
+  private static <T extends @Nullable Object> T callLibrary(Supplier<T> call) {
+    try {
+      return call.get();
+    } catch (RuntimeException e) {
+      if (e.getClass() == IllegalArgumentException.class && e.getCause() == null) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          ("cannot read HDF5: %s. If h5py reads the file, copy the data to a file with its default"
+                  + " libver and storage, no attributes and no filter but gzip or lzf, or to .npy")
+              .formatted(TextValues.describeRootCause(e)),
+          e);
+    }
+  }
+}

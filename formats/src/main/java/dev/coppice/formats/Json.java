@@ -1,0 +1,58 @@
+package dev.coppice.formats;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The JSON conventions of all commands. */
+public final class Json {
+  /** Maps record components to snake_case keys. */
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  private Json() {}
+
+  /** Replaces {@code path} atomically and durably. */
+  public static void writeFile(Path path, Object value) throws IOException {
+    try (var file = new AtomicFile(path)) {
+      Files.writeString(
+          file.getTemporaryPath(),
+          MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n",
+          WRITE);
+      file.commit();
+    }
+  }
+
+  /**
+   * Reads a record that has the key "version", and whose components are required unless {@code
+   * optionalKeys} names them. Those default to 0.
+   */
+  static <T> T readVersionedFile(
+      Path path, int expectedVersion, Class<T> type, String... optionalKeys) throws IOException {
+    try {
+      JsonNode tree = MAPPER.readTree(Files.readAllBytes(path));
+      if (tree.path("version").asInt(0) != expectedVersion) {
+        throw new IllegalArgumentException(
+            "%s has version=%s; this release reads version=%d"
+                .formatted(path, tree.get("version"), expectedVersion));
+      }
+      for (String key : optionalKeys) {
+        ((ObjectNode) tree).putIfAbsent(key, MAPPER.getNodeFactory().numberNode(0));
+      }
+      return MAPPER
+          .readerFor(type)
+          .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .readValue(tree);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(path + " is malformed: " + e.getOriginalMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.coppice.formats;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.coppice.formats.json.JsonErrors;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.ObjectReader;
+
+/** Parses lines that are each {@code {"id": ..., "vector": [...]}} or a bare array. */
+final class JsonLinesParser {
+  /** Python writes NaN and Infinity, which are parsed so that the error names the value. */
+  private static final ObjectReader READER =
+      Json.MAPPER.reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
+
+  private JsonLinesParser() {}
+
+  static void parseRows(BufferedReader input, ReadOptions options, RowSpool spool)
+      throws IOException {
+    var checksum = new JsonLinesChecksum();
+    long lineNumber = 0;
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      lineNumber++;
+      try (JsonParser parser = READER.createParser(line)) {
+        while (parser.nextToken() != null) {
+          parseRow(parser, options, spool, checksum);
+        }
+      } catch (JacksonException e) {
+        throw TextValues.addLineNumber(
+            lineNumber,
+            new IllegalArgumentException("malformed JSON: " + JsonErrors.describeError(e), e));
+      } catch (IllegalArgumentException e) {
+        throw TextValues.addLineNumber(lineNumber, e);
+      }
+    }
+    checksum.checkComplete();
+  }
+
+  private static void parseRow(
+      JsonParser parser, ReadOptions options, RowSpool spool, JsonLinesChecksum checksum)
+      throws IOException {
+    String vectorKey = requireNonNullElse(options.vectorColumn(), "vector");
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      if (options.hasColumnNames()) {
+        throw new IllegalArgumentException(
+            "--id-column and --vector-column need an object on each line");
+      }
+      spool.addRow(OptionalLong.empty(), parseVector(parser));
+      return;
+    }
+    var keys = new ArrayList<String>();
+    var values = new ArrayList<String>();
+    FloatArrayList vector = null;
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      parser.nextToken();
+      if (!key.equalsIgnoreCase(vectorKey)) {
+        collectFields(parser, key, keys, values);
+      } else if (vector == null) {
+        vector = parseVector(parser);
+      } else {
+        throw new IllegalArgumentException("the key \"%s\" is repeated".formatted(vectorKey));
+      }
+    }
+    int versionIndex = keys.indexOf(JsonLinesChecksum.VERSION_KEY);
+    int checksumIndex = keys.indexOf(JsonLinesChecksum.CHECKSUM_KEY);
+    // The checksum covers the ids.
+    boolean isVerified = !options.ignoresIds();
+    if (isVerified && versionIndex >= 0) {
+      checksum.startExport(values.get(versionIndex));
+    }
+    if (vector != null) {
+      int idIndex =
+          Columns.findIdAmongFields(
+              keys, "id", index -> couldHoldId(keys.get(index), values.get(index)), options);
+      OptionalLong id =
+          idIndex == Columns.NONE
+              ? OptionalLong.empty()
+              : OptionalLong.of(TextValues.parseId(values.get(idIndex)));
+      spool.addRow(id, vector);
+      checksum.addRow(id.orElse(0), vector.toFloatArray());
+    } else if (versionIndex >= 0 && checksumIndex >= 0) {
+      spool.allowEmpty();
+    } else {
+      throw new IllegalArgumentException(
+          "the key \"%s\" is missing; --vector-column names another".formatted(vectorKey));
+    }
+    if (isVerified && checksumIndex >= 0) {
+      checksum.endExport(values.get(checksumIndex));
+    }
+  }
+
+  /** Adds the current value, and the fields of a nested object under paths such as meta.id. */
+  private static void collectFields(
+      JsonParser parser, String path, List<String> keys, List<String> values) {
+    keys.add(path);
+    values.add(parser.getString());
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      parser.skipChildren();
+      return;
+    }
+    for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+      parser.nextToken();
+      collectFields(parser, path + "." + key, keys, values);
+    }
+  }
+
+  private static boolean couldHoldId(String path, String value) {
+    return TextValues.isId(value)
+        || Columns.IS_ID_NAME.test(path.substring(path.lastIndexOf('.') + 1));
+  }
+
+  private static FloatArrayList parseVector(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      throw new IllegalArgumentException(
+          "expected an array of numbers, found " + TextValues.quote(parser.getString()));
+    }
+    var vector = new FloatArrayList();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      vector.add(TextValues.parseComponent(parser.getString()));
+    }
+    return vector;
+  }
+}

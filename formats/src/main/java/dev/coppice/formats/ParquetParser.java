@@ -1,0 +1,239 @@
+package dev.coppice.formats;
+
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.SchemaElement;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.row.PqList;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.schema.SchemaNode;
+import dev.hardwood.schema.SchemaNode.GroupNode;
+import dev.hardwood.schema.SchemaNode.PrimitiveNode;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Parses a Parquet file whose vectors are one list column, or one column per component. */
+final class ParquetParser {
+  private record Layout(@Nullable SchemaNode idField, List<SchemaNode> vectorFields) {
+    List<String> listNames() {
+      return Stream.concat(Stream.ofNullable(idField), vectorFields.stream())
+          .map(SchemaNode::name)
+          .toList();
+    }
+  }
+
+  /** The library announces its decoders at level INFO. A level lasts only while its logger does. */
+  private static final Logger LIBRARY_LOGGER = Logger.getLogger("dev.hardwood");
+
+  private static final MemorySegment MAGIC = MemorySegment.ofArray(new byte[] {'P', 'A', 'R', '1'});
+
+  static {
+    LIBRARY_LOGGER.setLevel(Level.WARNING);
+  }
+
+  private ParquetParser() {}
+
+  static void parseRows(Path path, ReadOptions options, RowSpool spool) throws IOException {
+    var input = new MappedParquetFile(String.valueOf(path.getFileName()), mapContent(path));
+    try (ParquetFileReader file = ParquetFileReader.open(input)) {
+      ParquetConcatenation.checkSingleFile(input.content(), file.getFileMetaData());
+      Layout layout = findLayout(file.getFileSchema().getRootNode().children(), options);
+      if (layout.idField() == null && !options.ignoresIds() && options.idsFile() == null) {
+        checkPandasIndex(file.getFileMetaData().keyValueMetadata().getOrDefault("pandas", "{}"));
+      }
+      checkRepetitionTypes(file.getFileMetaData(), layout);
+      ColumnProjection projection = createProjection(file.getFileSchema(), layout);
+      ParquetPages.checkBounds(
+          input.content(),
+          file,
+          projection.projectsAll() ? _ -> true : Set.copyOf(layout.listNames())::contains);
+      try (RowReader rows = file.buildRowReader().projection(projection).build()) {
+        for (long rowIndex = 0; rows.hasNext(); rowIndex++) {
+          rows.next();
+          try {
+            parseRow(rows, layout, spool);
+          } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("row %d: %s".formatted(rowIndex, e.getMessage()), e);
+          }
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw new IllegalArgumentException(
+          "cannot read Parquet: " + TextValues.describeRootCause(e), e);
+    }
+  }
+
+  /** The library takes such a column for optional, and would decode its values as null flags. */
+  private static void checkRepetitionTypes(FileMetaData metadata, Layout layout) {
+    List<String> names = layout.listNames();
+    for (SchemaElement column : metadata.schema()) {
+      if (column.isPrimitive()
+          && column.repetitionType() == null
+          && names.contains(column.name())) {
+        throw new IllegalArgumentException(
+            ("column %s has no valid repetition_type, as fastparquet writes it with"
+                    + " has_nulls='infer'; save the file with has_nulls=True or False")
+                .formatted(TextValues.quote(column.name())));
+      }
+    }
+  }
+
+  /** The extension ".gz" is also customary for a file of which only the pages are compressed. */
+  private static MemorySegment mapContent(Path path) throws IOException {
+    MemorySegment stored = InputFiles.mapFile(path);
+    return stored.mismatch(MAGIC) == MAGIC.byteSize() ? stored : InputFiles.mapContent(path);
+  }
+
+  private static ColumnProjection createProjection(FileSchema schema, Layout layout) {
+    List<String> names = layout.listNames();
+    List<String> allNames = schema.getRootNode().children().stream().map(SchemaNode::name).toList();
+    for (String name : names) {
+      if (allNames.indexOf(name) != allNames.lastIndexOf(name)) {
+        throw new IllegalArgumentException(
+            "the column name %s is repeated".formatted(TextValues.quote(name)));
+      }
+    }
+    // A projection would take a dot in a name for nesting.
+    return names.stream().anyMatch(name -> name.contains("."))
+        ? ColumnProjection.all()
+        : ColumnProjection.columns(names.toArray(String[]::new));
+  }
+
+  private static Layout findLayout(List<SchemaNode> fields, ReadOptions options) {
+    List<String> names = fields.stream().map(SchemaNode::name).toList();
+    List<SchemaNode> lists = fields.stream().filter(field -> findElement(field) != null).toList();
+    if (options.vectorColumn() == null && lists.isEmpty()) {
+      int idColumn = Columns.findIdAmongComponents(names, options);
+      var components = new ArrayList<>(fields);
+      SchemaNode idField = idColumn == Columns.NONE ? null : components.remove(idColumn);
+      return new Layout(options.ignoresIds() ? null : idField, components);
+    }
+    if (options.vectorColumn() == null && lists.size() > 1) {
+      throw new IllegalArgumentException(
+          "the columns %s all hold lists; pass --vector-column"
+              .formatted(lists.stream().map(SchemaNode::name).toList()));
+    }
+    SchemaNode vectorField =
+        options.vectorColumn() == null
+            ? lists.getFirst()
+            : fields.get(Columns.findNamed(names, "--vector-column", options.vectorColumn()));
+    int idColumn =
+        Columns.findIdAmongFields(
+            names,
+            "id",
+            column -> couldHoldIds(fields.get(column)) || hasNestedId(fields.get(column)),
+            options);
+    return new Layout(idColumn == Columns.NONE ? null : fields.get(idColumn), List.of(vectorField));
+  }
+
+  private static boolean hasNestedId(SchemaNode field) {
+    return field instanceof GroupNode group
+        && !group.isList()
+        && group.children().stream()
+            .anyMatch(
+                child ->
+                    Columns.IS_ID_NAME.test(child.name())
+                        || couldHoldIds(child)
+                        || hasNestedId(child));
+  }
+
+  /** Byte arrays count, since they may be decimal strings or numbers. */
+  private static boolean couldHoldIds(SchemaNode field) {
+    return field instanceof PrimitiveNode node
+        && List.of(
+                PhysicalType.INT32,
+                PhysicalType.INT64,
+                PhysicalType.BYTE_ARRAY,
+                PhysicalType.FIXED_LEN_BYTE_ARRAY)
+            .contains(node.type());
+  }
+
+  /** pandas stores an evenly spaced index in the metadata only, and any other as a column. */
+  private static void checkPandasIndex(String metadata) {
+    for (JsonNode index : Json.MAPPER.readTree(metadata).path("index_columns")) {
+      if (index.isString()) {
+        throw new IllegalArgumentException(
+            "the pandas index %s could hold the ids; pass --id-column NAME, or --row-ids to use the row index"
+                .formatted(index));
+      }
+      if (index.path("start").asLong(0) != 0 || index.path("step").asLong(1) != 1) {
+        throw new IllegalArgumentException(
+            ("the pandas index %s could hold the ids, but is not a column; save the file with"
+                    + " index=True, or pass --row-ids")
+                .formatted(index));
+      }
+    }
+  }
+
+  private static void parseRow(RowReader row, Layout layout, RowSpool spool) throws IOException {
+    var vector = new FloatArrayList();
+    for (SchemaNode field : layout.vectorFields()) {
+      Object value = row.getValue(field.name());
+      SchemaNode element = findElement(field);
+      if (element != null && value instanceof PqList list) {
+        for (Object component : list.values()) {
+          vector.add(parseComponent(field, applySign(element, component)));
+        }
+      } else {
+        vector.add(parseComponent(field, applySign(field, value)));
+      }
+    }
+    SchemaNode idField = layout.idField();
+    spool.addRow(
+        idField == null
+            ? OptionalLong.empty()
+            : OptionalLong.of(parseId(applySign(idField, row.getValue(idField.name())))),
+        vector);
+  }
+
+  private static long parseId(@Nullable Object value) {
+    if (value instanceof Float || value instanceof Double) {
+      throw new IllegalArgumentException(
+          "id=%s is a floating-point number, which may have been rounded".formatted(value));
+    }
+    return TextValues.parseId(String.valueOf(value));
+  }
+
+  private static float parseComponent(SchemaNode field, @Nullable Object value) {
+    if (value instanceof Number number) {
+      return number.floatValue();
+    }
+    throw new IllegalArgumentException(
+        "column %s: %s is not a number"
+            .formatted(field.name(), TextValues.quote(String.valueOf(value))));
+  }
+
+  /** The library returns the bits of an unsigned integer in a signed type. */
+  private static @Nullable Object applySign(SchemaNode field, @Nullable Object value) {
+    if (value != null
+        && field instanceof PrimitiveNode node
+        && node.logicalType() instanceof LogicalType.IntType type
+        && !type.isSigned()) {
+      return value instanceof Integer bits
+          ? Long.valueOf(Integer.toUnsignedLong(bits))
+          : new BigInteger(Long.toUnsignedString((Long) value));
+    }
+    return value;
+  }
+
+  private static @Nullable SchemaNode findElement(SchemaNode field) {
+    return field instanceof GroupNode group && group.isList() ? group.getListElement() : null;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.coppice.formats;
+
+import dev.coppice.client.PointBatch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/** Points that can be read repeatedly, always in the same order, and in bounded memory. */
+public interface PointSource extends Closeable {
+  /** Opens a vector file or the directory of an export, and checks its structure. */
+  static PointSource open(Path path, ReadOptions options) throws IOException {
+    return Files.isDirectory(path) ? new PartReader(path, options) : new PointReader(path, options);
+  }
+
+  long getRowCount();
+
+  /** Describes where the ids come from. */
+  String getIdSource();
+
+  /** Returns whether the ids are row indexes although no option asked for that. */
+  boolean hasImplicitIds();
+
+  /** Passes the rows from {@code firstRow} on, and throws at a component that is not finite. */
+  void forEachBatch(long firstRow, Consumer<PointBatch> consumer);
+}

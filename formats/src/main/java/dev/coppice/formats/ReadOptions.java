@@ -1,0 +1,49 @@
+package dev.coppice.formats;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read a vector file. A null component is inferred from the file.
+ *
+ * @param dimension the dimension that the vectors must have
+ * @param ignoresIds whether ids are the row indexes, whatever the file contains
+ * @param dataset the name of the vectors in an HDF5 or .npz file
+ * @param defaultDataset the name that is tried without {@code dataset}
+ * @param hasHeader whether a CSV file starts with column names
+ * @param idColumn the column, key or array with the ids
+ * @param vectorColumn the column or key that holds each vector as a list
+ */
+public record ReadOptions(
+    int dimension,
+    @Nullable FileFormat format,
+    @Nullable Path idsFile,
+    boolean ignoresIds,
+    @Nullable String dataset,
+    String defaultDataset,
+    @Nullable Boolean hasHeader,
+    @Nullable String idColumn,
+    @Nullable String vectorColumn) {
+
+  public ReadOptions {
+    if (ignoresIds && idsFile != null) {
+      throw new IllegalArgumentException("--ids and --row-ids exclude each other");
+    }
+  }
+
+  public static ReadOptions createDefault(int dimension) {
+    return new ReadOptions(dimension, null, null, false, null, "train", null, null, null);
+  }
+
+  boolean hasColumnNames() {
+    return idColumn != null || vectorColumn != null;
+  }
+
+  void checkDimension(long componentCount) {
+    if (componentCount != dimension) {
+      throw new IllegalArgumentException(
+          "the vector has %d components, but the cluster has dimension=%d"
+              .formatted(componentCount, dimension));
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.coppice.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.coppice.client.PointBatch;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Reads whole files of dimension 3, and checks the outcome. */
+final class PointAssertions {
+  private PointAssertions() {}
+
+  static ReadOptions parseOptions(String text) {
+    List<String> arguments = List.of(text.split(" ", 0));
+    return new ReadOptions(
+        3,
+        null,
+        null,
+        arguments.contains("--row-ids"),
+        findValue(arguments, "--dataset"),
+        "train",
+        text.contains("-header") ? arguments.contains("--header") : null,
+        findValue(arguments, "--id-column"),
+        findValue(arguments, "--vector-column"));
+  }
+
+  static PointBatch read(Path path, ReadOptions options) throws IOException {
+    return readFrom(path, options, 0);
+  }
+
+  static PointBatch readFrom(Path path, ReadOptions options, long firstRow) throws IOException {
+    var ids = new LongArrayList();
+    var vectors = new FloatArrayList();
+    try (PointSource source = PointSource.open(path, options)) {
+      source.forEachBatch(
+          firstRow,
+          batch -> {
+            ids.addElements(ids.size(), batch.ids());
+            vectors.addElements(vectors.size(), batch.vectors());
+          });
+    }
+    return new PointBatch(ids.toLongArray(), vectors.toFloatArray());
+  }
+
+  static void assertPoints(PointBatch actual, long[] expectedIds, float[] expectedVectors) {
+    assertThat(actual.ids()).isEqualTo(expectedIds);
+    assertThat(actual.vectors()).isEqualTo(expectedVectors);
+  }
+
+  static void assertRejected(Path path, ReadOptions options, String expectedMessage) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(path, options))
+        .withMessageStartingWith(path.toString())
+        .withMessageContaining(expectedMessage);
+  }
+
+  private static String findValue(List<String> arguments, String option) {
+    return arguments.contains(option) ? arguments.get(arguments.indexOf(option) + 1) : null;
+  }
+}

@@ -1,0 +1,182 @@
+package dev.coppice.gateway;
+
+import static dev.coppice.protocol.message.Limits.createInvalidArgument;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.coppice.client.SearchResult;
+import dev.coppice.client.WriteIdentity;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The binary bodies for bulk data. All numbers are little-endian and there is no padding.
+ *
+ * <pre>
+ * upsert   "CPUP", u32 version, u32 n, u32 dimension, i64 sequence, u32 client_id_bytes,
+ *          client_id (UTF-8; empty for no identity), u64 ids[n], f32 vectors[n][dimension]
+ * queries  "CPQU", u32 version, u32 n, u32 dimension, u32 k, u32 allow_partial (0 or 1),
+ *          u32 timeout_ms (0 for the default), in version 2 f64 max_distance,
+ *          f32 vectors[n][dimension]
+ * results  "CPRE", u32 version, u32 n, u32 m, u64 ids[m], f64 distances[m],
+ *          {u32 neighbor_count, u32 cells_visited, u32 nodes_visited}[n],
+ *          a JSON array that describes each failed or partial search
+ * </pre>
+ */
+final class BinaryFormat {
+  static final String MEDIA_TYPE = "application/vnd.coppice.binary";
+
+  private static final int VERSION = 1;
+  private static final int QUERIES_VERSION = 2;
+  private static final int REQUEST_HEADER_BYTES = 28;
+  private static final int RESULTS_HEADER_BYTES = 16;
+  private static final SearchResult EMPTY_RESULT =
+      new SearchResult.Exact(List.of(), new SearchResult.Stats(0, 0, 0));
+
+  private record Shape(int version, int rowCount, int dimension) {
+    long getVectorBytes() {
+      return (long) rowCount * dimension * Float.BYTES;
+    }
+  }
+
+  private BinaryFormat() {}
+
+  static Write.Upsert decodeUpsert(ByteBuf body) {
+    Shape shape = readShape(body, "CPUP", VERSION, Limits.MAX_POINTS_PER_REQUEST);
+    long sequence = body.readLongLE();
+    int clientIdBytes = readInteger(body, "client_id_bytes", 0, 4 * Limits.MAX_CLIENT_ID_LENGTH);
+    checkRemainingBytes(
+        body, clientIdBytes + (long) shape.rowCount() * Long.BYTES + shape.getVectorBytes());
+    if (!ByteBufUtil.isText(body, body.readerIndex(), clientIdBytes, UTF_8)) {
+      throw Limits.createInvalidArgument("client_id is not valid UTF-8");
+    }
+    String clientId = body.readCharSequence(clientIdBytes, UTF_8).toString();
+    long[] ids = new long[shape.rowCount()];
+    Arrays.setAll(ids, _ -> body.readLongLE());
+    float[] vectors = new float[shape.rowCount() * shape.dimension()];
+    ByteBuffer rowBuffer = createRowBuffer(shape);
+    for (int row = 0; row < ids.length; row++) {
+      readRow(body, rowBuffer, vectors, row * shape.dimension());
+    }
+    int[] rowLengths = new int[ids.length];
+    Arrays.fill(rowLengths, shape.dimension());
+    return new Write.Upsert(
+        ids,
+        vectors,
+        rowLengths,
+        clientId.isEmpty() ? null : new WriteIdentity(clientId, sequence));
+  }
+
+  static List<Search> decodeSearchBatch(ByteBuf body) {
+    Shape shape = readShape(body, "CPQU", QUERIES_VERSION, HttpLimits.MAX_SEARCHES_PER_BATCH);
+    int k = readInteger(body, "k", 1, Limits.MAX_K);
+    boolean allowPartial = readInteger(body, "allow_partial", 0, 1) == 1;
+    int timeoutMillis = readInteger(body, "timeout_ms", 0, Limits.MAX_TIMEOUT_MILLIS);
+    Duration timeout = timeoutMillis == 0 ? null : Duration.ofMillis(timeoutMillis);
+    boolean hasMaxDistance = shape.version() >= QUERIES_VERSION;
+    checkRemainingBytes(body, (hasMaxDistance ? Double.BYTES : 0) + shape.getVectorBytes());
+    double maxDistance = hasMaxDistance ? body.readDoubleLE() : Double.POSITIVE_INFINITY;
+    List<Search> searches = new ArrayList<>(shape.rowCount());
+    ByteBuffer rowBuffer = createRowBuffer(shape);
+    for (int row = 0; row < shape.rowCount(); row++) {
+      float[] vector = new float[shape.dimension()];
+      readRow(body, rowBuffer, vector, 0);
+      searches.add(new Search(vector, 0, k, allowPartial, timeout, maxDistance));
+    }
+    return searches;
+  }
+
+  static byte[] encodeBatch(List<SearchOutcome> outcomes) {
+    List<SearchResult> results =
+        outcomes.stream()
+            .map(
+                outcome ->
+                    outcome instanceof SearchOutcome.Success(SearchResult result)
+                        ? result
+                        : EMPTY_RESULT)
+            .toList();
+    int neighborCount = results.stream().mapToInt(result -> result.neighbors().size()).sum();
+    byte[] trailer = JsonResponses.encodeIncompleteOutcomes(outcomes);
+    int byteCount =
+        RESULTS_HEADER_BYTES
+            + neighborCount * (Long.BYTES + Double.BYTES)
+            + results.size() * 3 * Integer.BYTES
+            + trailer.length;
+    byte[] bytes = new byte[byteCount];
+    ByteBuffer output = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+    output.put("CPRE".getBytes(US_ASCII)).putInt(VERSION);
+    output.putInt(results.size()).putInt(neighborCount);
+    for (SearchResult result : results) {
+      result.neighbors().forEach(neighbor -> output.putLong(neighbor.id()));
+    }
+    for (SearchResult result : results) {
+      result.neighbors().forEach(neighbor -> output.putDouble(neighbor.distance()));
+    }
+    for (SearchResult result : results) {
+      output.putInt(result.neighbors().size());
+      output.putInt(result.stats().cellsVisited()).putInt(result.stats().nodesVisited());
+    }
+    output.put(trailer);
+    return bytes;
+  }
+
+  private static Shape readShape(ByteBuf body, String magic, int maxVersion, int maxRowCount) {
+    if (body.readableBytes() < REQUEST_HEADER_BYTES
+        || !magic.contentEquals(body.readCharSequence(magic.length(), US_ASCII))) {
+      throw createInvalidArgument(
+          "a body of type %s must start with a %d-byte header with magic=%s"
+              .formatted(MEDIA_TYPE, REQUEST_HEADER_BYTES, magic));
+    }
+    long version = body.readUnsignedIntLE();
+    if (version < 1 || version > maxVersion) {
+      throw createInvalidArgument(
+          "the body has version=%d, but the node reads versions 1 to %d"
+              .formatted(version, maxVersion));
+    }
+    long rowCount = body.readUnsignedIntLE();
+    int dimension = readInteger(body, "dimension", 1, Limits.MAX_DIMENSION);
+    if (rowCount > maxRowCount || rowCount * dimension > Limits.MAX_COMPONENTS_PER_REQUEST) {
+      throw new CoppiceException(
+          ErrorCode.TOO_LARGE,
+          "the body has %d rows and %d components; the limits are %d and %d"
+              .formatted(
+                  rowCount, rowCount * dimension, maxRowCount, Limits.MAX_COMPONENTS_PER_REQUEST));
+    }
+    return new Shape((int) version, (int) rowCount, dimension);
+  }
+
+  private static int readInteger(ByteBuf body, String name, int min, int max) {
+    long value = body.readUnsignedIntLE();
+    if (value < min || value > max) {
+      throw createInvalidArgument(
+          "%s=%d is outside the range %d to %d".formatted(name, value, min, max));
+    }
+    return (int) value;
+  }
+
+  private static void checkRemainingBytes(ByteBuf body, long expectedBytes) {
+    if (body.readableBytes() != expectedBytes) {
+      throw createInvalidArgument(
+          "the body has %d bytes after its header, but the header describes %d"
+              .formatted(body.readableBytes(), expectedBytes));
+    }
+  }
+
+  private static ByteBuffer createRowBuffer(Shape shape) {
+    return ByteBuffer.allocate(shape.dimension() * Float.BYTES).order(LITTLE_ENDIAN);
+  }
+
+  private static void readRow(ByteBuf body, ByteBuffer rowBuffer, float[] target, int offset) {
+    body.readBytes(rowBuffer.clear());
+    rowBuffer.flip().asFloatBuffer().get(target, offset, rowBuffer.limit() / Float.BYTES);
+  }
+}

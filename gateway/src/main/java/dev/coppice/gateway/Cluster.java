@@ -1,0 +1,27 @@
+package dev.coppice.gateway;
+
+import dev.coppice.client.SearchResult;
+import dev.coppice.client.WriteCaller;
+import dev.coppice.protocol.message.WriteMessage.ClockReply;
+import dev.coppice.protocol.status.ClusterStatus;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that the gateway forwards, with the contracts of the routing client. */
+interface Cluster extends AutoCloseable {
+  int getDimension();
+
+  CompletableFuture<SearchResult> search(Search search);
+
+  CompletableFuture<@Nullable Void> write(Write write, WriteCaller caller);
+
+  CompletableFuture<ClockReply> readClock(long nodeId);
+
+  CompletableFuture<Optional<float[]>> getVector(long id);
+
+  CompletableFuture<ClusterStatus> getStatus(boolean isSummary);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,63 @@
+package dev.coppice.gateway;
+
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects to the cluster on first use, so that a node that gets no HTTP requests holds no routing
+ * client. After a failed attempt the next request tries again. Thread-safe.
+ */
+final class ClusterConnector implements AutoCloseable {
+  private final NodeAccess node;
+  private final Supplier<Cluster> connectBlocking;
+  private @Nullable CompletableFuture<Cluster> connection;
+  private boolean isClosed;
+
+  ClusterConnector(NodeAccess node, Supplier<Cluster> connectBlocking) {
+    this.node = node;
+    this.connectBlocking = connectBlocking;
+  }
+
+  static CoppiceException createNotReadyException() {
+    return new CoppiceException(ErrorCode.UNAVAILABLE, "the node is not ready; try another node");
+  }
+
+  /** Returns the cluster, or fails with {@code UNAVAILABLE}. */
+  synchronized CompletableFuture<Cluster> getCluster() {
+    if (isClosed || !node.isReady()) {
+      return CompletableFuture.failedFuture(createNotReadyException());
+    }
+    if (connection == null || connection.isCompletedExceptionally()) {
+      connection =
+          CompletableFuture.supplyAsync(
+              this::connect, task -> Thread.ofPlatform().name("http-connect").daemon().start(task));
+    }
+    return connection;
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    disconnect();
+  }
+
+  /** Closes the client. The next request connects to the cluster that the node has by then. */
+  synchronized void disconnect() {
+    if (connection != null) {
+      var _ = connection.thenAccept(Cluster::close);
+      connection = null;
+    }
+  }
+
+  private Cluster connect() {
+    try {
+      return connectBlocking.get();
+    } catch (CoppiceException e) {
+      throw new CoppiceException(
+          ErrorCode.UNAVAILABLE, "the node cannot reach the cluster: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,490 @@
+package dev.coppice.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.PipelinePosition;
+import dev.coppice.protocol.message.WriteMessage.ClockReply;
+import dev.coppice.protocol.net.MemoryBudget;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.ByteProcessor;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state of one HTTP/1.1 connection, owned by its I/O thread.
+ *
+ * <p>Requests run one at a time, so pipelined requests take effect and are answered in order. While
+ * one runs, the messages of later ones wait in a queue, and the socket is read further only to
+ * detect that the caller of a delayed write has closed it.
+ */
+final class ConnectionHandler extends ChannelInboundHandlerAdapter {
+  /** The user event that closes the connection once its current request is answered. */
+  static final Object SHUTDOWN_EVENT = new Object();
+
+  /** The sender's wall-clock time, in milliseconds since the epoch. */
+  private static final String SEND_TIME_HEADER = "Coppice-Time";
+
+  /** Identifies the sender's wall clock, and changes whenever that is set back. */
+  private static final String CLOCK_ID_HEADER = "Coppice-Clock-Id";
+
+  /** A write waits this long for an end of input that the network has delayed together with it. */
+  private static final long CLOSE_DETECTION_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** The search for that end of input stops after this many bytes of pipelined requests. */
+  private static final long MAX_READ_AHEAD_BYTES = 32 << 10;
+
+  private static final Pattern SEND_TIME = Pattern.compile("[0-9]{1,15}");
+  private static final Pattern CLOCK_ID = Pattern.compile("[0-9a-fA-F]{1,16}");
+  private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?#]*)/?(.*)");
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
+
+  private enum State {
+    IDLE,
+    READING_HEADERS,
+    READING_BODY,
+    PROCESSING,
+    WRITING,
+    /**
+     * A refusal was sent and input is discarded for a while. Closing at once would reset the
+     * connection, and a client that is still sending would not see the response.
+     */
+    DISCARDING,
+    CLOSED
+  }
+
+  /**
+   * A decoded message, with the {@link System#nanoTime} at which its last bytes were read.
+   *
+   * @param stallTimes those of the request, if {@code message} ends it
+   */
+  private record QueuedMessage(HttpObject message, long readNanos, InputStalls.Times stallTimes) {}
+
+  private final NodeAccess node;
+  private final RequestFilter filter;
+  private final Endpoints endpoints;
+  private final MemoryBudget budget;
+  private final Metrics metrics;
+  private final HttpLimits limits;
+  private final ArrayDeque<QueuedMessage> queuedMessages = new ArrayDeque<>();
+
+  private final InputStalls stalls = new InputStalls();
+  private volatile State state = State.IDLE;
+  private volatile long stateStartNanos = System.nanoTime();
+  private long deadlineNanos;
+  private long bodyDeadlineNanos;
+  private long lastReadNanos;
+  private final long connectionId = RANDOM.nextLong();
+  private long requestCount;
+  private long closeDetectionStartNanos = System.nanoTime();
+
+  /** The input since {@link #queuedMessages} was last empty. */
+  private long readAheadBytes;
+
+  private @Nullable Future<?> deadlineTimer;
+  private @Nullable HttpRequest head;
+  private @Nullable Route route;
+  private @Nullable Request request;
+  private boolean isShuttingDown;
+  private boolean isInputClosed;
+
+  ConnectionHandler(
+      NodeAccess node,
+      RequestFilter filter,
+      Endpoints endpoints,
+      MemoryBudget budget,
+      Metrics metrics,
+      HttpLimits limits) {
+    this.node = node;
+    this.filter = filter;
+    this.endpoints = endpoints;
+    this.budget = budget;
+    this.metrics = metrics;
+    this.limits = limits;
+  }
+
+  /** Returns how long the connection has had no request, or -1 if it has one. Thread-safe. */
+  long getIdleNanos(long nowNanos) {
+    return state == State.IDLE ? Math.max(0, nowNanos - stateStartNanos) : -1;
+  }
+
+  SocketInputObserver createSocketObserver(boolean usesTls) {
+    return new SocketInputObserver(stalls, usesTls);
+  }
+
+  /** Returns a decoder that also reports the bytes of a request whose headers are incomplete. */
+  HttpRequestDecoder createDecoder() {
+    return new HttpRequestDecoder() {
+      @Override
+      protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> messages)
+          throws Exception {
+        // A call decodes at most one request, whose end reaches channelRead before the next call.
+        if (bytes.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0) {
+          stalls.recordRequestBytes();
+        }
+        super.decode(context, bytes, messages);
+      }
+    };
+  }
+
+  /** Returns the handler that precedes the HTTP decoder and reports the start of a request. */
+  ChannelInboundHandlerAdapter createInputObserver() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        lastReadNanos = System.nanoTime();
+        readAheadBytes += ((ByteBuf) bytes).readableBytes();
+        if (state == State.IDLE) {
+          setState(State.READING_HEADERS, limits.progressTimeout());
+        }
+        context.fireChannelRead(bytes);
+      }
+    };
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    setState(State.IDLE, limits.transferTimeout());
+    // One coarse timer costs less than a timer for each request.
+    long periodNanos = limits.progressTimeout().toNanos() / 5;
+    deadlineTimer =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                () -> checkDeadline(context), periodNanos, periodNanos, NANOSECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    InputStalls.Times stallTimes =
+        message instanceof LastHttpContent ? stalls.finishRequest() : InputStalls.Times.NONE;
+    queuedMessages.add(new QueuedMessage((HttpObject) message, lastReadNanos, stallTimes));
+    handleQueuedMessages(context);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (SHUTDOWN_EVENT.equals(event)) {
+      isShuttingDown = true;
+      if (state == State.IDLE || state == State.DISCARDING) {
+        close(context);
+      }
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      isInputClosed = true;
+      handleQueuedMessages(context);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (deadlineTimer != null) {
+      deadlineTimer.cancel(false);
+    }
+    if (state == State.PROCESSING) {
+      // A worker may be reading the body; the request is released when it completes.
+      requireNonNull(request).cancel();
+    } else {
+      releaseRequest();
+    }
+    state = State.CLOSED;
+    handleQueuedMessages(context);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    // Resets and failed TLS handshakes are the client's doing.
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOGGER.warn("Closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
+    }
+    close(context);
+  }
+
+  private void handleQueuedMessages(ChannelHandlerContext context) {
+    while (state != State.PROCESSING && state != State.WRITING && !queuedMessages.isEmpty()) {
+      QueuedMessage queued = queuedMessages.remove();
+      if (request != null) {
+        request.setReadNanos(queued.readNanos());
+        request.setStallTimes(queued.stallTimes());
+      }
+      try {
+        handleMessage(context, queued.message());
+      } finally {
+        ReferenceCountUtil.release(queued.message());
+      }
+    }
+    if (isInputClosed && request != null) {
+      request.markInputClosed();
+    }
+    updateAutoRead(context);
+    // After a half-close, the requests that arrived completely are still answered.
+    if (isInputClosed && state != State.PROCESSING && state != State.WRITING) {
+      close(context);
+    }
+  }
+
+  private void updateAutoRead(ChannelHandlerContext context) {
+    boolean isReading = queuedMessages.isEmpty();
+    if (isReading) {
+      readAheadBytes = 0;
+    } else if (state == State.PROCESSING && request != null && needsCloseDetection(request)) {
+      isReading = readAheadBytes < MAX_READ_AHEAD_BYTES;
+      if (!isReading) {
+        request.markCloseUndetectable();
+      }
+    }
+    context.channel().config().setAutoRead(isReading);
+  }
+
+  private static boolean needsCloseDetection(Request request) {
+    return request.getRoute().isWrite()
+        && request.getWriteToken() == null
+        && request.getStallTimes().idleNanos().isPresent();
+  }
+
+  /** Returns how long {@code write} must wait. Writes that were read together share one wait. */
+  private long startCloseDetection(Request write) {
+    if (write.getReadNanos() - closeDetectionStartNanos < 0
+        && readAheadBytes < MAX_READ_AHEAD_BYTES) {
+      return 0;
+    }
+    closeDetectionStartNanos = System.nanoTime();
+    return CLOSE_DETECTION_NANOS;
+  }
+
+  private void handleMessage(ChannelHandlerContext context, HttpObject message) {
+    if (state == State.DISCARDING || state == State.CLOSED) {
+      return;
+    }
+    if (message.decoderResult().isFailure()) {
+      Throwable cause = message.decoderResult().cause();
+      ErrorCode code =
+          cause instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_ARGUMENT;
+      String text = "the request is not valid HTTP: " + cause.getMessage();
+      refuseAndClose(context, Response.createError(ApiError.create(code, text)));
+    } else if (message instanceof HttpRequest newHead) {
+      admitRequest(context, newHead);
+    } else if (state == State.READING_BODY) {
+      appendContent(context, (HttpContent) message);
+    }
+  }
+
+  private void admitRequest(ChannelHandlerContext context, HttpRequest newHead) {
+    head = newHead;
+    convertToOriginForm(newHead);
+    String path = new QueryStringDecoder(newHead.uri()).rawPath();
+    route = Route.findRoute(path);
+    Response refusal = filter.findRefusal(newHead, path, route);
+    if (refusal != null) {
+      if (HttpUtil.getContentLength(newHead, 0L) > 0
+          || HttpUtil.isTransferEncodingChunked(newHead)) {
+        refuseAndClose(context, refusal);
+      } else {
+        sendResponse(context, refusal);
+      }
+      return;
+    }
+    String sendTime = newHead.headers().get(SEND_TIME_HEADER);
+    String clockId = newHead.headers().get(CLOCK_ID_HEADER);
+    boolean mayUseLease =
+        sendTime != null
+            && clockId != null
+            && requireNonNull(route).getRequiredRole() != null
+            && SEND_TIME.matcher(sendTime).matches()
+            && CLOCK_ID.matcher(clockId).matches()
+            && context.channel().remoteAddress() instanceof InetSocketAddress sender
+            && node.recordSendTime(
+                sender.getAddress(), Long.parseUnsignedLong(clockId, 16), Long.parseLong(sendTime));
+    request =
+        new Request(
+            requireNonNull(route),
+            route.getParameter(path),
+            newHead,
+            context.alloc(),
+            new MemoryReservation(budget, limits));
+    request.setMayUseLease(mayUseLease);
+    request.setPipelinePosition(new PipelinePosition(connectionId, requestCount++));
+    request.setProxiedPut(
+        route == Route.UPSERT
+            && context.channel().localAddress() instanceof InetSocketAddress localAddress
+            && ProxyDetector.isProxied(newHead.headers(), localAddress, node.getAdvertisedHost()));
+    setState(State.READING_BODY, limits.progressTimeout());
+    bodyDeadlineNanos = System.nanoTime() + limits.transferTimeout().toNanos();
+    if (HttpUtil.is100ContinueExpected(newHead)) {
+      var _ =
+          context.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  /** The authority of an absolute-form target replaces the Host header (RFC 9112, 3.2.2). */
+  private static void convertToOriginForm(HttpRequest request) {
+    if (!request.uri().startsWith("/")) {
+      Matcher target = ABSOLUTE_TARGET.matcher(request.uri());
+      if (target.matches()) {
+        request.setUri("/" + target.group(2)).headers().set(HttpHeaderNames.HOST, target.group(1));
+      }
+    }
+  }
+
+  private void appendContent(ChannelHandlerContext context, HttpContent content) {
+    Request currentRequest = requireNonNull(request);
+    long previousBytes = currentRequest.getBody().readableBytes();
+    long bodyBytes = previousBytes + content.content().readableBytes();
+    Response refusal = filter.findSizeRefusal(bodyBytes);
+    if (refusal != null) {
+      refuseAndClose(context, refusal);
+      return;
+    }
+    try {
+      currentRequest.appendContent(content.content());
+    } catch (MemoryReservation.ExhaustedException | CoppiceException e) {
+      refuseAndClose(context, currentRequest.createRefusal(e));
+      return;
+    }
+    if (content instanceof LastHttpContent) {
+      state = State.PROCESSING;
+      if (needsCloseDetection(currentRequest)) {
+        var _ =
+            context
+                .executor()
+                .schedule(
+                    () -> processRequest(context, currentRequest),
+                    startCloseDetection(currentRequest),
+                    NANOSECONDS);
+      } else {
+        processRequest(context, currentRequest);
+      }
+    } else if (bodyBytes / HttpLimits.PROGRESS_BYTES > previousBytes / HttpLimits.PROGRESS_BYTES) {
+      setState(State.READING_BODY, limits.progressTimeout());
+    }
+  }
+
+  private void processRequest(ChannelHandlerContext context, Request currentRequest) {
+    var _ =
+        endpoints
+            .handleRequest(currentRequest, context.executor())
+            .thenAcceptAsync(response -> sendResponse(context, response), context.executor());
+  }
+
+  private void sendResponse(ChannelHandlerContext context, Response response) {
+    if (state == State.CLOSED) {
+      releaseRequest();
+      return;
+    }
+    boolean isKeepAlive = !isShuttingDown && HttpUtil.isKeepAlive(requireNonNull(head));
+    setState(State.WRITING, limits.transferTimeout());
+    var _ =
+        context
+            .writeAndFlush(createMessage(response, isKeepAlive))
+            .addListener(write -> finishResponse(context, write.isSuccess() && isKeepAlive));
+  }
+
+  private void finishResponse(ChannelHandlerContext context, boolean isKeepAlive) {
+    releaseRequest();
+    stalls.recordResponse(/* hasPipelinedRequest= */ !queuedMessages.isEmpty());
+    head = null;
+    route = null;
+    if (!isKeepAlive || isShuttingDown) {
+      state = State.CLOSED;
+      close(context);
+      return;
+    }
+    setState(State.IDLE, limits.transferTimeout());
+    if (!queuedMessages.isEmpty() || isInputClosed) {
+      // A task, because a write can complete inside handleQueuedMessages.
+      context.executor().execute(() -> handleQueuedMessages(context));
+    }
+  }
+
+  private void refuseAndClose(ChannelHandlerContext context, Response response) {
+    releaseRequest();
+    setState(State.DISCARDING, limits.progressTimeout());
+    var _ = context.writeAndFlush(createMessage(response, false));
+  }
+
+  private FullHttpResponse createMessage(Response response, boolean isKeepAlive) {
+    metrics.countResponse(route, response.status());
+    FullHttpResponse message =
+        response.toMessage(head == null || !head.method().equals(HttpMethod.HEAD));
+    message.headers().set(HttpHeaderNames.CONNECTION, isKeepAlive ? "keep-alive" : "close");
+    if (node.getClusterId() != 0) {
+      message
+          .headers()
+          .set(RequestFilter.CLUSTER_ID_HEADER, Ids.formatClusterId(node.getClusterId()));
+    }
+    ClockReply reading = node.readClock();
+    if (reading != null && node.canIssueWriteTokens()) {
+      message.headers().set(WriteTokens.HEADER, WriteTokens.formatToken(reading));
+    }
+    return message;
+  }
+
+  private void checkDeadline(ChannelHandlerContext context) {
+    long nowNanos = System.nanoTime();
+    boolean isExpired =
+        nowNanos - deadlineNanos > 0
+            || (state == State.READING_BODY && nowNanos - bodyDeadlineNanos > 0);
+    // A request that is being processed has the routing client's deadline.
+    if (!isExpired || state == State.PROCESSING) {
+      return;
+    }
+    if (state == State.READING_HEADERS || state == State.READING_BODY) {
+      String message =
+          "the request arrived too slowly: the headers and each %d bytes of the body may take %d ms,"
+                  .formatted(HttpLimits.PROGRESS_BYTES, limits.progressTimeout().toMillis())
+              + " and the whole body %d ms".formatted(limits.transferTimeout().toMillis());
+      refuseAndClose(context, Response.createError(new ApiError(408, "REQUEST_TIMEOUT", message)));
+    }
+    close(context);
+  }
+
+  private void setState(State newState, Duration timeout) {
+    stateStartNanos = System.nanoTime();
+    state = newState;
+    deadlineNanos = stateStartNanos + timeout.toNanos();
+  }
+
+  private void releaseRequest() {
+    if (request != null) {
+      request.release();
+      request = null;
+    }
+  }
+
+  private static void close(ChannelHandlerContext context) {
+    var _ = context.close();
+  }
+}

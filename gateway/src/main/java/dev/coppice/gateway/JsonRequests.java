@@ -1,0 +1,193 @@
+package dev.coppice.gateway;
+
+import static dev.coppice.protocol.message.Limits.createInvalidArgument;
+
+import dev.coppice.client.WriteIdentity;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.Limits;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the JSON request bodies. An invalid body throws a {@link CoppiceException}. */
+final class JsonRequests {
+  private static final List<String> POINT_FIELDS = List.of("id", "vector");
+  private static final List<String> SEARCH_FIELDS =
+      List.of("vector", "id", "k", "allow_partial", "timeout_ms", "max_distance");
+
+  private JsonRequests() {}
+
+  static Write.Upsert decodeUpsert(JsonReader reader) {
+    var points = new PointFields(reader);
+    WriteIdentity identity = new WriteFields(reader).read("points", points::readPoint);
+    return new Write.Upsert(
+        points.ids.toLongArray(),
+        points.vectors.toFloatArray(),
+        points.rowLengths.toIntArray(),
+        identity);
+  }
+
+  static Write.Delete decodeDelete(JsonReader reader) {
+    var ids = new LongArrayList();
+    WriteIdentity identity =
+        new WriteFields(reader).read("ids", index -> ids.add(reader.readId("ids[" + index + "]")));
+    return new Write.Delete(ids.toLongArray(), identity);
+  }
+
+  static Search decodeSearch(JsonReader reader) {
+    return new SearchFields(reader).read("the body");
+  }
+
+  static List<Search> decodeSearchBatch(JsonReader reader) {
+    return new BatchFields(reader).read();
+  }
+
+  private static CoppiceException createMissingField(String field) {
+    return createInvalidArgument("field '%s' is missing".formatted(field));
+  }
+
+  /** The object around the array of a write. */
+  private static final class WriteFields {
+    private final JsonReader reader;
+    private @Nullable String clientId;
+    private @Nullable Long sequence;
+    private boolean hasArray;
+
+    WriteFields(JsonReader reader) {
+      this.reader = reader;
+    }
+
+    @Nullable WriteIdentity read(String arrayField, IntConsumer readElement) {
+      reader.readObject(
+          "the body",
+          List.of(arrayField, "client_id", "sequence"),
+          field -> {
+            switch (field) {
+              case "client_id" -> clientId = reader.readStringOrInteger(field);
+              case "sequence" -> sequence = reader.readInteger(field, 0, Long.MAX_VALUE);
+              default -> {
+                hasArray = true;
+                reader.readArray(field, Limits.MAX_POINTS_PER_REQUEST, readElement);
+              }
+            }
+          });
+      if (!hasArray) {
+        throw createMissingField(arrayField);
+      }
+      if (clientId != null && sequence != null) {
+        return new WriteIdentity(clientId, sequence);
+      }
+      if (clientId != null || sequence != null) {
+        throw createInvalidArgument("client_id and sequence must be given together");
+      }
+      return null;
+    }
+  }
+
+  /** The points of an upsert, as columns. */
+  private static final class PointFields {
+    final LongArrayList ids = new LongArrayList();
+    final FloatArrayList vectors = new FloatArrayList();
+    final IntArrayList rowLengths = new IntArrayList();
+    private final JsonReader reader;
+
+    PointFields(JsonReader reader) {
+      this.reader = reader;
+    }
+
+    void readPoint(int row) {
+      try {
+        reader.readObject("the point", POINT_FIELDS, this::readField);
+        if (ids.size() == row || rowLengths.size() == row) {
+          throw createMissingField(ids.size() == row ? "id" : "vector");
+        }
+      } catch (CoppiceException e) {
+        String id = ids.size() > row ? " (id=" + Long.toUnsignedString(ids.getLong(row)) + ")" : "";
+        throw JsonReader.addContext("points[" + row + "]" + id, e);
+      }
+    }
+
+    private void readField(String field) {
+      if (field.equals("id")) {
+        ids.add(reader.readId(field));
+      } else {
+        rowLengths.add(reader.readVector(vectors));
+      }
+    }
+  }
+
+  private static final class SearchFields {
+    private final JsonReader reader;
+    private float @Nullable [] vector;
+    private @Nullable Long id;
+    private int k = Search.DEFAULT_K;
+    private boolean allowPartial;
+    private double maxDistance = Double.POSITIVE_INFINITY;
+    private @Nullable Duration timeout;
+
+    SearchFields(JsonReader reader) {
+      this.reader = reader;
+    }
+
+    Search read(String name) {
+      reader.readObject(name, SEARCH_FIELDS, this::readField);
+      if ((vector == null) == (id == null)) {
+        throw createInvalidArgument("a search needs exactly one of the fields 'vector' and 'id'");
+      }
+      return new Search(vector, id == null ? 0 : id, k, allowPartial, timeout, maxDistance);
+    }
+
+    private void readField(String field) {
+      switch (field) {
+        case "id" -> id = reader.readId(field);
+        case "k" -> k = (int) reader.readInteger(field, 1, Limits.MAX_K);
+        case "max_distance" -> maxDistance = reader.readNumber(field);
+        case "allow_partial" -> allowPartial = reader.readBoolean(field);
+        case "timeout_ms" ->
+            timeout = Duration.ofMillis(reader.readInteger(field, 1, Limits.MAX_TIMEOUT_MILLIS));
+        default -> {
+          var components = new FloatArrayList(64);
+          reader.readVector(components);
+          vector = components.toFloatArray();
+        }
+      }
+    }
+  }
+
+  private static final class BatchFields {
+    private final JsonReader reader;
+    private final List<Search> searches = new ArrayList<>();
+    private boolean hasArray;
+
+    BatchFields(JsonReader reader) {
+      this.reader = reader;
+    }
+
+    List<Search> read() {
+      reader.readObject(
+          "the body",
+          List.of("searches"),
+          field -> {
+            hasArray = true;
+            reader.readArray(field, HttpLimits.MAX_SEARCHES_PER_BATCH, this::readSearch);
+          });
+      if (!hasArray) {
+        throw createMissingField("searches");
+      }
+      return searches;
+    }
+
+    private void readSearch(int index) {
+      try {
+        searches.add(new SearchFields(reader).read("the search"));
+      } catch (CoppiceException e) {
+        throw JsonReader.addContext("searches[" + index + "]", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package dev.coppice.gateway;
+
+import dev.coppice.client.SearchResult;
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.SerializableString;
+import tools.jackson.core.io.SerializedString;
+
+/** Encodes the JSON response bodies. Ids and labels are decimal strings. */
+public final class JsonResponses {
+  private static final SerializableString ID = new SerializedString("id");
+  private static final SerializableString DISTANCE = new SerializedString("distance");
+
+  private JsonResponses() {}
+
+  /**
+   * Returns the body of {@code POST /v1/search}, which {@code coppice query --json} also prints.
+   */
+  public static String formatResult(SearchResult result) {
+    return new String(encodeResult(result), StandardCharsets.UTF_8);
+  }
+
+  static byte[] encodeStatus(String status) {
+    return Json.encode(
+        json -> json.writeStartObject().writeStringProperty("status", status).writeEndObject());
+  }
+
+  static byte[] encodePoint(long id, float[] vector) {
+    return Json.encode(
+        json -> {
+          json.writeStartObject();
+          json.writeStringProperty("id", Long.toUnsignedString(id));
+          json.writeArrayPropertyStart("vector");
+          for (float component : vector) {
+            json.writeNumber(formatComponent(component));
+          }
+          json.writeEndArray();
+          json.writeEndObject();
+        });
+  }
+
+  /**
+   * Returns the shortest decimal of the float32, unless a reader that parses it as a float64 and
+   * then rounds would get another one, as with 7.038531E-26.
+   */
+  private static String formatComponent(float component) {
+    String shortest = Float.toString(component);
+    return (float) Double.parseDouble(shortest) == component
+        ? shortest
+        : Double.toString(component);
+  }
+
+  static byte[] encodeResult(SearchResult result) {
+    return Json.encode(json -> writeResult(json, result));
+  }
+
+  /** Empties {@code outcomes}, so that the heap holds each one as objects or as text, not both. */
+  static ByteBuf encodeBatch(List<SearchOutcome> outcomes) {
+    var remainingOutcomes = new ArrayDeque<>(outcomes);
+    outcomes.clear();
+    return Json.encodeInChunks(
+        json -> {
+          json.writeStartObject();
+          json.writeArrayPropertyStart("results");
+          while (!remainingOutcomes.isEmpty()) {
+            writeOutcome(json, remainingOutcomes.remove());
+          }
+          json.writeEndArray();
+          json.writeEndObject();
+        });
+  }
+
+  /** Returns an array with one object, which has {@code index}, per failed or partial search. */
+  static byte[] encodeIncompleteOutcomes(List<SearchOutcome> outcomes) {
+    return Json.encode(
+        json -> {
+          json.writeStartArray();
+          for (int index = 0; index < outcomes.size(); index++) {
+            SearchOutcome outcome = outcomes.get(index);
+            if (outcome instanceof SearchOutcome.Failure(ApiError error)) {
+              json.writeStartObject().writeNumberProperty("index", index);
+              startError(json, error).writeEndObject().writeEndObject();
+            } else if (outcome instanceof SearchOutcome.Success(SearchResult.Partial partial)) {
+              json.writeStartObject().writeNumberProperty("index", index);
+              writePartialFields(json, partial);
+              json.writeEndObject();
+            }
+          }
+          json.writeEndArray();
+        });
+  }
+
+  static byte[] encodeError(ApiError error) {
+    return Json.encode(json -> writeError(json, error));
+  }
+
+  static byte[] encodeWriteError(ApiError error, long[] refusedIds, long[] unknownIds) {
+    return Json.encode(
+        json -> {
+          startError(json.writeStartObject(), error);
+          writeIds(json, "refused_ids", refusedIds);
+          writeIds(json, "unknown_ids", unknownIds);
+          json.writeEndObject().writeEndObject();
+        });
+  }
+
+  private static void writeOutcome(JsonGenerator json, SearchOutcome outcome) {
+    switch (outcome) {
+      case SearchOutcome.Success(SearchResult result) -> writeResult(json, result);
+      case SearchOutcome.Failure(ApiError error) -> writeError(json, error);
+    }
+  }
+
+  private static void writeResult(JsonGenerator json, SearchResult result) {
+    json.writeStartObject();
+    json.writeArrayPropertyStart("neighbors");
+    for (SearchResult.Neighbor neighbor : result.neighbors()) {
+      json.writeStartObject();
+      json.writeName(ID).writeString(Long.toUnsignedString(neighbor.id()));
+      json.writeName(DISTANCE).writeNumber(neighbor.distance());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeBooleanProperty("partial", result instanceof SearchResult.Partial);
+    if (result instanceof SearchResult.Partial partial) {
+      writePartialFields(json, partial);
+    }
+    json.writeObjectPropertyStart("stats");
+    json.writeNumberProperty("cells_visited", result.stats().cellsVisited());
+    json.writeNumberProperty("nodes_visited", result.stats().nodesVisited());
+    json.writeNumberProperty("vectors_scanned", result.stats().vectorsScanned());
+    json.writeEndObject();
+    json.writeEndObject();
+  }
+
+  private static void writePartialFields(JsonGenerator json, SearchResult.Partial partial) {
+    Json.writeArray(
+        json, "missing_cells", partial.missingCells(), label -> json.writeString(label.toString()));
+    json.writeNumberProperty("exact_within_distance", partial.exactWithinDistance());
+  }
+
+  private static void writeError(JsonGenerator json, ApiError error) {
+    startError(json.writeStartObject(), error).writeEndObject().writeEndObject();
+  }
+
+  /** Writes the property {@code error} and leaves its object open. */
+  private static JsonGenerator startError(JsonGenerator json, ApiError error) {
+    return json.writeObjectPropertyStart("error")
+        .writeStringProperty("code", error.code())
+        .writeStringProperty("message", error.message());
+  }
+
+  private static void writeIds(JsonGenerator json, String name, long[] ids) {
+    json.writeArrayPropertyStart(name);
+    for (long id : ids) {
+      json.writeString(Long.toUnsignedString(id));
+    }
+    json.writeEndArray();
+  }
+}

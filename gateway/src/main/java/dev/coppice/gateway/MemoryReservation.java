@@ -1,0 +1,65 @@
+package dev.coppice.gateway;
+
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.net.MemoryBudget;
+
+/**
+ * The part of the node's request memory that one request holds: the largest of its body, its
+ * decoded form and its response. Bodies and responses are in direct memory and the rest is on the
+ * heap, so the budget bounds each of the two. Thread-safe.
+ */
+final class MemoryReservation {
+  /** Other requests hold the memory, so a later attempt may succeed. */
+  static final class ExhaustedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private ExhaustedException(long byteCount) {
+      super(
+          "the request needs %d bytes, more than the node's free request memory; retry, or make it smaller"
+              .formatted(byteCount),
+          null,
+          false,
+          false);
+    }
+  }
+
+  private final MemoryBudget budget;
+  private final HttpLimits limits;
+  private long reservedBytes;
+
+  MemoryReservation(MemoryBudget budget, HttpLimits limits) {
+    this.budget = budget;
+    this.limits = limits;
+  }
+
+  /**
+   * Raises the reservation to at least {@code byteCount}.
+   *
+   * @throws ExhaustedException if the budget lacks the bytes at present
+   * @throws CoppiceException with {@code TOO_LARGE} if it always will
+   */
+  synchronized void growTo(long byteCount) {
+    if (byteCount <= reservedBytes) {
+      return;
+    }
+    long reserveBytes =
+        byteCount <= HttpLimits.SMALL_REQUEST_BYTES ? 0 : limits.getSmallRequestReserveBytes();
+    long maxBytes = limits.memoryBudgetBytes() - reserveBytes;
+    if (byteCount > maxBytes) {
+      throw new CoppiceException(
+          ErrorCode.TOO_LARGE,
+          "the request needs at least %d bytes of memory; this node's heap size allows %d"
+              .formatted(byteCount, maxBytes));
+    }
+    if (!budget.tryAcquire(byteCount - reservedBytes, reserveBytes)) {
+      throw new ExhaustedException(byteCount);
+    }
+    reservedBytes = byteCount;
+  }
+
+  synchronized void release() {
+    budget.release(reservedBytes);
+    reservedBytes = 0;
+  }
+}

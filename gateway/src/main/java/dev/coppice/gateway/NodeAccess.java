@@ -1,0 +1,57 @@
+package dev.coppice.gateway;
+
+import dev.coppice.client.ClientOptions;
+import dev.coppice.protocol.message.WriteMessage.ClockReply;
+import dev.coppice.protocol.rpc.PauseDetector;
+import dev.coppice.protocol.status.ClusterHealth;
+import dev.coppice.protocol.status.NodeStats;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the HTTP server needs from its node. Every method is thread-safe and does not block. */
+public interface NodeAccess {
+  /** Returns whether the node has joined a cluster and serves client requests. */
+  boolean isReady();
+
+  /** Returns whether the node counts fully in all its groups, so that another may be stopped. */
+  boolean isRecovered();
+
+  /** Returns whether the node reaches neither the directory nor a majority of any of its groups. */
+  boolean isIsolated();
+
+  /** Returns the node's copy of the cluster's health, or null if the node is not ready. */
+  @Nullable ClusterHealth getClusterHealth();
+
+  /** Counts a request for data that failed through no fault of its caller. */
+  void recordFailure();
+
+  /** Returns the id of the node's cluster, or 0 if it has not joined one. */
+  long getClusterId();
+
+  /** Returns the host by which other nodes and clients address this node. */
+  String getAdvertisedHost();
+
+  /** See {@link PauseDetector#mayHaveDelayedInput}. */
+  boolean mayHaveDelayedInput();
+
+  /** See {@link PauseDetector#recordSendTime}. */
+  boolean recordSendTime(Object origin, long clockId, long sendMillis);
+
+  /**
+   * Returns false while the cluster has a node of 0.5.0, with which a write token has no effect.
+   */
+  boolean areFencesChecked();
+
+  /** An isolated node issues no write token, because no other node could learn its age. */
+  default boolean canIssueWriteTokens() {
+    return areFencesChecked() && !isIsolated();
+  }
+
+  /** Returns the time on the node's monotonic clock, or null if the node is not ready. */
+  @Nullable ClockReply readClock();
+
+  CompletableFuture<NodeStats> getStats();
+
+  /** Returns the options of a client that may read and write through this node. */
+  ClientOptions getClientOptions();
+}

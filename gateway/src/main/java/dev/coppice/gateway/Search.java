@@ -1,0 +1,50 @@
+package dev.coppice.gateway;
+
+import dev.coppice.client.Query;
+import dev.coppice.protocol.message.Limits;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** One decoded search: around {@code vector}, or around the point {@code id} if that is null. */
+record Search(
+    float @Nullable [] vector,
+    long id,
+    int k,
+    boolean allowPartial,
+    @Nullable Duration timeout,
+    double maxDistance,
+    boolean isLeaseForbidden) {
+  static final int DEFAULT_K = 20;
+
+  Search(
+      float @Nullable [] vector,
+      long id,
+      int k,
+      boolean allowPartial,
+      @Nullable Duration timeout,
+      double maxDistance) {
+    this(vector, id, k, allowPartial, timeout, maxDistance, false);
+  }
+
+  /** Returns this search, without leases unless the send time of {@code request} permits them. */
+  Search restrictLeases(Request request) {
+    return new Search(vector, id, k, allowPartial, timeout, maxDistance, !request.mayUseLease());
+  }
+
+  int getComponentCount() {
+    return vector == null ? 0 : vector.length;
+  }
+
+  Query createQuery(float[] queryVector) {
+    return new Query(queryVector, k, allowPartial, timeout, maxDistance, isLeaseForbidden);
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} unless the search is valid for {@code dimension}. */
+  void checkArguments(int dimension) {
+    Limits.checkSearch(vector == null ? new float[dimension] : vector, k, dimension);
+    Limits.checkMaxDistance(maxDistance);
+    if (timeout != null) {
+      Limits.checkTimeout(timeout.toMillis());
+    }
+  }
+}

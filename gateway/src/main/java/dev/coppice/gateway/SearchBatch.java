@@ -1,0 +1,145 @@
+package dev.coppice.gateway;
+
+import dev.coppice.client.SearchResult;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs the searches of one batch. Thread-safe. The window of searches in flight grows with each
+ * fast answer and halves after a slow one, so that expensive searches do not take all the credits
+ * that the node's HTTP clients share. A search that waits for an unavailable cell holds no credit,
+ * so each such outcome allows one more search beyond the window.
+ */
+final class SearchBatch {
+  private static final int MIN_WINDOW_SIZE = 4;
+  private static final int INITIAL_WINDOW_SIZE = 8;
+  private static final int MAX_WINDOW_SIZE = 256;
+  private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** A result that takes this long has waited for a credit. */
+  private static final long CONGESTED_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final SearchOutcome NOT_STARTED =
+      new SearchOutcome.Failure(
+          ApiError.create(
+              ErrorCode.DEADLINE_EXCEEDED,
+              "the search did not start within %d ms of its batch"
+                  .formatted(Limits.MAX_TIMEOUT_MILLIS)));
+
+  private final Cluster cluster;
+  private final List<Search> searches;
+  private final BooleanSupplier isCancelled;
+  private final SearchOutcome[] outcomes;
+  private final LongSupplier clock;
+  private final long startNanos;
+  private final CompletableFuture<List<SearchOutcome>> completion = new CompletableFuture<>();
+  private int windowSize = INITIAL_WINDOW_SIZE;
+  private int outageAllowance;
+  private int startedCount;
+  private int finishedCount;
+
+  /** Earlier searches started before the window last shrank, and do not shrink it again. */
+  private int firstIndexOfWindow;
+
+  private SearchBatch(
+      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
+    this.cluster = cluster;
+    this.searches = searches;
+    this.isCancelled = isCancelled;
+    outcomes = new SearchOutcome[searches.size()];
+    this.clock = clock;
+    startNanos = clock.getAsLong();
+  }
+
+  /** Returns the outcomes in the order of {@code searches}. No search starts after cancellation. */
+  static CompletableFuture<List<SearchOutcome>> runSearches(
+      Cluster cluster, List<Search> searches, BooleanSupplier isCancelled, LongSupplier clock) {
+    if (searches.isEmpty()) {
+      return CompletableFuture.completedFuture(new ArrayList<>());
+    }
+    var batch = new SearchBatch(cluster, searches, isCancelled, clock);
+    batch.startSearches();
+    return batch.completion;
+  }
+
+  /** Fills the window. A loop, so that immediate results do not recurse. */
+  private void startSearches() {
+    for (int next; (next = takeNextIndex()) >= 0; ) {
+      int index = next;
+      long searchStartNanos = clock.getAsLong();
+      CompletableFuture<SearchOutcome> outcome = startSearch(searches.get(index));
+      if (outcome.isDone()) {
+        recordOutcome(index, outcome.join(), searchStartNanos);
+      } else {
+        var _ =
+            outcome.thenAccept(
+                value -> {
+                  recordOutcome(index, value, searchStartNanos);
+                  startSearches();
+                });
+      }
+    }
+  }
+
+  /** Returns the index of the search to start now, or -1. */
+  private synchronized int takeNextIndex() {
+    return startedCount < searches.size()
+            && startedCount - finishedCount < windowSize + outageAllowance
+        ? startedCount++
+        : -1;
+  }
+
+  private CompletableFuture<SearchOutcome> startSearch(Search search) {
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(clock.getAsLong() - startNanos);
+    if (isCancelled.getAsBoolean() || elapsedMillis > Limits.MAX_TIMEOUT_MILLIS) {
+      return CompletableFuture.completedFuture(NOT_STARTED);
+    }
+    CompletableFuture<SearchResult> result =
+        CompletableFuture.completedFuture(search).thenCompose(cluster::search);
+    return result
+        .<SearchOutcome>thenApply(SearchOutcome.Success::new)
+        .exceptionally(failure -> new SearchOutcome.Failure(ApiError.fromFailure(failure)));
+  }
+
+  private void recordOutcome(int index, SearchOutcome outcome, long searchStartNanos) {
+    outcomes[index] = outcome;
+    if (countOutcome(index, isUnavailable(outcome), clock.getAsLong() - searchStartNanos)
+        == searches.size()) {
+      var result = new ArrayList<>(List.of(outcomes));
+      // The caller frees each outcome by removing it from the result.
+      Arrays.fill(outcomes, NOT_STARTED);
+      completion.complete(result);
+    }
+  }
+
+  private static boolean isUnavailable(SearchOutcome outcome) {
+    return switch (outcome) {
+      case SearchOutcome.Success(SearchResult result) -> result instanceof SearchResult.Partial;
+      case SearchOutcome.Failure(ApiError error) ->
+          error.code().equals(ErrorCode.UNAVAILABLE.name());
+    };
+  }
+
+  /** Adjusts the window, and returns the number of finished searches. */
+  private synchronized int countOutcome(int index, boolean isUnavailable, long latencyNanos) {
+    if (isUnavailable) {
+      outageAllowance++;
+    } else if (latencyNanos > CONGESTED_LATENCY_NANOS) {
+      outageAllowance /= 2;
+    }
+    if (latencyNanos < TARGET_LATENCY_NANOS) {
+      windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + 1);
+    } else if (!isUnavailable && index >= firstIndexOfWindow) {
+      windowSize = Math.max(MIN_WINDOW_SIZE, windowSize / 2);
+      firstIndexOfWindow = startedCount;
+    }
+    return ++finishedCount;
+  }
+}

@@ -1,0 +1,12 @@
+package dev.coppice.gateway;
+
+import dev.coppice.client.SearchResult;
+
+/** The outcome of one search of a batch. */
+sealed interface SearchOutcome {
+  /** The search has a result, which is partial only if the search allowed that. */
+  record Success(SearchResult result) implements SearchOutcome {}
+
+  /** The search failed; the others in its batch are not affected. */
+  record Failure(ApiError error) implements SearchOutcome {}
+}

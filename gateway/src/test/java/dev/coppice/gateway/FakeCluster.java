@@ -1,0 +1,237 @@
+package dev.coppice.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.coppice.client.ClientOptions;
+import dev.coppice.client.SearchResult;
+import dev.coppice.client.WriteCaller;
+import dev.coppice.geometry.Distance;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.WriteMessage.ClockReply;
+import dev.coppice.protocol.status.ClusterHealth;
+import dev.coppice.protocol.status.ClusterStatus;
+import dev.coppice.protocol.status.ClusterStatus.GroupStatus;
+import dev.coppice.protocol.status.NodeHealth;
+import dev.coppice.protocol.status.NodeLoad;
+import dev.coppice.protocol.status.NodeStats;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/**
+ * A node and a cluster of three dimensions in memory, whose searches and writes can be replaced.
+ */
+final class FakeCluster implements Cluster, NodeAccess {
+  static final int DIMENSION = 3;
+  static final long NODE_ID = 7;
+  static final long OTHER_NODE_ID = 8;
+  static final long CLOCK_ID = 99;
+  static final SearchResult.Stats STATS = new SearchResult.Stats(2, 1, 100);
+
+  private static final NodeLoad LOAD = new NodeLoad(2, 0.5, 100, 0, 5, 1, 4, 1000, 64_000, 2);
+  private static final NodeHealth NODE_HEALTH =
+      new NodeHealth(5000, 0, 100, 100, 0, 0, 0, List.of());
+
+  final Map<Long, float[]> points = new ConcurrentHashMap<>();
+  final AtomicInteger failureCount = new AtomicInteger();
+  volatile ClusterHealth health = new ClusterHealth(List.of(), true);
+  volatile boolean isIsolated;
+  volatile boolean isReady = true;
+  volatile boolean areFencesChecked = true;
+  volatile boolean mayHaveDelayedInput;
+  volatile long lastClockId;
+  volatile long lastSendMillis;
+  volatile Write lastWrite;
+  volatile WriteCaller lastCaller;
+  volatile long clockNanos = 1;
+  volatile Function<Search, CompletableFuture<SearchResult>> searchHandler = this::scanPoints;
+  volatile Function<Write, CompletableFuture<Void>> writeHandler = this::applyWrite;
+
+  @Override
+  public boolean isRecovered() {
+    return isReady();
+  }
+
+  @Override
+  public boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return isIsolated;
+  }
+
+  @Override
+  public ClusterHealth getClusterHealth() {
+    return health;
+  }
+
+  @Override
+  public void recordFailure() {
+    failureCount.incrementAndGet();
+  }
+
+  @Override
+  public long getClusterId() {
+    return 0xabc;
+  }
+
+  @Override
+  public String getAdvertisedHost() {
+    return "node.invalid";
+  }
+
+  @Override
+  public boolean mayHaveDelayedInput() {
+    return mayHaveDelayedInput;
+  }
+
+  @Override
+  public boolean recordSendTime(Object origin, long clockId, long sendMillis) {
+    lastClockId = clockId;
+    lastSendMillis = sendMillis;
+    return true;
+  }
+
+  @Override
+  public boolean areFencesChecked() {
+    return areFencesChecked;
+  }
+
+  @Override
+  public ClockReply readClock() {
+    return new ClockReply(NODE_ID, CLOCK_ID, clockNanos);
+  }
+
+  /** One other node answers, and its clock equals this one's. */
+  @Override
+  public CompletableFuture<ClockReply> readClock(long nodeId) {
+    return nodeId == OTHER_NODE_ID
+        ? completedFuture(new ClockReply(nodeId, CLOCK_ID, clockNanos))
+        : CompletableFuture.failedFuture(new CoppiceException(ErrorCode.UNAVAILABLE, "no reply"));
+  }
+
+  @Override
+  public CompletableFuture<NodeStats> getStats() {
+    return completedFuture(
+        new NodeStats(
+            7,
+            true,
+            2_500_000_000L,
+            42,
+            LOAD,
+            List.of(new NodeStats.Counter("scans", 9)),
+            List.of(
+                new NodeStats.Histogram(
+                    "write", new long[] {25_000_000}, new long[] {2, 1}, 90_000_000)),
+            NODE_HEALTH,
+            health));
+  }
+
+  @Override
+  public ClientOptions getClientOptions() {
+    throw new UnsupportedOperationException("the fake cluster needs no client");
+  }
+
+  @Override
+  public int getDimension() {
+    return DIMENSION;
+  }
+
+  @Override
+  public CompletableFuture<SearchResult> search(Search search) {
+    return searchHandler.apply(search);
+  }
+
+  @Override
+  public CompletableFuture<Void> write(Write write, WriteCaller caller) {
+    lastCaller = caller;
+    lastWrite = write;
+    return writeHandler.apply(write);
+  }
+
+  @Override
+  public CompletableFuture<Optional<float[]>> getVector(long id) {
+    return completedFuture(Optional.ofNullable(points.get(id)));
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getStatus(boolean isSummary) {
+    return completedFuture(
+        new ClusterStatus(
+            new ClusterSettings(DIMENSION, 1, 1000, true, true),
+            health,
+            new ClusterStatus.CellCounts(1, 1, 1, points.size(), true),
+            0,
+            1,
+            List.of(
+                new ClusterStatus.NodeStatus(
+                    7, "a:1", "http://a:2", "", NodeState.UP, 3, 1, LOAD, NODE_HEALTH)),
+            List.of(createGroup(Long.MAX_VALUE)),
+            List.of(createGroup(Ids.getShardGroupId(0))),
+            createGroup(Ids.DIRECTORY),
+            List.of(new ClusterStatus.Event(1, ClusterStatus.EventKind.SPLIT, 1, "too large")),
+            new ClusterStatus.Totals(1, 0, 0, 0),
+            List.of()));
+  }
+
+  @Override
+  public void close() {}
+
+  private GroupStatus createGroup(long groupId) {
+    return new GroupStatus(
+        groupId,
+        ClusterStatus.GroupState.HEALTHY,
+        true,
+        points.size(),
+        1,
+        null,
+        List.of("a:1"),
+        List.of(),
+        List.of("b:1"),
+        0,
+        0,
+        0);
+  }
+
+  private CompletableFuture<SearchResult> scanPoints(Search search) {
+    float[] query = search.vector() != null ? search.vector() : points.get(search.id());
+    if (query == null) {
+      return CompletableFuture.failedFuture(new CoppiceException(ErrorCode.NOT_FOUND, "no point"));
+    }
+    List<SearchResult.Neighbor> neighbors =
+        points.entrySet().stream()
+            .map(
+                point ->
+                    new SearchResult.Neighbor(
+                        point.getKey(), Distance.computeSquaredDistance(query, point.getValue())))
+            .sorted(Comparator.comparingDouble(SearchResult.Neighbor::squaredDistance))
+            .limit(search.k())
+            .toList();
+    return completedFuture(new SearchResult.Exact(neighbors, STATS));
+  }
+
+  private CompletableFuture<Void> applyWrite(Write write) {
+    for (int row = 0; row < write.ids().length; row++) {
+      if (write instanceof Write.Upsert upsert) {
+        points.put(
+            write.ids()[row],
+            Arrays.copyOfRange(upsert.vectors(), row * DIMENSION, (row + 1) * DIMENSION));
+      } else {
+        points.remove(write.ids()[row]);
+      }
+    }
+    return completedFuture(null);
+  }
+}

@@ -1,0 +1,337 @@
+package dev.coppice.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import dev.coppice.index.SegmentCatalog;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.AdminMessage.DrainRequest;
+import dev.coppice.protocol.message.AdminMessage.StatsRequest;
+import dev.coppice.protocol.message.AdminMessage.StatusRequest;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.MapMessage.MapPageRequest;
+import dev.coppice.protocol.message.MapMessage.SyncRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.WriteMessage.ClockReply;
+import dev.coppice.protocol.message.WriteMessage.ClockRequest;
+import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.protocol.rpc.MapServer;
+import dev.coppice.protocol.rpc.MapSynchronizer;
+import dev.coppice.protocol.rpc.PauseDetector;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.rpc.Rpc;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.protocol.status.ClusterHealth;
+import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.server.health.HealthMonitor;
+import dev.coppice.server.health.ProcessHealth;
+import dev.coppice.server.loop.QueryLoops;
+import dev.coppice.server.membership.ClusterJoiner;
+import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.message.MembershipMessage.Announcement;
+import dev.coppice.server.message.MembershipMessage.JoinReply;
+import dev.coppice.server.message.MembershipMessage.JoinRequest;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.restart.RecoveryMonitor;
+import dev.coppice.server.runtime.Counters;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.storage.Disk;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A storage node without threads or sockets of its own. It starts in steps: replay the WAL, join a
+ * cluster, open the replicas, serve.
+ */
+public final class Node {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+  private final NodeConfig config;
+  private final Workers workers;
+  private final Rpc rpc;
+  private final Disk disk;
+  private final NodeStore store;
+  private final NodeRecord self;
+  private final Runnable onEvicted;
+  private final @Nullable QueryLoops queryLoops;
+  private final ProcessHealth processHealth = new ProcessHealth();
+  private @Nullable NodeContext context;
+  private volatile @Nullable NodeServices services;
+  private @Nullable ClusterJoiner joiner;
+  private @Nullable NodeAnnouncer announcer;
+  private @Nullable UnfencedWriteFilter unfencedWriteFilter;
+  private volatile @Nullable WriteTokenClock writeTokenClock;
+  private volatile long clusterId;
+  private boolean isIdentityDurable;
+
+  /**
+   * Starts a node. Call it on the scheduler's thread.
+   *
+   * @param onEvicted the cluster has evicted this node, or its disk is old: the caller must stop
+   *     this node, call {@link #setDataAside} and start a new one
+   * @param queryLoops if present, their owner transport must be {@code transport}
+   * @throws CorruptLogException if the WAL is damaged; the caller then calls {@link #resetDisk}
+   */
+  public Node(
+      NodeConfig config,
+      Scheduler scheduler,
+      Transport transport,
+      Workers workers,
+      Disk disk,
+      Runnable onEvicted,
+      @Nullable QueryLoops queryLoops) {
+    this.queryLoops = queryLoops;
+    this.config = config;
+    this.workers = workers;
+    this.disk = disk;
+    this.onEvicted = onEvicted;
+    store = new NodeStore(disk, scheduler, workers, config.tuning());
+    rpc = new Rpc(scheduler, transport, config.address());
+    self =
+        new NodeRecord(
+            store.getNodeId(),
+            1,
+            config.address(),
+            config.httpUrl(),
+            config.zone(),
+            NodeState.UP,
+            config.machineId(),
+            FeatureLevel.CURRENT);
+    rpc.setRequestHandler(this::handleRequest);
+    ClusterMap storedMap = store.getMap();
+    clusterId = storedMap == null ? 0 : storedMap.getClusterId();
+    store.whenAllDurable(() -> scheduler.defer(this::joinCluster));
+  }
+
+  /** Sets the disk's contents aside, so that the node rejoins with a new identity. */
+  public static void resetDisk(Disk disk) {
+    disk.quarantine();
+  }
+
+  /** The same for a stopped node that has run {@code onEvicted}. It rejoins only its cluster. */
+  public void setDataAside() {
+    resetDisk(disk);
+    disk.markQuarantineObsolete(); // The caller has moved a diverged store elsewhere.
+    NodeServices current = services;
+    ClusterJoiner.createRejoinMarkers(
+        disk, clusterId, current == null ? 0 : current.recovery.getMinRecoveryVersion());
+  }
+
+  /**
+   * Returns whether a stopped node that has run {@code onEvicted} may have acknowledged writes that
+   * its cluster lacks.
+   */
+  public boolean mayHaveDivergedWrites() {
+    NodeServices current = services;
+    return current == null
+        || current.replicas.getSoleVoterCheck().isOutdated()
+        || current.recovery.hasEvictedShardMajority();
+  }
+
+  public boolean isReady() {
+    return services != null;
+  }
+
+  /** See {@link RecoveryMonitor#isRecovered}. Thread-safe. */
+  public boolean isRecovered() {
+    NodeServices current = services;
+    return current != null && current.recoveryMonitor.isRecovered();
+  }
+
+  /** See {@link HealthMonitor#isIsolated}. Thread-safe. */
+  boolean isIsolated() {
+    NodeServices current = services;
+    return current != null && current.health.isIsolated();
+  }
+
+  /** Returns the node's copy of the health, or null if it is not ready. Thread-safe. */
+  public @Nullable ClusterHealth getClusterHealth() {
+    NodeServices current = services;
+    return current == null ? null : current.health.getClusterHealth();
+  }
+
+  /** Returns the time on the node's monotonic clock, or null if it is not ready. Thread-safe. */
+  @Nullable ClockReply readClock() {
+    WriteTokenClock clock = writeTokenClock;
+    return clock == null || !isReady() ? null : clock.readClock();
+  }
+
+  /** See {@link WriteTokenClock#areFencesChecked}. Thread-safe. */
+  boolean areFencesChecked() {
+    WriteTokenClock clock = writeTokenClock;
+    return clock == null || clock.areFencesChecked();
+  }
+
+  ProcessHealth getProcessHealth() {
+    return processHealth;
+  }
+
+  /** Returns the id of the node's cluster, or 0 if it has none yet. Thread-safe. */
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  PauseDetector getPauseDetector() {
+    return rpc.getPauseDetector();
+  }
+
+  /** Returns the counters of a node that is ready. */
+  public NodeStats getStats() {
+    if (services == null) {
+      throw createNotReadyError().toException();
+    }
+    return services.getStats();
+  }
+
+  /** Returns the context of a node that is ready, for inspection on its owner thread. */
+  public NodeContext getContext() {
+    return requireNonNull(context, "the node is not ready");
+  }
+
+  /** Returns the replicas of a node that is ready, for inspection on its owner thread. */
+  public List<Replica> getReplicas() {
+    return requireNonNull(services, "the node is not ready").replicas.getAll();
+  }
+
+  /** Returns whether the node is ready and holds its membership lease. Needs the owner thread. */
+  public boolean hasMembershipLease() {
+    return services != null && services.replicas.getMembershipLease().isHeld();
+  }
+
+  /** Stops serving reads and gives leadership away. Call it again until it returns true. */
+  public boolean handOverLeadership() {
+    return services == null || services.replicas.handOverLeadership();
+  }
+
+  private void joinCluster() {
+    isIdentityDurable = true;
+    ClusterMap recoveredMap = store.getMap();
+    if (recoveredMap != null) {
+      NodeAnnouncer.checkFeatureLevel(recoveredMap);
+      recoverReplicas(recoveredMap);
+      return;
+    }
+    Consumer<ClusterMap> onJoined =
+        map -> {
+          NodeAnnouncer.checkFeatureLevel(map);
+          store.setMap(map);
+          store.whenAllDurable(() -> rpc.getScheduler().defer(() -> recoverReplicas(map)));
+        };
+    joiner = new ClusterJoiner(rpc, disk, self, config.seeds(), config.settings(), onJoined);
+    joiner.start();
+  }
+
+  private void recoverReplicas(ClusterMap map) {
+    clusterId = map.getClusterId();
+    ClusterJoiner.deleteMarkers(disk);
+    LOGGER.info("The cluster has id {} and {}", Ids.formatClusterId(clusterId), map.getSettings());
+    if (map.getSettings().isLeaseEnabled() && !config.settings().isLeaseEnabled()) {
+      getPauseDetector().disableLeases();
+    }
+    map.setLocalNode(self);
+    var synchronizer = new MapSynchronizer(rpc, map, config.seeds());
+    var newContext =
+        new NodeContext(
+            self.nodeId(),
+            rpc.getScheduler(),
+            workers,
+            rpc,
+            map,
+            synchronizer,
+            new GroupCaller(rpc, map, synchronizer),
+            new SegmentCatalog(store.getSegments()),
+            config.tuning(),
+            new Counters());
+
+    context = newContext;
+    writeTokenClock = new WriteTokenClock(newContext);
+    unfencedWriteFilter = new UnfencedWriteFilter(newContext);
+
+    var newServices =
+        new NodeServices(newContext, store, self, config, disk, processHealth, onEvicted);
+    List<ReplicaCheckpoint> checkpoints = store.takeRecoveredReplicas();
+    Runnable serve =
+        () -> {
+          services = newServices;
+          newServices.start();
+          if (queryLoops != null) {
+            newServices.startQueryLoops(queryLoops, config.seeds());
+          }
+        };
+    announcer = new NodeAnnouncer(rpc, map, self, config.seeds());
+    announcer.start(() -> newServices.replicas.recoverReplicas(checkpoints, serve));
+  }
+
+  private void handleRequest(Request request) {
+    Message message = request.getMessage();
+    try {
+      RequestValidator.checkPermission(message, request.getRole());
+      if (context != null) {
+        RequestValidator.checkArguments(message, context.getSettings());
+      }
+    } catch (CoppiceException e) {
+      request.reply(e.toReply());
+      return;
+    }
+    switch (message) {
+      // A founder whose map is not yet durable has no context, and answers as one that has no
+      // cluster.
+      case JoinRequest join when isIdentityDurable && (context == null || join.isProbe()) ->
+          request.reply(
+              new JoinReply(
+                  self,
+                  context == null
+                      ? null
+                      : MapServer.createJoinDelta(context.map(), join.acceptsSummary())));
+      case Announcement announcement when announcer != null -> {
+        announcer.learnAnnouncement(announcement);
+        if (services != null) {
+          services.recovery.checkAnnouncer(
+              announcement.node(), services.health.getClusterHealth().isComplete());
+          services.replicas.getSoleVoterCheck().checkAnnouncer(announcement.node());
+        }
+      }
+      case Announcement announcement when joiner != null -> joiner.recordAnnouncement(announcement);
+      // A sender that still waits repeats the write. One that has timed out may have a later write
+      // acknowledged already.
+      case WriteRequest _, RelayedWrite _ when getPauseDetector().mayHaveDelayedInput() ->
+          request.reply(new RedirectReply(0, null));
+      case WriteRequest _, RelayedWrite _
+          when unfencedWriteFilter != null && !unfencedWriteFilter.checkWrite(request) ->
+          request.replyError(
+              ErrorCode.UNAVAILABLE,
+              "the write has no fence, and may be from a removed node of 0.5.0 that still runs");
+
+      case ClockRequest _ -> {
+        if (unfencedWriteFilter != null) {
+          unfencedWriteFilter.recordUpgradedSender(request);
+        }
+        request.reply(requireNonNullElseGet(readClock(), this::createNotReadyError));
+      }
+      case Message _ when services != null -> services.dispatchRequest(request);
+      case MapPageRequest _, SyncRequest _, StatusRequest _, StatsRequest _, DrainRequest _ ->
+          request.reply(createNotReadyError());
+      default -> request.reply(new RedirectReply(0, null));
+    }
+  }
+
+  private ErrorReply createNotReadyError() {
+    return new ErrorReply(ErrorCode.UNAVAILABLE, "node %s is starting".formatted(config.address()));
+  }
+}

@@ -1,0 +1,327 @@
+package dev.coppice.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.client.ClientOptions;
+import dev.coppice.gateway.HttpServer;
+import dev.coppice.gateway.NodeAccess;
+import dev.coppice.index.Searcher;
+import dev.coppice.index.SegmentCatalog;
+import dev.coppice.planner.PlannerOptions;
+import dev.coppice.protocol.codec.MessageCodec;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.WriteMessage.ClockReply;
+import dev.coppice.protocol.net.EventLoop;
+import dev.coppice.protocol.net.HostAndPort;
+import dev.coppice.protocol.net.NettyTransport;
+import dev.coppice.protocol.net.TransportSecurity;
+import dev.coppice.protocol.rpc.SenderLag;
+import dev.coppice.protocol.runtime.Transport;
+import dev.coppice.protocol.runtime.Workers;
+import dev.coppice.protocol.status.ClusterHealth;
+import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.server.loop.QueryLoops;
+import dev.coppice.server.loop.QueryThreads;
+import dev.coppice.server.membership.AddressProbe;
+import dev.coppice.server.membership.ClusterJoiner;
+import dev.coppice.server.message.NodeMessage;
+import dev.coppice.server.runtime.FatalErrorLog;
+import dev.coppice.server.runtime.HeapTrimmer;
+import dev.coppice.server.runtime.Linux;
+import dev.coppice.server.runtime.MachineId;
+import dev.coppice.server.runtime.NodeConflictException;
+import dev.coppice.server.runtime.NodeTuning;
+import dev.coppice.server.runtime.ThreadWorkers;
+import dev.coppice.server.storage.CorruptLogException;
+import dev.coppice.server.storage.DiskSegmentStorage;
+import dev.coppice.server.storage.DivergedStores;
+import dev.coppice.server.storage.FileDisk;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link Node} on real threads, sockets and files, with its HTTP server. A fatal error halts
+ * the JVM.
+ */
+public final class NodeProcess implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** One run of the node. A node whose disk is reset gets another. */
+  private record Run(
+      EventLoop loop,
+      ThreadWorkers workers,
+      NettyTransport transport,
+      QueryThreads queryThreads,
+      Node node) {}
+
+  private final NodeOptions options;
+  private final TransportSecurity security;
+  private final FileDisk disk;
+  private final DivergedStores divergedStores;
+  private final HttpServer httpServer;
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+  private volatile Run run;
+
+  private NodeProcess(NodeOptions options) {
+    this.options = options;
+    Path credentials = options.credentialsDirectory();
+    security =
+        credentials == null
+            ? TransportSecurity.createPlaintext()
+            : TransportSecurity.forNode(credentials);
+    disk = new FileDisk(options.dataDirectory(), options.advertiseAddress());
+    divergedStores = new DivergedStores(options.dataDirectory());
+    warmUpScans();
+    run = startRun();
+    try {
+      httpServer = HttpServer.start(options.httpListenAddress(), security, new Access());
+    } catch (RuntimeException e) {
+      stopRun(run);
+      throw e;
+    }
+  }
+
+  public static NodeProcess start(NodeOptions options) {
+    HeapTrimmer.start();
+    return new NodeProcess(options);
+  }
+
+  /** Lets the node of {@code dataDirectory} found a cluster, if it is the first of empty seeds. */
+  public static void permitFounding(Path dataDirectory) {
+    FileDisk.createMarker(
+        dataDirectory, ClusterJoiner.createFoundingMarkerName(new SecureRandom()));
+  }
+
+  public void awaitTermination() {
+    termination.join();
+  }
+
+  /** Finishes the HTTP requests in flight, hands leadership over and stops. */
+  @Override
+  public synchronized void close() {
+    if (termination.isDone()) {
+      return;
+    }
+    httpServer.close();
+    Run current = run;
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+    while (!current.loop().call(current.node()::handOverLeadership)
+        && System.nanoTime() < deadlineNanos) {
+      LockSupport.parkNanos(HANDOVER_POLL_INTERVAL.toNanos());
+    }
+    current.transport().close();
+    current.loop().close();
+    current.queryThreads().close();
+    termination.complete(true);
+  }
+
+  /** Until the JIT has compiled it, the scan is a thousand times slower. */
+  private void warmUpScans() {
+    try {
+      Searcher.warmUp(
+          options.settings().dimension(), new SegmentCatalog(new DiskSegmentStorage(disk)));
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("The first queries will be slow, because the warm-up failed: {}", e.getMessage());
+    }
+  }
+
+  private Run startRun() {
+    var loop = new EventLoop("coppice-node", this::halt, Linux::readBootTimeNanos);
+    var workers = new ThreadWorkers(loop);
+    var transport =
+        new NettyTransport(
+            loop, MessageCodec.of(List.of(ClientMessage.class, NodeMessage.class)), security);
+    var queryThreads =
+        new QueryThreads(loop, transport, Math.min(options.cpuCapacity(), workers.getCoreCount()));
+    try {
+      if (!options.advertiseAddress().equals(options.listenAddress())) {
+        AddressProbe.checkAddressIsFree(loop, transport, options.advertiseAddress());
+      }
+      transport.listen(options.listenAddress());
+      Node node = loop.call(() -> createNode(loop, transport, workers, queryThreads));
+      node.getProcessHealth().setCertificateExpiry(security.getCertificateExpiryMillis());
+      node.getProcessHealth().setDivergedDataCheck(divergedStores::hasStore);
+      return new Run(loop, workers, transport, queryThreads, node);
+    } catch (RuntimeException e) {
+      loop.close();
+      queryThreads.close();
+      throw e;
+    }
+  }
+
+  private Node createNode(
+      EventLoop loop, Transport sockets, Workers workers, QueryThreads queryThreads) {
+    QueryLoops queryLoops =
+        queryThreads.getThreads().isEmpty()
+            ? null
+            : new QueryLoops(loop, sockets, queryThreads.getThreads());
+    Transport transport = queryLoops == null ? sockets : queryLoops.getOwnerTransport();
+    var httpAddress =
+        new HostAndPort(
+            HostAndPort.parse(options.advertiseAddress()).host(),
+            HostAndPort.parse(options.httpListenAddress()).port());
+    PlannerOptions plannerOptions =
+        options.isChurnEnabled()
+            ? PlannerOptions.createAccelerated().withChurnInterval(SECONDS.toNanos(1))
+            : PlannerOptions.createDefault();
+    var config =
+        new NodeConfig(
+            options.advertiseAddress(),
+            (security.isPlaintext() ? "http://" : "https://") + httpAddress,
+            options.zone(),
+            options.seeds(),
+            options.settings(),
+            options.isChurnEnabled() ? NodeTuning.createAccelerated() : NodeTuning.createDefault(),
+            plannerOptions,
+            options.cpuCapacity(),
+            MachineId.read(),
+            MachineId.computeSocketId(options.listenAddress()));
+    Runnable onEvicted =
+        () -> {
+          loop.close();
+          Thread.ofPlatform().start(() -> restartWithEmptyDisk(loop));
+        };
+    try {
+      return new Node(config, loop, transport, workers, disk, onEvicted, queryLoops);
+    } catch (CorruptLogException e) {
+      LOGGER.error("The log is damaged, so the node rejoins as a new node: {}", e.getMessage());
+      Node.resetDisk(disk);
+      return new Node(config, loop, transport, workers, disk, onEvicted, queryLoops);
+    }
+  }
+
+  private synchronized void restartWithEmptyDisk(EventLoop failedLoop) {
+    if (run.loop().equals(failedLoop) && !termination.isDone()) {
+      try {
+        failedLoop.close();
+        run.queryThreads().close();
+        run.workers().close();
+        if (run.node().mayHaveDivergedWrites()) {
+          LOGGER.error(
+              "{} may hold acknowledged writes that the cluster lacks. It stays until an operator"
+                  + " deletes it; see DIVERGED_DATA in the runbook.",
+              divergedStores.keepStore());
+        }
+        run.node().setDataAside();
+        run = startRun();
+        httpServer.dropClusterClient();
+      } catch (RuntimeException e) {
+        halt(e);
+      }
+    }
+  }
+
+  private static void stopRun(Run stopped) {
+    stopped.transport().close();
+    stopped.loop().close();
+    stopped.queryThreads().close();
+    stopped.workers().close();
+  }
+
+  private void halt(Throwable failure) {
+    if (failure instanceof NodeConflictException) {
+      LOGGER.error("The node stops: {}", failure.getMessage());
+      Runtime.getRuntime().halt(2);
+    }
+    try {
+      LOGGER.error("The node stops after a fatal error", failure);
+      FatalErrorLog.writeTrace(options.dataDirectory(), failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private final class Access implements NodeAccess {
+    @Override
+    public boolean isReady() {
+      return run.node().isReady();
+    }
+
+    @Override
+    public boolean isRecovered() {
+      return run.node().isRecovered();
+    }
+
+    @Override
+    public boolean isIsolated() {
+      return run.node().isIsolated();
+    }
+
+    @Override
+    public @Nullable ClusterHealth getClusterHealth() {
+      return run.node().getClusterHealth();
+    }
+
+    @Override
+    public void recordFailure() {
+      run.node().getProcessHealth().recordHttpFailure();
+    }
+
+    @Override
+    public long getClusterId() {
+      return run.node().getClusterId();
+    }
+
+    @Override
+    public String getAdvertisedHost() {
+      return HostAndPort.parse(options.advertiseAddress()).host();
+    }
+
+    @Override
+    public boolean mayHaveDelayedInput() {
+      return run.node().getPauseDetector().mayHaveDelayedInput();
+    }
+
+    @Override
+    public boolean recordSendTime(Object origin, long clockId, long sendMillis) {
+      return run.node()
+          .getPauseDetector()
+          .recordSendTime(origin, clockId, sendMillis, /* isClient= */ true, SenderLag.UNKNOWN);
+    }
+
+    @Override
+    public boolean areFencesChecked() {
+      return run.node().areFencesChecked();
+    }
+
+    @Override
+    public @Nullable ClockReply readClock() {
+      return run.node().readClock();
+    }
+
+    @Override
+    public CompletableFuture<NodeStats> getStats() {
+      Run current = run;
+      try {
+        return CompletableFuture.supplyAsync(current.node()::getStats, current.loop());
+      } catch (RejectedExecutionException _) {
+        return CompletableFuture.failedFuture(
+            new CoppiceException(ErrorCode.UNAVAILABLE, "the node is stopping or rejoining"));
+      }
+    }
+
+    @Override
+    public ClientOptions getClientOptions() {
+      // The node's own name may still resolve to its former IP address.
+      List<String> seeds =
+          Stream.concat(Stream.of(options.advertiseAddress()), options.seeds().stream())
+              .distinct()
+              .toList();
+      return new ClientOptions(seeds, ClientOptions.DEFAULT_TIMEOUT, security, getClusterId());
+    }
+  }
+}

@@ -1,0 +1,335 @@
+package dev.coppice.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.index.PointStore;
+import dev.coppice.planner.PlannerOptions;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.AdminMessage.DrainRequest;
+import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
+import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
+import dev.coppice.protocol.message.AdminMessage.StatsReply;
+import dev.coppice.protocol.message.AdminMessage.StatsRequest;
+import dev.coppice.protocol.message.AdminMessage.StatusReply;
+import dev.coppice.protocol.message.AdminMessage.StatusRequest;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.LookupMessage.ExportRequest;
+import dev.coppice.protocol.message.LookupMessage.GetRequest;
+import dev.coppice.protocol.message.MapMessage.MapPageRequest;
+import dev.coppice.protocol.message.MapMessage.SyncRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.rpc.MapServer;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.repair.RecoveryService;
+import dev.coppice.server.cell.Cell;
+import dev.coppice.server.cell.CellLeader;
+import dev.coppice.server.directory.Directory;
+import dev.coppice.server.directory.DirectoryLeader;
+import dev.coppice.server.handoff.HandoffLeader;
+import dev.coppice.server.handoff.HandoffWarmUp;
+import dev.coppice.server.health.HealthMonitor;
+import dev.coppice.server.health.MeasuredWrite;
+import dev.coppice.server.health.ProcessHealth;
+import dev.coppice.server.health.StatusSurvey;
+import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.loop.OwnerServices;
+import dev.coppice.server.loop.QueryLoops;
+import dev.coppice.server.membership.LoadReporter;
+import dev.coppice.server.membership.NodeAnnouncer;
+import dev.coppice.server.message.HandoffMessage.HandoffReadiness;
+import dev.coppice.server.message.LeaderRequest;
+import dev.coppice.server.message.MembershipMessage.DirectoryRequest;
+import dev.coppice.server.message.MembershipMessage.JoinReply;
+import dev.coppice.server.message.MembershipMessage.JoinRequest;
+import dev.coppice.server.message.NodeMessage.RelayRequest;
+import dev.coppice.server.message.ReplicationMessage.CreateGroup;
+import dev.coppice.server.message.ReplicationMessage.DiskStallNotice;
+import dev.coppice.server.message.ReplicationMessage.GroupInquiry;
+import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
+import dev.coppice.server.message.ReplicationMessage.RaftBatch;
+import dev.coppice.server.message.ReplicationMessage.RecoveryNotice;
+import dev.coppice.server.message.ReplicationMessage.ReplacementNotice;
+import dev.coppice.server.message.ScanMessage.ScanRequest;
+import dev.coppice.server.message.SnapshotMessage.ChunkRequest;
+import dev.coppice.server.message.SnapshotMessage.SnapshotRelease;
+import dev.coppice.server.message.SnapshotMessage.SnapshotRequest;
+import dev.coppice.server.message.SnapshotMessage.SnapshotSourceRequest;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.query.Admission;
+import dev.coppice.server.query.CellPublisher;
+import dev.coppice.server.query.QueryCoordinator;
+import dev.coppice.server.query.ScanScheduler;
+import dev.coppice.server.query.ScanService;
+import dev.coppice.server.replica.GroupFactory;
+import dev.coppice.server.replica.LeaderRole;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.replica.StateMachine;
+import dev.coppice.server.replica.maintenance.Purger;
+import dev.coppice.server.replica.restart.MembershipLease;
+import dev.coppice.server.replica.restart.RecoveryMonitor;
+import dev.coppice.server.replica.snapshot.SnapshotServer;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.storage.Disk;
+import dev.coppice.server.write.CellWriter;
+import dev.coppice.server.write.ShardLeader;
+import dev.coppice.server.write.ShardMemory;
+import dev.coppice.server.write.ShardReader;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a node that has joined a cluster, and the dispatch of requests to them. */
+final class NodeServices implements GroupFactory {
+  private static final long TICK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long DIRECTORY_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
+
+  final ReplicaSet replicas;
+  final RecoveryMonitor recoveryMonitor;
+  final HealthMonitor health;
+  private final StatusSurvey statusSurvey;
+  private final LoadReporter reporter;
+  private final NodeContext context;
+  private final NodeStore store;
+  private final NodeRecord self;
+  private final PlannerOptions plannerOptions;
+  private final List<String> seeds;
+  private final Runnable onEvicted;
+  private final CellWriter cellWriter;
+  private final ShardMemory shardMemory;
+  private final Admission admission;
+  private final ScanService scanService;
+  private final QueryCoordinator coordinator;
+  private final ShardReader shardReader;
+  private final SnapshotServer snapshotServer;
+  private final MapServer mapServer;
+  private final Purger purger;
+  final RecoveryService recovery;
+  private @Nullable QueryLoops queryLoops;
+
+  NodeServices(
+      NodeContext context,
+      NodeStore store,
+      NodeRecord self,
+      NodeConfig config,
+      Disk disk,
+      ProcessHealth processHealth,
+      Runnable onEvicted) {
+    this.context = context;
+    this.store = store;
+    this.self = self;
+    this.onEvicted = onEvicted;
+    plannerOptions = config.plannerOptions();
+    seeds = config.seeds();
+    replicas = new ReplicaSet(context, store, this);
+    replicas.getErasureRule().setLocalSocketId(config.socketId());
+    recoveryMonitor = new RecoveryMonitor(replicas, self);
+    health = new HealthMonitor(context, disk, processHealth, replicas, recoveryMonitor);
+    statusSurvey = new StatusSurvey(context);
+    cellWriter = new CellWriter(context, replicas.getContacts());
+    shardMemory = new ShardMemory(context, replicas.getWriteAdmission(), cellWriter);
+    var scanScheduler = new ScanScheduler(context, replicas.getScrubber()::removeUsers);
+    admission = new Admission(context.scheduler(), scanScheduler);
+    scanService = new ScanService(context, replicas, scanScheduler, admission);
+    coordinator = new QueryCoordinator(context, scanService, admission);
+    shardReader = new ShardReader(context, replicas);
+    snapshotServer = new SnapshotServer(replicas, replicas.getScrubber());
+    purger = new Purger(replicas);
+    mapServer = new MapServer(context.map(), context.scheduler());
+    reporter =
+        new LoadReporter(context, store, self, replicas, coordinator, health, config.cpuCapacity());
+    recovery =
+        new RecoveryService(context, store, self, replicas, this::dispatchRequest, onEvicted);
+    replicas.setStructureListener(reporter::scheduleReport);
+    context.rpc().setLoadSupplier(this::getLoad);
+    replicas.getWriteAdmission().setQueryDelaySupplier(this::getLoad);
+    context.caller().setRelayWrapper(LeaderRequest.class, RelayRequest::new);
+    context
+        .map()
+        .setChangeListener(
+            facts -> {
+              recovery.checkEviction();
+              for (Fact fact : facts) {
+                if (fact instanceof Placement placement) {
+                  replicas.onPlacementChanged(placement);
+                }
+              }
+              // An operator can then start a node on the data that is set aside, to export it.
+              if (!recovery.isEvicted() && !replicas.getSoleVoterCheck().isOutdated()) {
+                store.saveMapChange(facts);
+              }
+            });
+  }
+
+  /** Starts the periodic work, and the replicas that the founding of the cluster gave this node. */
+  void start() {
+    replicas.getMembershipLease().start();
+    health.start();
+    recovery.tick();
+    for (Placement placement : context.map().getActivePlacements()) {
+      if (placement.groupId() <= Ids.FIRST_LABEL) {
+        replicas.bootstrapGroup(placement);
+      }
+    }
+    replicas.getSoleVoterCheck().start(seeds, NodeAnnouncer.LISTEN_NANOS, onEvicted);
+    reporter.scheduleReport();
+    context.scheduler().scheduleRepeating(TICK_INTERVAL_NANOS, this::tick);
+  }
+
+  void startQueryLoops(QueryLoops loops, List<String> seeds) {
+    queryLoops = loops;
+    ClusterSettings settings = context.getSettings();
+    loops.start(
+        new OwnerServices(
+            context,
+            seeds,
+            new CellPublisher(
+                context.scheduler(), replicas, recovery::mayBeEvicted, loops.getLoopCount()),
+            replicas.getScrubber()::removeUsers,
+            (message, role) -> RequestValidator.isValid(message, role, settings)),
+        self);
+  }
+
+  /** Returns the load of the owner thread or that of the query loops, whichever is higher. */
+  private int getLoad() {
+    return Math.max(admission.getLoad(), queryLoops == null ? 0 : queryLoops.getLoad());
+  }
+
+  @Override
+  public StateMachine createMachine(long groupId, byte[] metadata, List<PointStore> stores) {
+    if (Ids.isCell(groupId)) {
+      return new Cell(context, groupId, metadata, stores, replicas.getScrubber()::removeUsers);
+    }
+    return Ids.isShard(groupId)
+        ? new IdShard(context, Ids.getShardIndex(groupId), metadata, stores)
+        : new Directory(context, metadata);
+  }
+
+  @Override
+  public LeaderRole createLeaderRole(Replica replica) {
+    if (Ids.isCell(replica.getGroupId())) {
+      return new CellLeader(replica, new HandoffLeader(context, replica, reporter::scheduleReport));
+    }
+    return Ids.isShard(replica.getGroupId())
+        ? new ShardLeader(context, replica, cellWriter, shardMemory)
+        : new DirectoryLeader(context, replica, plannerOptions);
+  }
+
+  NodeStats getStats() {
+    return health.createStats(reporter.getLoad());
+  }
+
+  void dispatchRequest(Request request) {
+    if (recovery.interceptRequest(request)) {
+      return;
+    }
+    switch (request.getMessage()) {
+      case SearchRequest search -> coordinator.search(search, request);
+      case ScanRequest scan -> scanService.handleScanRequest(scan, request);
+      case RaftBatch batch -> {
+        replicas.getContacts().checkInstance(batch, store.getCommitPositions());
+        replicas.getErasureRule().recordSender(batch);
+        recoveryMonitor.checkRecipients(batch);
+        batch.packets().forEach(replicas::deliverPacket);
+      }
+      case ReplacementNotice notice -> {
+        replicas.getErasureRule().recordSender(notice);
+        replicas.getContacts().recordReplacement(notice);
+      }
+      case DiskStallNotice notice ->
+          replicas.getStalledNodes().recordStall(notice.nodeId(), notice.restriction());
+      case RecoveryNotice notice -> recoveryMonitor.handleNotice(notice);
+      case WriteRequest write ->
+          replicas.handleLeaderRequest(
+              Ids.getShardGroupId(write.shardIndex()),
+              new MeasuredWrite(context, request, context.nanoTime()));
+
+      case LeaderRequest leaderRequest ->
+          replicas.handleLeaderRequest(leaderRequest.groupId(), request);
+      case RelayRequest relay ->
+          context.caller().relayRequest(relay.nodeId(), relay.request(), request);
+      case RelayedWrite relayed ->
+          context.caller().relayRequest(relayed.nodeId(), relayed.write(), request);
+      case PartitionRequest partition -> replicas.handleLeaderRequest(partition.label(), request);
+      case GetRequest get -> shardReader.getPoint(get, request);
+      case ExportRequest export -> shardReader.exportPage(export, request);
+      // It follows the eviction check, because an evicted seed's map names groups that are gone.
+      case JoinRequest join ->
+          request.reply(
+              new JoinReply(self, MapServer.createJoinDelta(context.map(), join.acceptsSummary())));
+      case MapPageRequest page -> request.reply(mapServer.getPage(page));
+      case SyncRequest sync -> request.reply(mapServer.getDelta(sync));
+      case StatsRequest _ -> request.reply(new StatsReply(getStats()));
+      case StatusRequest status -> getStatus(status, request);
+      case PurgeRequest purge -> request.reply(purger.handleRequest(purge.purgeId()));
+      case DrainRequest drain -> callDirectory(drain, DIRECTORY_TIMEOUT_NANOS, request::reply);
+      case HandoffReadiness readiness ->
+          request.reply(
+              HandoffWarmUp.answerProbe(readiness, replicas.getServing(readiness.label())));
+      case PrepareGroup prepare -> replicas.getFounder().prepareGroup(prepare, request);
+      case GroupInquiry inquiry -> replicas.getFounder().answerInquiry(inquiry, request);
+      case CreateGroup create -> replicas.bootstrapGroup(create.placement());
+      case SnapshotSourceRequest source -> snapshotServer.chooseSource(source, request);
+      case SnapshotRequest snapshot -> snapshotServer.openSession(snapshot, request);
+      case ChunkRequest chunk -> snapshotServer.readChunk(chunk, request);
+      case SnapshotRelease release -> snapshotServer.closeSession(release);
+      default ->
+          request.replyError(
+              ErrorCode.INVALID_ARGUMENT,
+              request.getMessage().getClass().getSimpleName() + " is not a request");
+    }
+  }
+
+  /** A directory that is known to be unavailable gets only the time of one attempt. */
+  private void getStatus(StatusRequest status, Request request) {
+    callDirectory(
+        status,
+        health.getClusterHealth().isComplete()
+            ? DIRECTORY_TIMEOUT_NANOS
+            : DIRECTORY_TIMEOUT_NANOS / 3,
+        reply -> {
+          if (reply instanceof StatusReply) {
+            request.reply(reply);
+          } else {
+            statusSurvey.addRequest(status.isSummary(), request::reply);
+          }
+        });
+  }
+
+  private void callDirectory(ClientMessage message, long timeoutNanos, Consumer<Message> onReply) {
+    context
+        .caller()
+        .callLeader(
+            Ids.DIRECTORY,
+            () -> new DirectoryRequest(message),
+            context.nanoTime() + timeoutNanos,
+            outcome -> onReply.accept(outcome.reply()));
+  }
+
+  private void tick() {
+    store.saveFeatureLevel();
+    recovery.tick();
+    replicas.getSoleVoterCheck().tick();
+    replicas.getContacts().setDirectoryAvailable(health.getClusterHealth().isComplete());
+    replicas.tick();
+    snapshotServer.expireSessions();
+    shardReader.expireCursors();
+    recoveryMonitor.tick(reporter.hasReported());
+    MembershipLease lease = replicas.getMembershipLease();
+    lease.tick(recoveryMonitor.isRecovered(), reporter.getLastReportMachineNanos());
+    if (!lease.isHeld()) {
+      reporter.confirmDirectoryQuorum(lease.getPauseEndNanos());
+    }
+    health.tick();
+    reporter.scheduleReport();
+  }
+}

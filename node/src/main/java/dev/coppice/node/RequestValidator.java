@@ -1,0 +1,120 @@
+package dev.coppice.node;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.ClusterSettings;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.AdminMessage.DrainRequest;
+import dev.coppice.protocol.message.AdminMessage.PartitionRequest;
+import dev.coppice.protocol.message.AdminMessage.PurgeRequest;
+import dev.coppice.protocol.message.AdminMessage.RecoverPoll;
+import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Limits;
+import dev.coppice.protocol.message.LookupMessage.ExportRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.message.SearchMessage.SearchRequest;
+import dev.coppice.protocol.message.WriteMessage.RelayedWrite;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.runtime.Role;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.List;
+
+/** Checks a request's permission and arguments before anything acts on it. */
+final class RequestValidator {
+  private RequestValidator() {}
+
+  /** Throws a {@link CoppiceException} if {@code role} may not send {@code message}. */
+  static void checkPermission(Message message, Role role) {
+    Role required =
+        switch (message) {
+          case WriteRequest _, RelayedWrite _, PartitionRequest _ -> Role.READ_WRITE;
+          case DrainRequest _, PurgeRequest _, RecoverRequest _, RecoverPoll _ -> Role.ADMIN;
+          case ClientMessage _ -> Role.READ_ONLY;
+          default -> Role.NODE;
+        };
+    if (!role.includes(required)) {
+      throw new CoppiceException(
+          ErrorCode.PERMISSION_DENIED,
+          "the request needs role %s, but the token has %s".formatted(required, role));
+    }
+  }
+
+  /** Returns whether a message passes both checks. Thread-safe. */
+  static boolean isValid(Message message, Role role, ClusterSettings settings) {
+    try {
+      checkPermission(message, role);
+      checkArguments(message, settings);
+      return true;
+    } catch (CoppiceException _) {
+      return false;
+    }
+  }
+
+  /** Throws a {@link CoppiceException} if a client's arguments are invalid. */
+  static void checkArguments(Message message, ClusterSettings settings) {
+    switch (message) {
+      case SearchRequest search -> {
+        Limits.checkSearch(search.vector(), search.k(), settings.dimension());
+        Limits.checkTimeout(search.timeoutMillis());
+        Limits.checkMaxDistance(search.maxDistance());
+        if (search.demandCount() < 0 || search.demandCount() > Limits.MAX_DEMAND_COUNT) {
+          throw Limits.createInvalidArgument(
+              "demandCount=%d is outside the range 0 to %d"
+                  .formatted(search.demandCount(), Limits.MAX_DEMAND_COUNT));
+        }
+      }
+      case WriteRequest write -> checkWrite(write, settings);
+      case RelayedWrite relayed -> checkWrite(relayed.write(), settings);
+      case ExportRequest export
+          when export.shardIndex() < 0 || export.shardIndex() >= settings.shardCount() ->
+          throw Limits.createInvalidArgument(
+              "shardIndex=%d does not exist".formatted(export.shardIndex()));
+      case PartitionRequest partition -> checkPartition(partition, settings);
+      default -> {}
+    }
+  }
+
+  private static void checkWrite(WriteRequest write, ClusterSettings settings) {
+    Limits.checkTimeout(write.timeoutMillis());
+    Limits.checkWriteIdentity(write.clientId(), write.sequence());
+    Limits.checkPointCount(write.ids().length);
+    if (write.vectors().length > 0) {
+      Limits.checkPoints(write.ids(), write.vectors(), settings.dimension());
+    }
+    var distinctIds = new LongOpenHashSet(write.ids());
+    if (distinctIds.isEmpty()
+        || distinctIds.size() != write.ids().length
+        || Arrays.stream(write.ids())
+            .anyMatch(id -> Ids.findShardIndex(id, settings.shardCount()) != write.shardIndex())) {
+      throw Limits.createInvalidArgument(
+          "ids must be one or more distinct ids of shardIndex=" + write.shardIndex());
+    }
+  }
+
+  private static void checkPartition(PartitionRequest partition, ClusterSettings settings) {
+    try {
+      RoutingTree.validate(partition.nodes(), settings.dimension());
+    } catch (IllegalArgumentException e) {
+      throw Limits.createInvalidArgument(String.valueOf(e.getMessage()));
+    }
+    List<TreeNode> nodes = partition.nodes();
+    long childCount = nodes.stream().mapToLong(TreeNode::getChildCount).sum();
+    long[] leafIds =
+        nodes.stream().filter(TreeNode::isLeaf).mapToLong(TreeNode::id).sorted().toArray();
+    if (!Ids.isCell(partition.label())
+        || childCount + 1 != nodes.size()
+        || nodes.stream().anyMatch(node -> node.id() < 0 || node.id() >= nodes.size())
+        || partition.leafGroups().stream().anyMatch(group -> group.length == 0)
+        || !Arrays.equals(
+            leafIds,
+            partition.leafGroups().stream().flatMapToLong(Arrays::stream).sorted().toArray())) {
+      throw Limits.createInvalidArgument(
+          "nodes must form a whole tree with consecutive ids, and leafGroups must list each leaf"
+              + " once");
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.coppice.planner;
+
+import static dev.coppice.protocol.cluster.ClusterSettings.METADATA_VOTER_COUNT;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the nodes of voters. Distinct zones come first, then distinct machines, then the score.
+ *
+ * <p>A node's score for a group is its <i>affinity</i>, the share of the cell's co-visits that the
+ * node could serve locally, less the <i>pressure</i> of its storage and its load. Pressure is the
+ * cube of the deviation from the mean, in units of a tolerance. It is negligible near the mean,
+ * where locality decides, and outweighs any affinity beyond the tolerance, where it is a cap.
+ */
+final class Allocator {
+  /** The least rise of the score for which a voter or a leadership moves. */
+  static final double MIN_GAIN = 0.2;
+
+  /** The tolerated deviation, as a share of the mean. It is at least one group. */
+  private static final double TOLERANCE = 0.15;
+
+  /** Bounds the time of a round. */
+  private static final int MAX_SCORES_PER_POLICY_AND_ROUND = 48_000;
+
+  private final ClusterModel model;
+
+  /** The affinities of the nodes for one group, by node index. */
+  private double[] affinities = new double[0];
+
+  Allocator(ClusterModel model) {
+    this.model = model;
+  }
+
+  /** Returns the pressure of {@code amount}, which is in cells or groups. */
+  static double computePressure(double amount, double mean) {
+    return computeCube((amount - mean) / Math.max(1, TOLERANCE * mean));
+  }
+
+  /** Returns a rank of the zones and machines that {@code node} shares with other voters. */
+  static int countConflicts(List<ReplicaModel> voters, NodeModel node) {
+    int count = 0;
+    for (int index = 0; index < voters.size(); index++) {
+      NodeModel other = voters.get(index).node;
+      if (other.id != node.id) {
+        count += other.zoneIndex == node.zoneIndex ? METADATA_VOTER_COUNT : 0;
+        count += other.machineIndex == node.machineIndex ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
+  /** Returns the number of groups for which one policy may choose nodes in a round. */
+  int getSelectionLimit() {
+    return Math.max(1, MAX_SCORES_PER_POLICY_AND_ROUND / Math.max(1, model.eligibleNodes.size()));
+  }
+
+  /**
+   * Sets the affinities that later calls use to those of {@code group}.
+   *
+   * @param isSplit whether the nodes are for the new cell of a split, whose queries need {@code
+   *     group} too
+   */
+  void prepareAffinities(GroupModel group, boolean isSplit) {
+    affinities = new double[model.nodes.size()];
+    addAffinity(group.target.voters(), isSplit ? 0.5 : 0);
+    group.coVisits.forEachAffinity(
+        (label, affinity) -> {
+          GroupModel other = model.findGroup(label);
+          if (other != null) {
+            addAffinity(other.target.voters(), isSplit ? affinity / 2 : affinity);
+          }
+        });
+    // Read replicas need no copy, or would get the new cell as well.
+    addAffinity(group.members.learners(), 1);
+  }
+
+  double getAffinity(NodeModel node) {
+    return affinities[node.index];
+  }
+
+  /**
+   * Returns the pressure of the node's storage halfway through the arrival of a replica of {@code
+   * group}, or through its departure if {@code isLeaving}. Cells and ID shards are balanced
+   * separately, because their loads are unrelated.
+   */
+  double computeStoragePressure(GroupModel group, NodeModel node, boolean isLeaving) {
+    double half = isLeaving ? -0.5 : 0.5;
+    return group.isCell()
+        ? computePressure(node.cellWeight + half * group.weight, model.meanCellWeight)
+        : computePressure(node.shardCount + half, model.meanShardCount);
+  }
+
+  /** Returns the score of {@code node} for a new replica of {@code group}. */
+  double computeScore(GroupModel group, NodeModel node) {
+    double score = getAffinity(node) - computeStoragePressure(group, node, false);
+    if (group.isCell()) {
+      double excess = node.steadyCores / node.getCores() - model.meanSteadyUtilization;
+      score -= computeCube(Math.max(0, excess) / model.loadMargin);
+    }
+    return model.nowNanos < node.suspectUntilNanos ? score - Integer.MAX_VALUE : score;
+  }
+
+  /**
+   * Returns the best node to join {@code voters}, or null. Diversity is never traded for speed: if
+   * no candidate with the fewest conflicts has budget, the result is null.
+   *
+   * @param isCandidate whether a node that is not among {@code voters} may be chosen
+   * @param hasBudget whether a candidate can receive a copy now
+   */
+  @Nullable NodeModel selectVoter(
+      GroupModel group,
+      List<ReplicaModel> voters,
+      Predicate<NodeModel> isCandidate,
+      Predicate<NodeModel> hasBudget) {
+    NodeModel best = null;
+    double bestScore = Double.NEGATIVE_INFINITY;
+    int minConflictCount = Integer.MAX_VALUE;
+    List<NodeModel> nodes = model.eligibleNodes;
+    int firstIndex = model.random.nextInt(Math.max(1, nodes.size())); // It breaks ties.
+    for (int offset = 0; offset < nodes.size(); offset++) {
+      NodeModel node = nodes.get((firstIndex + offset) % nodes.size());
+      int conflictCount = countConflicts(voters, node);
+      if (conflictCount > minConflictCount
+          || Membership.includesNode(voters, node)
+          || !isCandidate.test(node)) {
+        continue;
+      }
+      if (conflictCount < minConflictCount) {
+        minConflictCount = conflictCount;
+        best = null;
+        bestScore = Double.NEGATIVE_INFINITY;
+      }
+      double score = computeScore(group, node);
+      if (score > bestScore && hasBudget.test(node)) {
+        best = node;
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+
+  private void addAffinity(List<ReplicaModel> replicas, double affinity) {
+    for (ReplicaModel replica : replicas) {
+      affinities[replica.node.index] += affinity;
+    }
+  }
+
+  private static double computeCube(double value) {
+    return value * value * value;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.coppice.planner;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.planner.message.Operation.RebuildSubtree;
+import dev.coppice.protocol.status.ClusterStatus.EventKind;
+import java.util.List;
+
+/** Issues random operations, so that fault tests meet every protocol in mid-flight. */
+final class ChurnPolicy {
+  private static final String REASON = "The operation was chosen at random.";
+  private static final int MAX_ATTEMPTS_PER_ROUND = 8;
+  private static final int MAX_LEARNER_COUNT = 3;
+  private static final int MAX_REBUILD_OWNER_COUNT = 4;
+
+  /** Random splits stop at this relative size, so the cell count stays bounded. */
+  private static final double MIN_SPLIT_SIZE = 0.2;
+
+  private final ClusterModel model;
+  private final OperationTracker tracker;
+  private final SplitPolicy splitPolicy;
+  private final MergePolicy mergePolicy;
+  private final TreePolicy treePolicy;
+  private long lastOperationNanos;
+
+  ChurnPolicy(
+      ClusterModel model,
+      OperationTracker tracker,
+      SplitPolicy splitPolicy,
+      MergePolicy mergePolicy,
+      TreePolicy treePolicy) {
+    this.model = model;
+    this.tracker = tracker;
+    this.splitPolicy = splitPolicy;
+    this.mergePolicy = mergePolicy;
+    this.treePolicy = treePolicy;
+  }
+
+  void planChurn(ClusterView view) {
+    long intervalNanos = model.options.churnIntervalNanos();
+    if (intervalNanos == 0
+        || model.nowNanos - lastOperationNanos < intervalNanos
+        || model.cells.isEmpty()) {
+      return;
+    }
+    for (int attempt = 0; attempt < MAX_ATTEMPTS_PER_ROUND; attempt++) {
+      GroupModel group = pickRandom(model.random.nextInt(4) == 0 ? model.groups : model.cells);
+      if (group.isReady() && tracker.ensureLeader(group) && tryRandomOperation(group, view)) {
+        lastOperationNanos = model.nowNanos;
+        return;
+      }
+    }
+  }
+
+  private boolean tryRandomOperation(GroupModel group, ClusterView view) {
+    return switch (model.random.nextInt(group.isCell() ? 7 : 2)) {
+      case 0 -> tryTransferLeader(group);
+      case 1 -> tryAddMember(group, EventKind.MOVE);
+      case 2 ->
+          group.members.learners().size() < MAX_LEARNER_COUNT
+              && tryAddMember(group, EventKind.ADD_READ_REPLICA);
+      case 3 ->
+          model.getRelativeSize(group) >= MIN_SPLIT_SIZE
+              && splitPolicy.trySplit(group, Priority.OPTIONAL, view, REASON);
+      case 4 -> tryMerge(group, view.getTree());
+      case 5 -> tryRebuild(group, view.getTree());
+      default -> {
+        treePolicy.startCheck(group, REASON);
+        yield true;
+      }
+    };
+  }
+
+  private boolean tryTransferLeader(GroupModel group) {
+    ReplicaModel voter = pickRandom(group.members.voters());
+    if (!voter.isServing() || voter.node.equals(group.leader)) {
+      return false;
+    }
+    tracker.orderReconfiguration(
+        group, group.members, voter.node, EventKind.TRANSFER_LEADER, Priority.OPTIONAL, REASON);
+    return true;
+  }
+
+  private boolean tryAddMember(GroupModel group, EventKind kind) {
+    Membership members = group.members;
+    List<NodeModel> candidates =
+        model.eligibleNodes.stream().filter(node -> !members.includes(node)).toList();
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    ReplicaModel added = pickRandom(candidates).getOrCreateReplica(group.id);
+    Membership target =
+        kind == EventKind.MOVE
+            ? members.remove(pickRandom(members.voters())).addVoter(added)
+            : members.addLearner(added);
+    tracker.orderReconfiguration(group, target, null, kind, Priority.OPTIONAL, REASON);
+    return true;
+  }
+
+  private boolean tryMerge(GroupModel donor, RoutingTree tree) {
+    for (GroupModel recipient : mergePolicy.findNeighbors(donor, tree)) {
+      if (recipient.isReady()
+          && donor.pointCount + recipient.pointCount <= model.settings.maxCellSize()) {
+        mergePolicy.startMerge(donor, recipient, REASON);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Rebuilds the subtree at the parent or the grandparent of one of the cell's leaves. */
+  private boolean tryRebuild(GroupModel collector, RoutingTree tree) {
+    List<TreeNode> leaves =
+        tree.getNodes().stream()
+            .filter(node -> node.isLeaf() && node.owner() == collector.id)
+            .toList();
+    if (leaves.isEmpty()) {
+      return false;
+    }
+    long parentId = tree.getParentId(pickRandom(leaves).id());
+    long subtreeId = model.random.nextBoolean() ? parentId : tree.getParentId(parentId);
+    long[] ownerLabels = tree.findOwners(subtreeId);
+    if (ownerLabels.length < 2 || ownerLabels.length > MAX_REBUILD_OWNER_COUNT) {
+      return false;
+    }
+    treePolicy.startRebuild(
+        collector, new RebuildSubtree(collector.id, subtreeId, true), ownerLabels, REASON);
+    return true;
+  }
+
+  private <T> T pickRandom(List<T> values) {
+    return values.get(model.random.nextInt(values.size()));
+  }
+}

@@ -1,0 +1,23 @@
+package dev.coppice.planner;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import java.util.Collection;
+
+/**
+ * The directory's current state, as the planner reads it. The planner iterates over both
+ * collections in every round, so they should be views, not copies, with a deterministic iteration
+ * order.
+ */
+public interface ClusterView {
+  Collection<NodeRecord> getNodes();
+
+  /** Returns the placement of every group that is not retired, the directory's included. */
+  Collection<Placement> getPlacements();
+
+  RoutingTree getTree();
+
+  /** Returns a cell label that has never been used, or 0 if none is available right now. */
+  long allocateLabel();
+}

@@ -1,0 +1,121 @@
+package dev.coppice.planner;
+
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.status.NodeLoad;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the planner knows about one node. Times are on the clock of {@link ClusterModel}. */
+final class NodeModel {
+  final long id;
+
+  /** The position in {@link ClusterModel#nodes}, which never changes. */
+  final int index;
+
+  String address = "an unknown node";
+  int zoneIndex;
+  int machineIndex;
+  NodeState state = NodeState.DOWN;
+  @Nullable NodeLoad load;
+  long lastReportNanos = ClusterModel.NEVER;
+  boolean hasCompleteReport;
+
+  /** The time of the first report after a gap. Its replicas get time to recover from then. */
+  long reportingSinceNanos;
+
+  /** Whether the node has reported to this planner, and the directory has it as up or draining. */
+  boolean isLive;
+
+  /** Whether the node's last report says that its disk stores no writes. */
+  boolean isDiskStalled;
+
+  /** The last round in which the node was {@linkplain #isWritable writable}. */
+  long lastLiveNanos;
+
+  /** Until this time the node is a destination of last resort, because it has just failed. */
+  long suspectUntilNanos = ClusterModel.NEVER;
+
+  /** Whether the node is a directory voter that holds nothing else. */
+  boolean isDedicatedToDirectory;
+
+  // Totals for the current round. They count operations in flight as complete.
+  final List<GroupModel> votedGroups = new ArrayList<>();
+  double cellWeight;
+  int shardCount;
+  int cellLeaderCount;
+  int shardLeaderCount;
+
+  /** The node's even share of the smoothed demand of the cells that it is a voter of. */
+  double steadyCores;
+
+  /** The cores that the scans and writes offered to the node need, by its last reports. */
+  double offeredCores;
+
+  /** {@link #offeredCores} once callers use the read replicas that this round has examined. */
+  double plannedCores;
+
+  final ConditionTimer overloadTimer = new ConditionTimer();
+
+  /** Whether the load has exceeded the limit, and has stayed near or above it since. */
+  boolean isOverloadLasting;
+
+  boolean isOverloadSustained;
+
+  final Map<Priority, Double> inboundCopyCounts = new EnumMap<>(Priority.class);
+
+  private final Long2ObjectMap<ReplicaModel> replicasByGroupId = new Long2ObjectOpenHashMap<>();
+
+  NodeModel(long id, int index, long nowNanos) {
+    this.id = id;
+    this.index = index;
+    lastLiveNanos = nowNanos;
+  }
+
+  double getCores() {
+    return load == null ? 1 : load.capacityCores();
+  }
+
+  /** Returns whether the node's replicas can store new entries. */
+  boolean isWritable() {
+    return isLive && !isDiskStalled;
+  }
+
+  /** Returns whether the node may receive new replicas. */
+  boolean isEligible() {
+    return isWritable() && state == NodeState.UP && !isDedicatedToDirectory;
+  }
+
+  int getLeaderCount(GroupModel groupOfKind) {
+    return groupOfKind.isCell() ? cellLeaderCount : shardLeaderCount;
+  }
+
+  ReplicaModel getOrCreateReplica(long groupId) {
+    ReplicaModel replica = replicasByGroupId.get(groupId);
+    if (replica == null) {
+      replica = new ReplicaModel(this);
+      replicasByGroupId.put(groupId, replica);
+    }
+    return replica;
+  }
+
+  /** Forgets all replica reports, and the replicas that no group included in {@code round}. */
+  void clearReplicaReports(long round) {
+    replicasByGroupId.values().removeIf(replica -> replica.lastMemberRound < round);
+    replicasByGroupId.values().forEach(replica -> replica.report = null);
+  }
+
+  void resetTotals() {
+    votedGroups.clear();
+    cellWeight = 0;
+    shardCount = 0;
+    cellLeaderCount = 0;
+    shardLeaderCount = 0;
+    steadyCores = 0;
+    offeredCores = 0;
+  }
+}

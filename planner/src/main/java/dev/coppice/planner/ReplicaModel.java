@@ -1,0 +1,65 @@
+package dev.coppice.planner;
+
+import dev.coppice.planner.message.ReplicaReport;
+import org.jspecify.annotations.Nullable;
+
+/** What the planner knows about one node's replica of one group, present or planned. */
+final class ReplicaModel {
+  final NodeModel node;
+  @Nullable ReplicaReport report;
+  long lastMemberRound = -1;
+
+  /** The last time at which the replica was serving, was receiving data, or could do neither. */
+  long lastHealthyNanos;
+
+  /** Whether the replica has served since it became a member. */
+  boolean hasServed;
+
+  /** Whether the group has taken this voter out of its quorum because it is absent. */
+  boolean isDemoted;
+
+  /** This replica's part of the {@link HiddenDemand} in the current round. */
+  double hiddenScanCores;
+
+  private long lastByteCount;
+
+  ReplicaModel(NodeModel node) {
+    this.node = node;
+  }
+
+  boolean isServing() {
+    return node.isLive && report != null && report.isServing();
+  }
+
+  /** Returns whether the replica has the group's state and can keep it current. */
+  boolean isHealthy() {
+    return isServing() && node.isWritable();
+  }
+
+  double getScanCores() {
+    return report != null && isServing() ? report.scanCores() + hiddenScanCores : 0;
+  }
+
+  /** Returns the scans that are offered to a replica that has no copy yet. */
+  double getRefusedScanRate() {
+    return report != null && node.isLive && !report.isServing() ? report.scanRate() : 0;
+  }
+
+  void recordReport(ReplicaReport newReport, long nowNanos) {
+    report = newReport;
+    if (newReport.byteCount() != lastByteCount) {
+      lastByteCount = newReport.byteCount();
+      lastHealthyNanos = nowNanos;
+    }
+  }
+
+  /** Notes that a group includes this replica, in its placement or in an operation's target. */
+  void markMember(long round, long nowNanos) {
+    if (lastMemberRound < round - 1 || !node.isLive || isServing()) {
+      lastHealthyNanos = nowNanos;
+    }
+    hasServed = isServing() || (hasServed && lastMemberRound >= round - 1);
+    hiddenScanCores = lastMemberRound == round ? hiddenScanCores : 0;
+    lastMemberRound = round;
+  }
+}

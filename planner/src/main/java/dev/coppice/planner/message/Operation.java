@@ -1,0 +1,56 @@
+package dev.coppice.planner.message;
+
+/**
+ * An order from the planner to the leader of a group. A leader runs one operation at a time,
+ * ignores one that it cannot start, and forgets it when it loses leadership.
+ */
+public sealed interface Operation {
+  long groupId();
+
+  /**
+   * Converges the membership on the given nodes, one safe step at a time: a new voter first catches
+   * up as a learner. It replaces an earlier {@code Reconfigure}, and may be repeated.
+   *
+   * @param leaderNodeId the voter that should lead afterwards, or 0 for any
+   */
+  record Reconfigure(long groupId, long[] voterNodeIds, long[] learnerNodeIds, long leaderNodeId)
+      implements Operation {}
+
+  /**
+   * Hands at most half of a cell to a new cell, whose first voter leads. The leader declines if it
+   * finds no useful predicate.
+   *
+   * @param learnerNodeIds the read replicas that the new cell gets before it takes over
+   */
+  record Split(
+      long groupId, SplitCause cause, long newLabel, long[] voterNodeIds, long[] learnerNodeIds)
+      implements Operation {}
+
+  /** Hands all leaves of a cell to {@code recipientLabel}, and retires the cell. */
+  record Merge(long groupId, long recipientLabel) implements Operation {}
+
+  /**
+   * Hands the region of the queries that find nothing in a cell to the cell that holds their
+   * answers.
+   */
+  record RepairFanOut(long groupId) implements Operation {}
+
+  /**
+   * Collects the leaves below {@code subtreeId} in this cell and divides them afresh. The leader
+   * declines if samples of their owners show no gain.
+   *
+   * @param isForced whether to rebuild without a gain, which only fault tests do
+   */
+  record RebuildSubtree(long groupId, long subtreeId, boolean isForced) implements Operation {}
+
+  /** Drops the cell's balls that hold no points, or hands them to the cells that can drop them. */
+  record DropUnusedBalls(long groupId) implements Operation {}
+
+  /** Why a cell splits. */
+  enum SplitCause {
+    /** Too many points or writes: divide the points. */
+    SIZE,
+    /** A bulk import reserved several cells: hand off half of them. */
+    PLANNED
+  }
+}

@@ -1,0 +1,5 @@
+/** The planner: decides every split, merge, move and read replica from the nodes' reports. */
+@NullMarked
+package dev.coppice.planner;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,71 @@
+package dev.coppice.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cells that share queries share nodes. */
+final class LocalityTest {
+  @ParameterizedTest
+  @ValueSource(ints = {24, 25, 100})
+  void bulkImportPutsAdjacentCellsOnOneNodeAndFillsNodesEvenly(int nodeCount) {
+    int cellCount = 6 * nodeCount;
+    List<NodeModel> nodes =
+        IntStream.range(0, nodeCount).mapToObj(index -> new NodeModel(index, index, 0)).toList();
+    Map<NodeModel, Set<Integer>> indexesByNode = new HashMap<>();
+    for (int index = 0; index < cellCount; index++) {
+      for (int voter = 0; voter < 3; voter++) {
+        NodeModel node = new PlanPosition(index, cellCount).findNode(nodes, voter);
+        indexesByNode.computeIfAbsent(node, _ -> new HashSet<>()).add(index);
+      }
+    }
+
+    assertThat(indexesByNode.values()).hasSize(nodeCount).allMatch(indexes -> indexes.size() == 18);
+    for (int first = 0; first + 12 <= cellCount; first++) {
+      List<Integer> range = IntStream.range(first, first + 12).boxed().toList();
+      assertThat(indexesByNode.values()).anyMatch(indexes -> indexes.containsAll(range));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void movesScatteredCellsTogetherAndThenStops(long seed) {
+    SimulatedCluster cluster = SimulatedCluster.createLoaded(seed, 24, 120);
+    List<SimulatedGroup> cells = new ArrayList<>(cluster.getCells());
+    Collections.shuffle(cells, cluster.random);
+    List<List<SimulatedGroup>> sets = cells.stream().gather(Gatherers.windowFixed(4)).toList();
+    sets.forEach(set -> SimulatedCluster.shareQueries(set, 0.5f));
+    assertThat(countSetsOnOneNode(sets)).isLessThan(3);
+
+    cluster.demandCores = 12;
+    cluster.runFor(400);
+
+    assertThat(countSetsOnOneNode(sets)).isGreaterThan(26);
+    double meanPointCount = 3 * cells.stream().mapToDouble(cell -> cell.pointCount).sum() / 24;
+    assertThat(cluster.nodes.values())
+        .allMatch(node -> node.countCellPoints() < 1.2 * meanPointCount);
+    cluster.runFor(300);
+    cluster.clearHistory();
+    cluster.runFor(330);
+    assertThat(cluster.events).isEmpty();
+  }
+
+  private static long countSetsOnOneNode(List<List<SimulatedGroup>> sets) {
+    return sets.stream()
+        .filter(
+            set ->
+                set.getFirst().getNodes(true).stream()
+                    .anyMatch(node -> node.groups.containsAll(set)))
+        .count();
+  }
+}

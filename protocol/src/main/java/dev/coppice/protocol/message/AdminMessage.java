@@ -1,0 +1,63 @@
+package dev.coppice.protocol.message;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.status.ClusterHealth.Problem;
+import dev.coppice.protocol.status.NodeStats;
+import dev.coppice.protocol.status.RecoveryReport;
+import java.util.List;
+
+/** An operator's requests, and their replies. */
+public sealed interface AdminMessage extends ClientMessage {
+  /** Asks for the state of the cluster. A summary does not grow with the cell count. */
+  record StatusRequest(boolean isSummary) implements AdminMessage {}
+
+  /** The state of the cluster. It is encoded separately, so that no event loop need do that. */
+  record StatusReply(byte[] encodedStatus, @Added List<Problem> addedProblems)
+      implements AdminMessage {}
+
+  /** Asks for the counters of the receiving node. */
+  record StatsRequest() implements AdminMessage {}
+
+  /** The counters of one node. */
+  record StatsReply(NodeStats stats) implements AdminMessage {}
+
+  /** Makes the receiver purge its files. A repeated {@code purgeId} only asks for the progress. */
+  record PurgeRequest(long purgeId) implements AdminMessage {}
+
+  /** The progress of one node's purge. */
+  record PurgeReply(boolean isDone, String pendingStep) implements AdminMessage {}
+
+  /** Starts or cancels moving all replicas off the node at {@code address}. */
+  record DrainRequest(String address, boolean isDraining) implements AdminMessage {}
+
+  /**
+   * Makes the receiver coordinate a recovery. A repeated {@code runId} only asks for its report.
+   *
+   * @param isDryRun whether to stop after the plan
+   * @param resumesGroups the client knows that a plan can resume waiting groups; that of 0.5.0
+   *     prints such a plan as a mere wait
+   */
+  record RecoverRequest(
+      long runId,
+      boolean isDryRun,
+      boolean trustsDisks,
+      boolean acceptsDataLoss,
+      @Added boolean resumesGroups)
+      implements AdminMessage {
+    public RecoverRequest(
+        long runId, boolean isDryRun, boolean trustsDisks, boolean acceptsDataLoss) {
+      this(runId, isDryRun, trustsDisks, acceptsDataLoss, /* resumesGroups= */ true);
+    }
+  }
+
+  /** Asks the coordinator of a recovery for its report. */
+  record RecoverPoll(long runId) implements AdminMessage {}
+
+  /** The state of a recovery. */
+  record RecoverReply(RecoveryReport report) implements AdminMessage {}
+
+  /** Divides an empty cluster into the cells of a bulk import, before the points arrive. */
+  record PartitionRequest(long label, List<TreeNode> nodes, List<long[]> leafGroups)
+      implements AdminMessage {}
+}

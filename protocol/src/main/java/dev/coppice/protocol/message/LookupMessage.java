@@ -1,0 +1,44 @@
+package dev.coppice.protocol.message;
+
+import dev.coppice.protocol.codec.Added;
+import org.jspecify.annotations.Nullable;
+
+/** Reads of an ID shard: gets and exports. */
+public sealed interface LookupMessage extends ClientMessage {
+  /** Reads one point from its ID shard. */
+  record GetRequest(long id) implements LookupMessage {}
+
+  /** The vector, or null if the id is absent. */
+  record GetReply(float @Nullable [] vector) implements LookupMessage {}
+
+  /** Restarts the timeout of an export cursor, or closes the cursor. */
+  enum CursorAction {
+    RENEW,
+    RELEASE
+  }
+
+  /**
+   * Reads the next page of an ID shard. {@code cursorId} 0 opens a snapshot of the shard.
+   *
+   * @param action if not null, it replaces the read, and the reply is an {@link OkReply}
+   */
+  record ExportRequest(int shardIndex, long cursorId, @Added @Nullable CursorAction action)
+      implements LookupMessage {
+    public ExportRequest(int shardIndex, long cursorId) {
+      this(shardIndex, cursorId, null);
+    }
+  }
+
+  /**
+   * One page. {@code cursorId} is valid on the same node, and is 0 after the last page.
+   *
+   * @param acceptsAction the cursor accepts a {@link CursorAction}; false from release 0.5.0, which
+   *     would read a page instead
+   */
+  record ExportReply(long cursorId, long[] ids, float[] vectors, @Added boolean acceptsAction)
+      implements LookupMessage {
+    public ExportReply(long cursorId, long[] ids, float[] vectors) {
+      this(cursorId, ids, vectors, /* acceptsAction= */ cursorId != 0);
+    }
+  }
+}

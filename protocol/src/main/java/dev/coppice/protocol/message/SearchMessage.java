@@ -1,0 +1,139 @@
+package dev.coppice.protocol.message;
+
+import dev.coppice.protocol.codec.Added;
+
+/** Searches and their replies. */
+public sealed interface SearchMessage extends ClientMessage {
+  /**
+   * Asks the node to coordinate one query.
+   *
+   * @param isWide the query has had a {@link WideQueryReply}
+   * @param demandCount the client's queries for the same cell since its previous request, including
+   *     those that wait for a credit, which the planner counts as offered load
+   * @param isLastCredit the client has no other credit at this node
+   * @param maxDistance the greatest distance of a neighbor, or infinity
+   * @param costClass the class that the client expects, whose credit the request spends
+   * @param isLeaseForbidden each cell must be read by ReadIndex
+   * @param cellTimeoutMillis how long to wait for an unavailable cell; 0 from release 0.5.0
+   * @param willRetry the client asks another node if this one finds a cell unavailable
+   */
+  record SearchRequest(
+      float[] vector,
+      int k,
+      boolean allowPartial,
+      int timeoutMillis,
+      boolean isWide,
+      int demandCount,
+      boolean isLastCredit,
+      double maxDistance,
+      @Added int costClass,
+      @Added boolean isLeaseForbidden,
+      @Added int cellTimeoutMillis,
+      @Added boolean willRetry)
+      implements SearchMessage {
+    public SearchRequest(
+        float[] vector,
+        int k,
+        boolean allowPartial,
+        int timeoutMillis,
+        boolean isWide,
+        int demandCount,
+        boolean isLastCredit,
+        double maxDistance,
+        int costClass,
+        boolean isLeaseForbidden) {
+      this(
+          vector,
+          k,
+          allowPartial,
+          timeoutMillis,
+          isWide,
+          demandCount,
+          isLastCredit,
+          maxDistance,
+          costClass,
+          isLeaseForbidden,
+          0,
+          false);
+    }
+
+    public SearchRequest(float[] vector, int k, boolean allowPartial, int timeoutMillis) {
+      this(
+          vector,
+          k,
+          allowPartial,
+          timeoutMillis,
+          false,
+          1,
+          false,
+          Double.POSITIVE_INFINITY,
+          0,
+          false);
+    }
+
+    public SearchRequest withoutLeases() {
+      return new SearchRequest(
+          vector,
+          k,
+          allowPartial,
+          timeoutMillis,
+          isWide,
+          demandCount,
+          isLastCredit,
+          maxDistance,
+          costClass,
+          true,
+          cellTimeoutMillis,
+          willRetry);
+    }
+  }
+
+  /**
+   * Refuses a query because a queue is too long. {@code pauseMicros} is as in a marked reply.
+   *
+   * @param isReplicaUnready the reason is instead that the node's read replica of the home cell
+   *     waits for its copy or a lease
+   */
+  record BusyReply(int pauseMicros, @Added boolean isReplicaUnready) implements SearchMessage {
+    public BusyReply(int pauseMicros) {
+      this(pauseMicros, false);
+    }
+  }
+
+  /** The query needs many cells. The client should have a random node coordinate it. */
+  record WideQueryReply() implements SearchMessage {}
+
+  /**
+   * The neighbors in ascending order.
+   *
+   * @param missingCells the cells that the query needed and could not read; empty if it is exact
+   * @param mapVersion the version of the coordinator's map
+   * @param homeLabel the cell that owns the query's leaf in that map
+   * @param homePlacementVersion the version of that cell's placement in that map, or 0
+   * @param pauseMicros 0, or a mark of congestion: the time until the client's last credit is valid
+   * @param congestion the queueing delay that the query met, divided by the target delay
+   * @param isOverloaded the clients of the node start more queries of this class than it answers
+   * @param costClass the class of the query's measured cost, from 0 for the cheapest
+   */
+  record SearchReply(
+      long[] ids,
+      double[] squaredDistances,
+      long[] missingCells,
+      double exactWithinDistance,
+      int cellsVisited,
+      int nodesVisited,
+      long vectorsScanned,
+      long mapVersion,
+      long homeLabel,
+      long homePlacementVersion,
+      int pauseMicros,
+      @Added float congestion,
+      @Added boolean isOverloaded,
+      @Added int costClass)
+      implements SearchMessage {
+    /** Returns whether the query met more than half of the target delay. */
+    public boolean isCongested() {
+      return congestion > 0.5;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.coppice.protocol.runtime;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Runs work off the owner thread. An exception from {@code work} stops the node. */
+public interface Workers {
+  /** Separate queues, so that one kind of work does not delay another. */
+  enum Lane {
+    /** Query scans. On a one-core node they run on the owner thread, one between two turns. */
+    SCAN,
+    /** WAL writes and fsync, in order, on one thread. */
+    LOG,
+    /** Segment builds and scrubbing, at a lower priority than queries. */
+    BACKGROUND,
+    /** Copies, exports and the balancer, which must not queue behind a build. */
+    COPY,
+    /**
+     * The geometry of splits and rebuilds. It has the low priority of a build, in its own queue.
+     */
+    PLANNING,
+    /** Short reads that wait for the disk, so that the owner thread finds their pages cached. */
+    PREFETCH
+  }
+
+  /** Runs {@code work} on {@code lane}, then {@code onDone} on the owner thread in a later turn. */
+  <T> void submit(Lane lane, Supplier<T> work, Consumer<T> onDone);
+
+  /** Returns how many tasks {@code lane} runs at once. */
+  int getParallelism(Lane lane);
+
+  int getCoreCount();
+
+  /** Returns the CPU time that the process has used. */
+  long getProcessCpuNanos();
+
+  /**
+   * Returns for how long the owner thread, which must be the caller, has been busy: running, or
+   * waiting for a core or a collection in the middle of a turn.
+   */
+  default long getLoopBusyNanos() {
+    return getProcessCpuNanos();
+  }
+
+  /**
+   * Returns a clock for measuring work from within a task. The simulator charges {@code
+   * vectorCount} scanned vectors to it; a real node ignores the argument.
+   */
+  long readWorkClockNanos(long vectorCount);
+}

@@ -1,0 +1,83 @@
+package dev.coppice.repair;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.rpc.GroupCaller;
+import dev.coppice.server.message.CellWriteMessage.CellWrite;
+import dev.coppice.server.message.CellWriteMessage.CellWriteReply;
+import dev.coppice.server.message.Departure;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.PointChanges.Insertion;
+import dev.coppice.server.message.PointChanges.Removal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Applies single changes to the live cells that own them, as the leader of an ID shard would. */
+final class CellUpdater {
+  private CellUpdater() {}
+
+  /** The cell ignores the row if a removal has superseded it. */
+  static CompletableFuture<Void> insertRow(RecoveryCaller caller, Row row) {
+    return applyChanges(
+        caller,
+        row.vector(),
+        leafId ->
+            new PointChanges(
+                List.of(new Insertion(row.id(), row.version(), leafId, row.vector())), List.of()));
+  }
+
+  /** Removes {@code row}, and refers the queries in progress to {@code newRow}. */
+  static CompletableFuture<Void> removeRow(RecoveryCaller caller, Row row, Row newRow) {
+    var departure = new Departure(row.id(), newRow.version(), row.vector(), newRow.vector(), 0);
+    return applyRemoval(caller, row, departure);
+  }
+
+  static CompletableFuture<Void> deleteRow(RecoveryCaller caller, Row row) {
+    return applyRemoval(caller, row, null);
+  }
+
+  private static CompletableFuture<Void> applyRemoval(
+      RecoveryCaller caller, Row row, @Nullable Departure departure) {
+    return applyChanges(
+        caller,
+        row.vector(),
+        leafId ->
+            new PointChanges(
+                List.of(), List.of(new Removal(row.id(), row.version(), leafId, departure))));
+  }
+
+  /** A cell may refine or collapse its leaves at any time, so the route can be stale. */
+  private static CompletableFuture<Void> applyChanges(
+      RecoveryCaller caller, float[] vector, LongFunction<PointChanges> createChanges) {
+    long deadlineNanos = caller.createDeadline();
+    return Futures.repeat(
+        caller.scheduler,
+        () -> {
+          TreeNode leaf = caller.context.map().getTree().findLeaf(vector);
+          var write =
+              new CellWrite(
+                  leaf.owner(), List.of(), createChanges.apply(leaf.id()), caller.recoveryVersion);
+          return caller
+              .callLeader(leaf.owner(), () -> write, deadlineNanos)
+              .thenCompose(outcome -> handleOutcome(caller, leaf.owner(), outcome));
+        });
+  }
+
+  /** Yields whether to route the change again. */
+  private static CompletableFuture<Boolean> handleOutcome(
+      RecoveryCaller caller, long label, GroupCaller.Outcome outcome) {
+    if (!(outcome.reply() instanceof CellWriteReply reply)) {
+      throw RecoveryCaller.createFailure(Ids.formatGroup(label), outcome.reply());
+    }
+    if (reply.unownedLeafIds().length == 0) {
+      return completedFuture(false);
+    }
+    caller.context.synchronizer().refresh(outcome.address());
+    return Futures.delay(caller.scheduler, RecoveryCaller.RETRY_DELAY_NANOS).thenApply(_ -> true);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.coppice.repair;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.MapMessage.MapCursor;
+import dev.coppice.protocol.message.MapMessage.SyncReply;
+import dev.coppice.protocol.message.MapMessage.SyncRequest;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.runtime.NodeContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Holds a node's requests while it asks other nodes whether a recovery has evicted it. It does so
+ * at the start and after a long pause, because the returning voters of a rebuilt cell could
+ * otherwise form a majority and answer from their old points.
+ */
+final class EvictionCheck {
+  /** Shorter than the time for which a recovery waits for a node before it evicts it. */
+  static final long MAX_PAUSE_NANOS = SECONDS.toNanos(4);
+
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
+  private static final int PEER_COUNT = 8;
+
+  /** Keeps {@link Rpc} from ending a call to a slow peer before {@link #TIMEOUT_NANOS}. */
+  private static final int FAILURE_COUNT = 4;
+
+  private final NodeContext context;
+  private final Consumer<Request> dispatcher;
+  private final List<Request> heldRequests = new ArrayList<>();
+  private long lastTickNanos;
+  private int generation;
+  private int pendingCallCount;
+
+  EvictionCheck(NodeContext context, Consumer<Request> dispatcher) {
+    this.context = context;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Call it far more often than {@link #MAX_PAUSE_NANOS}. */
+  void tick() {
+    startAfterPause();
+    lastTickNanos = context.nanoTime();
+  }
+
+  /** Returns whether {@code request} is held. It is dispatched again when the check has ended. */
+  boolean tryHold(Request request) {
+    if (!isRunning() || request.getMessage() instanceof SyncRequest) {
+      return false;
+    }
+    heldRequests.add(request);
+    return true;
+  }
+
+  boolean isRunning() {
+    startAfterPause();
+    return pendingCallCount > 0;
+  }
+
+  private void startAfterPause() {
+    if (lastTickNanos != 0 && context.nanoTime() - lastTickNanos <= MAX_PAUSE_NANOS) {
+      return;
+    }
+    lastTickNanos = context.nanoTime();
+    List<String> addresses = choosePeers();
+    pendingCallCount = addresses.size();
+    int startGeneration = ++generation;
+    var request = new SyncRequest(context.map().getVersion(), MapCursor.NONE);
+    for (String address : addresses) {
+      context
+          .rpc()
+          .call(
+              address,
+              request,
+              TIMEOUT_NANOS,
+              FAILURE_COUNT,
+              reply -> handleReply(reply, startGeneration));
+    }
+    releaseIfEnded();
+  }
+
+  private List<String> choosePeers() {
+    var addresses = new ArrayList<String>();
+    for (NodeRecord node : context.map().getNodes()) {
+      if (node.state() != NodeState.REPLACED && node.nodeId() != context.nodeId()) {
+        addresses.add(node.address());
+      }
+    }
+    Collections.shuffle(addresses, context.scheduler().getRandom());
+    return addresses.subList(0, Math.min(PEER_COUNT, addresses.size()));
+  }
+
+  private void handleReply(Message reply, int startGeneration) {
+    if (reply instanceof SyncReply sync
+        && sync.delta().clusterId() == context.map().getClusterId()) {
+      context.map().merge(sync.delta());
+    }
+    // The calls of a check that a pause has interrupted time out without proving anything.
+    startAfterPause();
+    if (generation == startGeneration) {
+      pendingCallCount--;
+      releaseIfEnded();
+    }
+  }
+
+  private void releaseIfEnded() {
+    if (pendingCallCount == 0) {
+      List<Request> requests = List.copyOf(heldRequests);
+      heldRequests.clear();
+      requests.forEach(dispatcher);
+    }
+  }
+}

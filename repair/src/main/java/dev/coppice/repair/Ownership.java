@@ -1,0 +1,133 @@
+package dev.coppice.repair;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.message.RecoveryCall.InspectCell;
+import dev.coppice.server.message.RecoveryResult.CellInspection;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Which cell owns each leaf, once no handoff is open and none can begin. A leaf that no live cell
+ * owns is an <em>orphan</em>, whatever owner the tree names: a lost cell may have sealed a handoff
+ * that its recipient never activated.
+ */
+final class Ownership {
+  private static final long TIMEOUT_NANOS = MINUTES.toNanos(2);
+
+  private final RecoveryCaller caller;
+  private final ClusterMap map;
+  private final long deadlineNanos;
+  private final Map<Long, long[]> leafIdsByLabel = new TreeMap<>();
+  private final NavigableSet<Long> busyLabels = new TreeSet<>();
+
+  /** The cells of the previous round, if all were idle in it. */
+  private Set<Long> idleLabels = Set.of();
+
+  private RoutingTree tree;
+
+  private Ownership(RecoveryCaller caller) {
+    this.caller = caller;
+    map = caller.context.map();
+    deadlineNanos = caller.context.nanoTime() + TIMEOUT_NANOS;
+    tree = new RoutingTree(map.getSettings().dimension());
+  }
+
+  /**
+   * Inspects all cells until they are idle in two successive rounds. One round is no snapshot: a
+   * whole handoff can fall between the inspections of its recipient and its donor.
+   */
+  static CompletableFuture<Ownership> waitUntilStable(RecoveryCaller caller) {
+    var ownership = new Ownership(caller);
+    return Futures.repeat(caller.scheduler, ownership::runRound).thenApply(_ -> ownership);
+  }
+
+  /** Returns a copy of the tree that agrees with the leaves of every live cell. */
+  RoutingTree getTree() {
+    return tree;
+  }
+
+  Map<Long, long[]> getLeafIdsByLabel() {
+    return leafIdsByLabel;
+  }
+
+  private Set<Long> findLiveLabels() {
+    var labels = new TreeSet<Long>();
+    map.getActivePlacements().forEach(placement -> labels.add(placement.groupId()));
+    labels.removeIf(groupId -> !Ids.isCell(groupId));
+    return labels;
+  }
+
+  private CompletableFuture<Boolean> runRound() {
+    if (caller.context.nanoTime() > deadlineNanos) {
+      throw RecoveryCaller.createFailure(
+          "the handoffs of cells %s do not end".formatted(busyLabels));
+    }
+    leafIdsByLabel.clear();
+    busyLabels.clear();
+    return caller
+        .forEach(findLiveLabels(), this::inspectCell)
+        .thenCompose(
+            _ ->
+                endRound()
+                    ? completedFuture(false)
+                    : Futures.delay(caller.scheduler, RecoveryCaller.RETRY_DELAY_NANOS)
+                        .thenApply(_ -> true));
+  }
+
+  private CompletableFuture<?> inspectCell(long label) {
+    return caller
+        .callLeader(label, new InspectCell(map.getVersion()))
+        .thenAccept(
+            outcome -> {
+              if (outcome.reply() instanceof RedirectReply) {
+                // The cell has retired, and its recipient's reply may precede the handoff.
+                busyLabels.add(label);
+                return;
+              }
+              CellInspection cell =
+                  RecoveryCaller.getResult(
+                      outcome.reply(), CellInspection.class, Ids.formatGroup(label));
+              map.merge(cell.map());
+              leafIdsByLabel.put(label, cell.leafIds());
+              if (cell.isBusy()) {
+                busyLabels.add(label);
+              }
+            });
+  }
+
+  private boolean endRound() {
+    Set<Long> labels = findLiveLabels();
+    boolean isIdle = busyLabels.isEmpty() && labels.equals(leafIdsByLabel.keySet());
+    boolean isStable = isIdle && labels.equals(idleLabels) && isTreeCurrent();
+    idleLabels = isIdle ? labels : Set.of();
+    if (isStable) {
+      tree = RoutingTree.create(tree.getDimension(), map.getTree().getNodes());
+    }
+    return isStable;
+  }
+
+  /** A cell may have collapsed or refined its own leaves since its reply. */
+  private boolean isTreeCurrent() {
+    leafIdsByLabel.forEach(
+        (label, leafIds) -> {
+          for (long leafId : leafIds) {
+            TreeNode node = map.getTree().getNode(leafId);
+            if (node == null || !node.isLeaf() || node.owner() != label) {
+              busyLabels.add(label);
+            }
+          }
+        });
+    return busyLabels.isEmpty();
+  }
+}

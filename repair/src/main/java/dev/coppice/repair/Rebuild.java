@@ -1,0 +1,340 @@
+package dev.coppice.repair;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Fact.Recovery;
+import dev.coppice.protocol.cluster.Fact.Region;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.server.directory.Directory;
+import dev.coppice.server.message.RecoveryCall.ReplaceGroup;
+import dev.coppice.server.message.RecoveryCall.UpdateNode;
+import dev.coppice.server.replica.GroupReplacer;
+import dev.coppice.server.replica.restart.GroupFounder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Replaces the lost groups of a {@link Survey}.
+ *
+ * <ol>
+ *   <li>Every present node halts its replicas of them, and learns that the other nodes are evicted.
+ *   <li>Every present node learns that the lost cells are retired. Handoffs to them end, handoffs
+ *       from them are discarded, and cells refuse the writes that were sent before this step.
+ *   <li>Once no handoff is open, new cells get the leaves without an owner, and their rows.
+ *   <li>New Raft groups replace the lost ID shards, and get their rows from all cells. The nodes
+ *       retain their halted replicas of both kinds until the last step has ended.
+ *   <li>A new Raft group replaces a lost directory, and gets the merged map of all nodes.
+ * </ol>
+ *
+ * <p>The {@link Recovery} fact lists the groups that are not done, so a later run repeats an
+ * interrupted one. Its higher version fences this coordinator.
+ */
+final class Rebuild {
+  /** Exceeds the labels that a lost directory has reserved beyond the known ones. */
+  private static final long LABEL_GAP = 100_000;
+
+  /** Exceeds the map versions that a lost directory has published to clients alone. */
+  private static final long MAP_VERSION_GAP = 1L << 32;
+
+  /** An earlier release cannot store {@link Recovery#memberNodeIds}, or list survivors. */
+  private static final int MEMBER_LIST_FEATURE_LEVEL = 3;
+
+  private final RecoveryCaller caller;
+  private final ClusterMap map;
+  private final Survey survey;
+  private final Consumer<String> onStep;
+  private final VoterSelector voterSelector;
+  private final List<NodeRecord> nodes;
+  private final long[] lostIds;
+  private final long[] lostShardIds;
+  private final long[] readOnlyIds;
+
+  /** The cells that own leaves. */
+  private final NavigableSet<Long> labels = new TreeSet<>();
+
+  /** Empty until the fence has reached every node that any present node knows. */
+  private long[] memberNodeIds = {};
+
+  /** The cells that this run and the interrupted ones before it have filled from survivors. */
+  private final NavigableSet<Long> unreconciledLabels = new TreeSet<>();
+
+  Rebuild(RecoveryCaller caller, Survey survey, Consumer<String> onStep) {
+    this.caller = caller;
+    this.survey = survey;
+    this.onStep = onStep;
+    map = caller.context.map();
+    nodes = new ArrayList<>(survey.getPresentNodes());
+    voterSelector = new VoterSelector(survey.getPresentNodes(), map);
+    lostIds = survey.getGroupIds(Action.REBUILD);
+    lostShardIds = Arrays.stream(lostIds).filter(Ids::isShard).toArray();
+    readOnlyIds =
+        LongStream.concat(
+                Arrays.stream(lostShardIds), Arrays.stream(survey.getRecovery().readOnlyGroupIds()))
+            .distinct()
+            .toArray();
+    unreconciledLabels.addAll(LongArrayList.wrap(survey.getRecovery().unreconciledLabels()));
+  }
+
+  CompletableFuture<Void> run() {
+    survey.checkVotersAreKnown();
+    caller.recoveryVersion =
+        RecoveryVersions.createFirst(survey.getRecovery().version(), caller.scheduler.getRandom());
+    return haltLostGroups()
+        .thenCompose(_ -> retireLostCells())
+        .thenCompose(_ -> Futures.repeat(caller.scheduler, this::mergeMaps))
+        .thenRun(this::listMembers)
+        .thenCompose(_ -> Ownership.waitUntilStable(caller))
+        .thenCompose(
+            ownership -> replayIntents(ownership).thenCompose(_ -> rebuildCells(ownership)))
+        .thenCompose(_ -> rebuildShards())
+        .thenCompose(_ -> rebuildDirectory())
+        .thenCompose(_ -> rebuildRemainingGroups(new long[0], List.of()));
+  }
+
+  private CompletableFuture<Void> haltLostGroups() {
+    var facts = new ArrayList<Fact>();
+    survey.getAbsentNodes().forEach(node -> facts.add(node.createEvicted()));
+    // Without a directory, no map has the record of a node that started with an empty disk.
+    facts.addAll(nodes);
+    facts.add(createRecoveryFact(lostIds));
+    return updateNodes(lostIds, facts)
+        .thenCompose(_ -> caller.forEach(survey.getAbsentNodes(), this::notifyAbsentNode))
+        .thenRun(() -> onStep.accept("Halted the lost groups and evicted the absent nodes"));
+  }
+
+  /** Stops a node that has returned since the survey, and has passed its eviction check. */
+  private CompletableFuture<?> notifyAbsentNode(NodeRecord node) {
+    // The other evictions and the members tell the node whether it has to keep its data.
+    var facts = new ArrayList<Fact>();
+    survey.getAbsentNodes().forEach(absent -> facts.add(absent.createEvicted()));
+    facts.add(
+        new Recovery(
+            caller.recoveryVersion, lostIds, readOnlyIds, findMemberNodeIds(), new long[0]));
+    var call = new UpdateNode(new long[0], facts);
+    return node.state() == NodeState.REPLACED
+        ? Futures.createCompleted()
+        : caller.callAddress(node.address(), 0, call, caller.context.nanoTime());
+  }
+
+  /** A separate step, because a node removes a retired cell's replica unless it is halted. */
+  private CompletableFuture<Void> retireLostCells() {
+    return rebuildRemainingGroups(
+        lostIds,
+        Arrays.stream(lostIds)
+            .filter(Ids::isCell)
+            .<Fact>mapToObj(Placement::createRetired)
+            .toList());
+  }
+
+  /**
+   * Learns all that the lost groups and earlier runs have told any node before the fence. Yields
+   * true if it has extended the fence to nodes that have joined since the survey.
+   */
+  private CompletableFuture<Boolean> mergeMaps() {
+    return caller
+        .forEach(nodes, node -> caller.inspectNode(node, new long[0]))
+        .thenCompose(_ -> fenceNewNodes());
+  }
+
+  private CompletableFuture<Boolean> fenceNewNodes() {
+    survey.checkVotersAreKnown();
+    Set<Long> nodeIds = nodes.stream().map(NodeRecord::nodeId).collect(Collectors.toSet());
+    List<NodeRecord> newNodes =
+        map.getNodes().stream()
+            .filter(node -> node.state() != NodeState.REPLACED && !nodeIds.contains(node.nodeId()))
+            .toList();
+    if (newNodes.isEmpty()) {
+      return completedFuture(false);
+    }
+    nodes.addAll(newNodes);
+    return caller
+        .applyOnNodes(newNodes, new UpdateNode(lostIds, map.createDelta(0).facts()))
+        .thenApply(_ -> true);
+  }
+
+  private void listMembers() {
+    memberNodeIds = findMemberNodeIds();
+  }
+
+  private long[] findMemberNodeIds() {
+    return FeatureLevel.getClusterLevel(map.getNodes()) >= MEMBER_LIST_FEATURE_LEVEL
+        ? nodes.stream().mapToLong(NodeRecord::nodeId).toArray()
+        : new long[0];
+  }
+
+  /** The merge that has filled an unreconciled cell has already decided on the intents for it. */
+  private CompletableFuture<Void> replayIntents(Ownership ownership) {
+    if (lostShardIds.length == 0
+        || FeatureLevel.getClusterLevel(map.getNodes()) < MEMBER_LIST_FEATURE_LEVEL) {
+      return Futures.createCompleted();
+    }
+    var leafIds = new LongOpenHashSet();
+    ownership.getLeafIdsByLabel().entrySet().stream()
+        .filter(entry -> !unreconciledLabels.contains(entry.getKey()))
+        .forEach(entry -> leafIds.addAll(LongArrayList.wrap(entry.getValue())));
+    return new IntentReplay(
+            caller, row -> leafIds.contains(ownership.getTree().findLeaf(row.vector()).id()))
+        .run(lostShardIds, survey.getPresentNodes());
+  }
+
+  private CompletableFuture<Void> rebuildCells(Ownership ownership) {
+    var ownedLeafIds = new LongOpenHashSet();
+    var facts = new ArrayList<Fact>();
+    ownership
+        .getLeafIdsByLabel()
+        .forEach(
+            (label, leafIds) -> {
+              ownedLeafIds.addAll(LongArrayList.wrap(leafIds));
+              if (leafIds.length > 0) {
+                labels.add(label);
+              } else if (label > RecoveryFence.DONOR_LABEL) {
+                facts.add(Placement.createRetired(label));
+              }
+            });
+    OrphanAssignment assignment =
+        OrphanAssignment.create(
+            ownership.getTree(),
+            ownedLeafIds,
+            Math.max(RecoveryFence.DONOR_LABEL, findMaxLabel(Long.MAX_VALUE)) + 1);
+    Set<Long> newLabels = assignment.leafIdsByLabel().keySet();
+    labels.addAll(newLabels);
+    unreconciledLabels.addAll(newLabels);
+    List<Placement> placements =
+        newLabels.stream().map(label -> voterSelector.createPlacement(label, 1)).toList();
+    facts.addAll(placements);
+    return caller
+        .forEach(placements, this::prepareVoters)
+        .thenCompose(_ -> rebuildRemainingGroups(lostIds, facts))
+        .thenCompose(
+            _ ->
+                newLabels.isEmpty() ? Futures.createCompleted() : fillCells(ownership, assignment));
+  }
+
+  private CompletableFuture<Void> fillCells(Ownership ownership, OrphanAssignment assignment) {
+    Set<Long> newLabels = assignment.leafIdsByLabel().keySet();
+    return new CellRebuild(caller, survey, ownership, assignment)
+        .run()
+        .thenCompose(
+            rowCount -> {
+              onStep.accept("Copied %d rows to the new cells %s".formatted(rowCount, newLabels));
+              return rebuildRemainingGroups(
+                  Arrays.stream(lostIds).filter(groupId -> !Ids.isCell(groupId)).toArray(),
+                  assignment.pathNodes().stream().<Fact>map(Region::new).toList());
+            });
+  }
+
+  private CompletableFuture<Void> rebuildShards() {
+    if (lostShardIds.length == 0) {
+      return Futures.createCompleted();
+    }
+    return caller
+        .forEach(LongArrayList.wrap(lostShardIds), groupId -> replaceGroup(groupId, new byte[0]))
+        .thenCompose(_ -> new ShardRebuild(caller, lostShardIds).run(labels))
+        .thenAccept(
+            rowCount ->
+                onStep.accept(
+                    ("Copied %d rows to the new ID shards, which refuse writes for %d s, and"
+                            + " those with a client_id but no write token for 30 minutes")
+                        .formatted(
+                            rowCount, NANOSECONDS.toSeconds(RecoveryFence.READ_ONLY_NANOS))));
+  }
+
+  private CompletableFuture<Void> rebuildDirectory() {
+    if (!LongArrayList.wrap(lostIds).contains(Ids.DIRECTORY)) {
+      return Futures.createCompleted();
+    }
+    byte[] firstCommand =
+        Directory.createFirstCommand(
+            map.createDelta(0).facts(),
+            map.getVersion() + MAP_VERSION_GAP,
+            findMaxLabel(RecoveryFence.DONOR_LABEL) + LABEL_GAP);
+    return replaceGroup(Ids.DIRECTORY, firstCommand)
+        .thenCompose(_ -> caller.waitForQuorum(Ids.DIRECTORY))
+        .thenRun(() -> onStep.accept("Rebuilt the directory from the maps of the nodes"));
+  }
+
+  /** The voters go last, so that no halted replica remains when their leader adds a member. */
+  private CompletableFuture<Void> replaceGroup(long groupId, byte[] firstCommand) {
+    long version =
+        requireNonNull(map.getPlacement(groupId)).version() + GroupReplacer.PLACEMENT_VERSION_GAP;
+    Placement placement = voterSelector.createPlacement(groupId, version);
+    Map<Boolean, List<NodeRecord>> nodesByIsVoter =
+        nodes.stream().collect(Collectors.partitioningBy(node -> placement.hasNode(node.nodeId())));
+    return prepareVoters(placement)
+        .thenCompose(
+            _ ->
+                caller.applyOnNodes(
+                    requireNonNull(nodesByIsVoter.get(false)),
+                    new ReplaceGroup(placement, new byte[0])))
+        .thenCompose(
+            _ ->
+                caller.applyOnNodes(
+                    requireNonNull(nodesByIsVoter.get(true)),
+                    new ReplaceGroup(placement, firstCommand)));
+  }
+
+  /** A voter that this misses starts as recovering, like one that restarts a moment later. */
+  private CompletableFuture<?> prepareVoters(Placement placement) {
+    var future = new CompletableFuture<Boolean>();
+    GroupFounder.prepareVoters(caller.context, placement, future::complete);
+    return future;
+  }
+
+  /** Returns the highest known label below {@code limit}, those of retired cells included. */
+  private long findMaxLabel(long limit) {
+    return map.createDelta(0).facts().stream()
+        .flatMapToLong(
+            fact ->
+                switch (fact) {
+                  case Placement placement -> LongStream.of(placement.groupId());
+                  case Fact.RetiredCells block -> block.streamLabels();
+                  default -> LongStream.empty();
+                })
+        .filter(groupId -> groupId < limit)
+        .reduce(Ids.FIRST_LABEL, Math::max);
+  }
+
+  /** Gives every node {@code facts} and the next version of the {@link Recovery} fact. */
+  private CompletableFuture<Void> rebuildRemainingGroups(long[] remainingIds, List<Fact> facts) {
+    var allFacts = new ArrayList<>(facts);
+    caller.recoveryVersion++;
+    allFacts.add(createRecoveryFact(remainingIds));
+    return updateNodes(new long[0], allFacts);
+  }
+
+  /** Only the rebuild of its ID shard compares the versions of an id in all cells. */
+  private Recovery createRecoveryFact(long[] remainingIds) {
+    return new Recovery(
+        caller.recoveryVersion,
+        remainingIds,
+        readOnlyIds,
+        memberNodeIds,
+        Arrays.stream(remainingIds).anyMatch(Ids::isShard)
+            ? unreconciledLabels.stream().mapToLong(Long::longValue).toArray()
+            : new long[0]);
+  }
+
+  private CompletableFuture<Void> updateNodes(long[] haltedIds, List<Fact> facts) {
+    return caller.applyOnNodes(nodes, new UpdateNode(haltedIds, facts));
+  }
+}

@@ -1,0 +1,268 @@
+package dev.coppice.repair;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.cluster.NodeState;
+import dev.coppice.protocol.message.AdminMessage.RecoverRequest;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.status.RecoveryReport;
+import dev.coppice.protocol.status.RecoveryReport.Action;
+import dev.coppice.protocol.status.RecoveryReport.UnavailableGroup;
+import dev.coppice.server.message.RecoveryCall.SkipDemotedVoterCheck;
+import dev.coppice.server.message.RecoveryCall.TrustDisks;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of {@code coppice recover}: plans, checks the operator's consent, and reports. */
+final class RecoveryRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryRun.class);
+
+  private static final int MAX_LEASE_WAIT_COUNT = 3;
+  private static final int POLL_TIMEOUT_SECONDS = 5;
+
+  private final RecoveryCaller caller;
+  private final AbsenceMonitor absences;
+  private final RecoverRequest request;
+  private final List<String> steps = new ArrayList<>();
+  private RecoveryReport.State state = RecoveryReport.State.PLANNING;
+  private @Nullable Survey plan;
+  private String error = "";
+  private int leaseWaitCount;
+  private CompletableFuture<Void> nextPoll = Futures.createCompleted();
+
+  RecoveryRun(NodeContext context, RecoverRequest request) {
+    caller = new RecoveryCaller(context);
+    absences = new AbsenceMonitor(caller);
+    this.request = request;
+  }
+
+  void start() {
+    var _ = planAndExecute().whenComplete((_, cause) -> endRun(cause));
+  }
+
+  private CompletableFuture<Void> planAndExecute() {
+    return Survey.takeSurvey(caller, absences)
+        .thenCompose(this::confirmPlan)
+        .thenCompose(this::executeSteps);
+  }
+
+  /** Call it after each report that was sent to the client. */
+  void recordPoll() {
+    nextPoll.complete(null);
+  }
+
+  /** Completes once the client has polled the plan, so that an abandoned run changes nothing. */
+  private CompletableFuture<Survey> confirmPlan(Survey survey) {
+    String extension = plan == null ? null : findPlanExtension(plan, survey);
+    if (extension != null) {
+      throw RecoveryCaller.createFailure(
+          "the plan has changed: it now %s; review it without --yes. Nothing was changed"
+              .formatted(extension));
+    }
+    plan = survey;
+    if (request.isDryRun()) {
+      return CompletableFuture.completedFuture(survey);
+    }
+    var poll = new CompletableFuture<Void>();
+    nextPoll = poll;
+    caller.scheduler.schedule(
+        SECONDS.toNanos(POLL_TIMEOUT_SECONDS),
+        () ->
+            poll.completeExceptionally(
+                RecoveryCaller.createFailure(
+                    "the client has not polled the plan for %d s. Nothing was changed"
+                        .formatted(POLL_TIMEOUT_SECONDS))));
+    return poll.thenApply(_ -> survey);
+  }
+
+  /** Describes an eviction, action or risk of {@code next} that {@code previous} lacks, if any. */
+  private static @Nullable String findPlanExtension(Survey previous, Survey next) {
+    long[] rebuiltIds = next.getGroupIds(Action.REBUILD);
+    for (NodeRecord node : next.getAbsentNodes()) {
+      if (rebuiltIds.length > 0
+          && previous.getAbsentNodes().stream().noneMatch(old -> old.nodeId() == node.nodeId())) {
+        return "evicts " + node.address();
+      }
+    }
+    for (UnavailableGroup group : next.getGroups()) {
+      if ((group.action() != Action.WAIT || group.isWaiting())
+          && previous.getGroups().stream().noneMatch(old -> coversAction(old, group))) {
+        return "has another action for " + Ids.formatGroup(group.groupId());
+      }
+    }
+    if (next.mayBeEvicted() && !previous.mayBeEvicted()) {
+      return "uses nodes that may have been evicted";
+    }
+    if (!next.isDataAtRisk()) {
+      return null;
+    }
+    for (long groupId : rebuiltIds) {
+      if (previous.getCompleteGroupIds().contains(groupId)
+          && !next.getCompleteGroupIds().contains(groupId)) {
+        return "risks the data of " + Ids.formatGroup(groupId);
+      }
+    }
+    return previous.isDataAtRisk() ? null : "risks data";
+  }
+
+  /** Consent to rebuild or release a group covers resuming it. */
+  private static boolean coversAction(UnavailableGroup previous, UnavailableGroup next) {
+    return previous.groupId() == next.groupId()
+        && (next.action() == Action.WAIT
+            ? previous.action() != Action.WAIT || previous.isWaiting()
+            : previous.action() == next.action());
+  }
+
+  RecoveryReport getReport() {
+    if (plan == null) {
+      return new RecoveryReport(state, List.of(), List.of(), false, List.of(), error);
+    }
+    List<String> presentAddresses =
+        plan.getPresentNodes().stream().map(NodeRecord::address).toList();
+    List<String> absentAddresses =
+        plan.getAbsentNodes().stream()
+            .filter(node -> node.state() != NodeState.REPLACED)
+            .map(NodeRecord::address)
+            .filter(address -> !presentAddresses.contains(address))
+            .sorted()
+            .toList();
+    return new RecoveryReport(
+        state,
+        absentAddresses,
+        plan.getGroups(),
+        plan.isDataAtRisk(),
+        List.copyOf(steps),
+        error,
+        plan.mayBeEvicted());
+  }
+
+  private CompletableFuture<Void> executeSteps(Survey survey) {
+    if (request.isDryRun()) {
+      return Futures.createCompleted();
+    }
+    if (!survey.getConflictingAddresses().isEmpty()) {
+      throw RecoveryCaller.createFailure(
+          ("two histories of an ID shard have used the same versions, so a merge would drop points"
+                  + " of both. The replicas on %s conflict with other voters. Stop the nodes that"
+                  + " were absent during the restore to keep the later history, or the restored"
+                  + " ones to keep the earlier, and run the command again. If cells have split or"
+                  + " merged in the stopped history, points of the kept one can still be lost, so"
+                  + " copy every data directory first. Nothing was changed")
+              .formatted(String.join(", ", survey.getConflictingAddresses())));
+    }
+    if (survey.getResumableGroupIds().length > 0 && !request.resumesGroups()) {
+      throw RecoveryCaller.createFailure(
+          "the plan resumes groups that a recovery on an absent node may have evicted, which this"
+              + " command does not show; start the absent nodes, or upgrade the command. Nothing"
+              + " was changed");
+    }
+    long[] waitingIds = survey.getGroupIds(Action.TRUST_DISKS);
+    if (waitingIds.length > 0 && !request.trustsDisks()) {
+      throw RecoveryCaller.createFailure(
+          "%s waits for its absent voters; start them, or pass --trust-disks. Nothing was changed"
+              .formatted(Ids.formatGroup(waitingIds[0])));
+    }
+    if (survey.isDataAtRisk() && !request.acceptsDataLoss()) {
+      throw RecoveryCaller.createFailure(
+          (survey.areBothKindsLost()
+                  ? "a cell and an ID shard are both lost; start the absent nodes, or"
+                  : "a halted ID shard may have writes that the cells lack; to discard them,")
+              + " pass --accept-data-loss. Nothing was changed");
+    }
+    if (survey.mayBeEvicted() && !request.acceptsDataLoss()) {
+      throw RecoveryCaller.createFailure(
+          "a recovery on an absent node may have evicted the present nodes; start the absent nodes,"
+              + " or, if no recovery has run on them, pass --accept-data-loss. Nothing was"
+              + " changed");
+    }
+    if (survey.areBothKindsLost() && !survey.findOutdatedAddresses().isEmpty()) {
+      throw RecoveryCaller.createFailure(
+          ("a cell and an ID shard are both lost, and the release of %s cannot merge their"
+                  + " replicas; upgrade those nodes first. Nothing was changed")
+              .formatted(String.join(", ", survey.findOutdatedAddresses())));
+    }
+    if (survey.getGroupIds(Action.REBUILD).length > 0
+        && !absences.areLeasesExpired(survey.getAbsentNodes())) {
+      if (++leaseWaitCount > MAX_LEASE_WAIT_COUNT) {
+        throw RecoveryCaller.createFailure(
+            "nodes keep starting and stopping; keep each one running or stopped. Nothing was"
+                + " changed");
+      }
+      LOGGER.info("Recovery: waiting for the membership leases of the absent nodes to expire");
+      return absences.waitForLeases(survey.getAbsentNodes()).thenCompose(_ -> planAndExecute());
+    }
+    state = RecoveryReport.State.RUNNING;
+    return resumeGroups(survey)
+        .thenCompose(_ -> releaseGroups(survey, waitingIds))
+        .thenCompose(
+            _ ->
+                caller.forEach(
+                    LongArrayList.wrap(survey.getGroupIds(Action.WAIT)), caller::waitForQuorum))
+        .thenCompose(_ -> rebuildGroups(survey));
+  }
+
+  private CompletableFuture<Void> rebuildGroups(Survey survey) {
+    if (survey.getGroupIds(Action.REBUILD).length == 0) {
+      return Futures.createCompleted();
+    }
+    // The earlier steps wait for quorums, during which an absent node can return.
+    if (!absences.areLeasesExpired(survey.getAbsentNodes())) {
+      throw RecoveryCaller.createFailure(
+          "an absent node may have returned, so no node was evicted and no group was rebuilt");
+    }
+    return new Rebuild(caller, survey, this::recordStep).run();
+  }
+
+  private CompletableFuture<Void> resumeGroups(Survey survey) {
+    long[] groupIds = survey.getResumableGroupIds();
+    if (groupIds.length == 0) {
+      return Futures.createCompleted();
+    }
+    return caller
+        .applyOnNodes(survey.getUpgradedNodes(), new SkipDemotedVoterCheck(groupIds))
+        .thenCompose(_ -> caller.forEach(LongArrayList.wrap(groupIds), caller::waitForQuorum))
+        .thenRun(() -> recordStep("Waiting groups resumed: " + groupIds.length));
+  }
+
+  private CompletableFuture<Void> releaseGroups(Survey survey, long[] groupIds) {
+    if (groupIds.length == 0) {
+      return Futures.createCompleted();
+    }
+    return RecoveryMarker.storeMarker(caller, survey.getPresentNodes())
+        .thenCompose(_ -> caller.applyOnNodes(survey.getPresentNodes(), new TrustDisks(groupIds)))
+        .thenCompose(_ -> caller.forEach(LongArrayList.wrap(groupIds), caller::waitForQuorum))
+        .thenRun(() -> recordStep("Waiting groups released: " + groupIds.length));
+  }
+
+  private void recordStep(String step) {
+    LOGGER.info("Recovery: {}", step);
+    steps.add(step);
+  }
+
+  private void endRun(@Nullable Throwable failure) {
+    absences.close();
+    if (failure == null) {
+      state = RecoveryReport.State.SUCCEEDED;
+      return;
+    }
+    Throwable cause = CoppiceException.unwrapFailure(failure);
+    state = RecoveryReport.State.FAILED;
+    error = String.valueOf(cause.getMessage());
+    LOGGER.warn("The recovery has failed: {}", error);
+    if (!(cause instanceof CoppiceException)) {
+      // A future would hide the violated invariant.
+      caller.scheduler.defer(
+          () -> {
+            throw new IllegalStateException("the recovery has failed unexpectedly", cause);
+          });
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package dev.coppice.repair;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.rpc.ClusterMap;
+import dev.coppice.server.message.PointChanges.Insertion;
+import dev.coppice.server.message.RecoveryResult.FoundRows;
+import dev.coppice.server.message.RecoveryResult.ShardSurvivor;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the ids in which the replicas of a halted ID shard differ from the cells. A shard halts
+ * when it has two histories, so it may hold acknowledged writes that a rebuild would discard.
+ */
+final class ShardComparison {
+  /** The comparison keeps the lowest ids, up to this many per shard. */
+  static final int MAX_ID_COUNT = 20;
+
+  private static final int MAX_SOURCE_COUNT = 16;
+
+  /** A halted replica, and the ids whose writes the cells may or may not have applied. */
+  private record History(RowSource source, Set<Long> openIds) {}
+
+  private final RecoveryCaller caller;
+  private final ClusterMap map;
+  private final Map<Long, List<History>> historiesByGroupId = new TreeMap<>();
+  private final Map<Long, NavigableSet<Long>> differingIdsByGroupId = new TreeMap<>();
+
+  private ShardComparison(RecoveryCaller caller) {
+    this.caller = caller;
+    map = caller.context.map();
+  }
+
+  /** Yields the ids by group id, for the shards that differ. All cells must be available. */
+  static CompletableFuture<Map<Long, NavigableSet<Long>>> findDifferingIds(
+      RecoveryCaller caller, List<RowSource.Halted> survivors) {
+    var comparison = new ShardComparison(caller);
+    // A log is a prefix of a longer one that ends in the same term.
+    List<RowSource.Halted> longestLogs =
+        survivors.stream()
+            .filter(survivor -> survivor.survivor().hasAllRows())
+            .sorted(RowSource.Halted.LOG_ORDER.reversed())
+            .collect(
+                Collectors.toMap(
+                    each -> List.of(each.getGroupId(), each.survivor().lastTerm()),
+                    Function.identity(),
+                    (longer, _) -> longer))
+            .values()
+            .stream()
+            .toList();
+    return Futures.forEach(
+            caller.scheduler,
+            longestLogs,
+            MAX_SOURCE_COUNT,
+            survivor -> comparison.compareSurvivor(survivor.toSource()))
+        .thenCompose(_ -> comparison.compareCells())
+        .thenApply(_ -> comparison.differingIdsByGroupId);
+  }
+
+  private CompletableFuture<?> compareSurvivor(RowSource source) {
+    var history = new History(source, new HashSet<>());
+    historiesByGroupId.computeIfAbsent(source.groupId(), _ -> new ArrayList<>()).add(history);
+    return RowReader.inspectSurvivor(caller, source, ShardSurvivor.class)
+        .thenCompose(
+            shard -> {
+              shard.openWrites().forEach(write -> history.openIds().add(write.id()));
+              return RowReader.readRows(
+                  caller,
+                  source,
+                  new int[] {Ids.getShardIndex(source.groupId())},
+                  List.of(),
+                  page -> findInCells(history, page.rows()));
+            });
+  }
+
+  /** Handoffs go on meanwhile, so a row is routed again until its owner has answered. */
+  private CompletableFuture<?> findInCells(History history, List<Insertion> rows) {
+    long deadlineNanos = caller.createDeadline();
+    var remainingRows = new ArrayList<>(rows);
+    return Futures.repeat(
+        caller.scheduler,
+        () -> {
+          var rowsByLabel = new TreeMap<Long, List<Insertion>>();
+          for (Insertion row : remainingRows) {
+            TreeNode leaf = map.getTree().findLeaf(row.vector());
+            rowsByLabel
+                .computeIfAbsent(leaf.owner(), _ -> new ArrayList<>())
+                .add(new Insertion(row.id(), row.version(), leaf.id(), row.vector()));
+          }
+          remainingRows.clear();
+          return caller
+              .forEach(
+                  rowsByLabel.entrySet(),
+                  entry -> findInCell(history, entry.getKey(), entry.getValue(), remainingRows))
+              .thenCompose(
+                  _ ->
+                      remainingRows.isEmpty()
+                          ? completedFuture(false)
+                          : refreshMap(deadlineNanos).thenApply(_ -> true));
+        });
+  }
+
+  private CompletableFuture<?> findInCell(
+      History history, long label, List<Insertion> rows, List<Insertion> misroutedRows) {
+    return RowReader.findRows(caller, RowSource.createAvailable(label), getIds(rows))
+        .thenApply(
+            found -> {
+              var leafIds = LongArrayList.wrap(found.leafIds());
+              Map<Boolean, List<Insertion>> rowsByIsOwned =
+                  rows.stream()
+                      .collect(Collectors.partitioningBy(row -> leafIds.contains(row.leafId())));
+              recordDifferences(history, rowsByIsOwned.getOrDefault(true, List.of()), found);
+              return rowsByIsOwned.getOrDefault(false, List.of());
+            })
+        .exceptionallyCompose(
+            failure ->
+                isActive(label) ? CompletableFuture.failedFuture(failure) : completedFuture(rows))
+        .thenAccept(misroutedRows::addAll);
+  }
+
+  private CompletableFuture<Void> refreshMap(long deadlineNanos) {
+    if (caller.context.nanoTime() > deadlineNanos) {
+      throw RecoveryCaller.createFailure(
+          "the routing tree names no owner for a row of an ID shard");
+    }
+    caller.context.synchronizer().refresh(null);
+    return Futures.delay(caller.scheduler, RecoveryCaller.RETRY_DELAY_NANOS);
+  }
+
+  /** Finds the points that a history has deleted, or never had. */
+  private CompletableFuture<Void> compareCells() {
+    int[] shardIndexes =
+        historiesByGroupId.keySet().stream().mapToInt(Ids::getShardIndex).sorted().toArray();
+    List<Long> labels =
+        map.getActivePlacements().stream()
+            .map(Placement::groupId)
+            .filter(groupId -> Ids.isCell(groupId) && shardIndexes.length > 0)
+            .toList();
+    return Futures.forEach(
+        caller.scheduler,
+        labels,
+        MAX_SOURCE_COUNT,
+        label ->
+            RowReader.readRows(
+                    caller,
+                    RowSource.createAvailable(label),
+                    shardIndexes,
+                    List.of(),
+                    page -> findInSurvivors(page.rows()))
+                .exceptionallyCompose(
+                    failure ->
+                        isActive(label)
+                            ? CompletableFuture.failedFuture(failure)
+                            : Futures.createCompleted()));
+  }
+
+  private CompletableFuture<?> findInSurvivors(List<Insertion> pageRows) {
+    int shardCount = map.getSettings().shardCount();
+    Map<Long, List<Insertion>> rowsByGroupId =
+        pageRows.stream()
+            .collect(
+                Collectors.groupingBy(
+                    row -> Ids.getShardGroupId(Ids.findShardIndex(row.id(), shardCount))));
+    return caller.forEach(
+        rowsByGroupId.entrySet(),
+        entry ->
+            caller.forEach(
+                historiesByGroupId.getOrDefault(entry.getKey(), List.of()),
+                history ->
+                    RowReader.findRows(caller, history.source(), getIds(entry.getValue()))
+                        .thenAccept(found -> recordDifferences(history, entry.getValue(), found))));
+  }
+
+  private void recordDifferences(History history, List<Insertion> rows, FoundRows found) {
+    Map<Long, List<Row>> rowsById = found.rows().stream().collect(Collectors.groupingBy(Row::id));
+    for (Insertion row : rows) {
+      if (!history.openIds().contains(row.id())
+          && rowsById.getOrDefault(row.id(), List.of()).stream()
+              .noneMatch(other -> Arrays.equals(other.vector(), row.vector()))) {
+        NavigableSet<Long> ids =
+            differingIdsByGroupId.computeIfAbsent(
+                history.source().groupId(), _ -> new TreeSet<>(Long::compareUnsigned));
+        ids.add(row.id());
+        if (ids.size() > MAX_ID_COUNT) {
+          ids.pollLast();
+        }
+      }
+    }
+  }
+
+  private boolean isActive(long label) {
+    Placement placement = map.getPlacement(label);
+    return placement != null && !placement.isRetired();
+  }
+
+  private static long[] getIds(List<Insertion> rows) {
+    return rows.stream().mapToLong(Insertion::id).toArray();
+  }
+}

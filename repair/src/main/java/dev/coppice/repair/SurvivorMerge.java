@@ -1,0 +1,309 @@
+package dev.coppice.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.coppice.geometry.RoutingTree;
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.repair.RowHolder.Kind;
+import dev.coppice.repair.RowHolder.Observation;
+import dev.coppice.repair.RowHolder.Region;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.message.RecoveryResult.CellSurvivor;
+import dev.coppice.server.message.RecoveryResult.FoundRows;
+import dev.coppice.server.message.RecoveryResult.OpenWrite;
+import dev.coppice.server.message.RecoveryResult.ShardSurvivor;
+import dev.coppice.server.message.Watermark;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/**
+ * Finds the newest version of each point that belongs to a lost ID shard and to an orphaned leaf.
+ * It reads the rows of every survivor, and looks each page up in the others that may know better,
+ * so its memory does not grow with the number of rows.
+ */
+final class SurvivorMerge {
+  private static final int MAX_SOURCE_COUNT = 16;
+  private static final PointChanges NO_CHANGES = new PointChanges(List.of(), List.of());
+
+  private final RecoveryCaller caller;
+  private final Ownership ownership;
+  private final OrphanAssignment assignment;
+  private final RoutingTree orphanTree;
+  private final int shardCount;
+  private final int[] shardIndexes;
+  private final Function<List<Row>, CompletableFuture<?>> onRows;
+  private final CellSurvivors cells;
+
+  /** Each row is passed on by the first of these that has it. */
+  private final Map<RowHolder, Integer> ranksByHolder = new LinkedHashMap<>();
+
+  private final Map<Integer, List<RowHolder>> holdersByShardIndex = new TreeMap<>();
+  private final Map<Integer, Watermark> shardWatermarks = new TreeMap<>();
+  private final Map<Long, List<OpenWrite>> openWritesById = new TreeMap<>();
+
+  /** {@code shardIndexes} are those of the lost ID shards, sorted. */
+  SurvivorMerge(
+      RecoveryCaller caller,
+      Ownership ownership,
+      OrphanAssignment assignment,
+      int[] shardIndexes,
+      Function<List<Row>, CompletableFuture<?>> onRows) {
+    this.caller = caller;
+    this.ownership = ownership;
+    this.assignment = assignment;
+    this.shardIndexes = shardIndexes;
+    this.onRows = onRows;
+    orphanTree = RoutingTree.create(ownership.getTree().getDimension(), assignment.pathNodes());
+    shardCount = caller.context.getSettings().shardCount();
+    cells = new CellSurvivors(ownership.getTree(), shardCount);
+  }
+
+  /**
+   * Passes the selected rows to {@code onRows}, and yields the watermarks of the lost shards.
+   *
+   * @param completeGroupIds the groups whose latest survivor has every commit
+   */
+  CompletableFuture<List<Watermark>> run(
+      List<RowSource.Halted> survivors, Set<Long> completeGroupIds) {
+    Map<Long, List<RowSource.Halted>> survivorsByGroupId =
+        survivors.stream()
+            .filter(each -> Ids.isCell(each.getGroupId()) || isLost(getShardIndex(each)))
+            .sorted(RowSource.Halted.LOG_ORDER.reversed())
+            .collect(
+                Collectors.groupingBy(
+                    RowSource.Halted::getGroupId, TreeMap::new, Collectors.toList()));
+    return caller
+        .forEach(
+            survivorsByGroupId.values(), latestFirst -> addGroup(latestFirst, completeGroupIds))
+        .thenCompose(
+            _ ->
+                Futures.forEach(
+                    caller.scheduler, ranksByHolder.keySet(), MAX_SOURCE_COUNT, this::readHolder))
+        .thenCompose(_ -> forEachPage(List.copyOf(openWritesById.keySet()), this::mergeOpenWrites))
+        .thenApply(_ -> mergeWatermarks());
+  }
+
+  /**
+   * Of a cell it uses every replica, because a later one may have handed rows to a cell that has
+   * none. Of an ID shard it uses the latest log, and the unfilled groups that have replaced it.
+   */
+  private CompletableFuture<?> addGroup(
+      List<RowSource.Halted> latestFirst, Set<Long> completeGroupIds) {
+    RowSource.Halted latest = latestFirst.getFirst();
+    if (Ids.isCell(latest.getGroupId())) {
+      boolean isComplete = completeGroupIds.contains(latest.getGroupId());
+      return caller.forEach(
+          latestFirst,
+          survivor -> addCell(survivor.toSource(), isComplete && survivor.equals(latest)));
+    }
+    for (RowSource.Halted survivor : latestFirst) {
+      RowSource source = survivor.toSource();
+      if (survivor.survivor().hasAllRows()) {
+        return RowReader.inspectSurvivor(caller, source, ShardSurvivor.class)
+            .thenAccept(shard -> addFilledShard(source, shard));
+      }
+      addShard(source, List.of());
+    }
+    return Futures.createCompleted();
+  }
+
+  private CompletableFuture<?> addCell(RowSource source, boolean hasAllCommits) {
+    return RowReader.inspectSurvivor(caller, source, CellSurvivor.class)
+        .thenAccept(
+            cell -> {
+              cells.addSurvivor(source, cell, hasAllCommits);
+              ranksByHolder.put(cells.getAll().getLast(), ranksByHolder.size());
+            });
+  }
+
+  private void addFilledShard(RowSource source, ShardSurvivor shard) {
+    addShard(source, List.of(new Region(_ -> true, List.of(shard.watermark()))));
+    shardWatermarks.put(shard.watermark().shardIndex(), shard.watermark());
+    for (OpenWrite write : shard.openWrites()) {
+      openWritesById.computeIfAbsent(write.id(), _ -> new ArrayList<>()).add(write);
+    }
+  }
+
+  private void addShard(RowSource source, List<Region> regions) {
+    var holder = new RowHolder(source, Kind.OTHER, shardCount, regions, NO_CHANGES);
+    ranksByHolder.put(holder, ranksByHolder.size());
+    holdersByShardIndex
+        .computeIfAbsent(Ids.getShardIndex(source.groupId()), _ -> new ArrayList<>())
+        .add(holder);
+  }
+
+  private CompletableFuture<?> readHolder(RowHolder holder) {
+    List<Row> unappliedRows =
+        holder.getUnappliedRows().stream()
+            .filter(row -> isLost(findShardIndex(row.id())) && isOrphan(row))
+            .toList();
+    return RowReader.readRows(
+            caller,
+            holder.source,
+            shardIndexes,
+            assignment.pathNodes(),
+            page ->
+                mergeRows(
+                    holder,
+                    page.rows().stream()
+                        .map(row -> new Row(row.id(), row.version(), row.vector()))
+                        .toList()))
+        .thenCompose(_ -> forEachPage(unappliedRows, rows -> mergeRows(holder, rows)));
+  }
+
+  private CompletableFuture<?> mergeRows(RowHolder holder, List<Row> pageRows) {
+    List<Row> rows =
+        pageRows.stream().filter(row -> !openWritesById.containsKey(row.id())).toList();
+    var idsByHolder = new LinkedHashMap<RowHolder, LongLinkedOpenHashSet>();
+    for (Row row : rows) {
+      var holders = new ArrayList<>(cells.findHolders(row.vector()));
+      holders.addAll(holdersByShardIndex.getOrDefault(findShardIndex(row.id()), List.of()));
+      holders.add(holder);
+      holders.forEach(
+          each ->
+              idsByHolder.computeIfAbsent(each, _ -> new LongLinkedOpenHashSet()).add(row.id()));
+    }
+    var observationsById = new HashMap<Long, List<Observation>>();
+    return caller
+        .forEach(
+            idsByHolder.entrySet(),
+            entry ->
+                observeHolder(entry.getKey(), entry.getValue().toLongArray(), observationsById))
+        .thenCompose(
+            _ ->
+                onRows.apply(
+                    rows.stream()
+                        .filter(
+                            row ->
+                                isSelected(
+                                    holder, row, requireNonNull(observationsById.get(row.id()))))
+                        .toList()));
+  }
+
+  private boolean isSelected(RowHolder holder, Row row, List<Observation> observations) {
+    int rank = requireNonNull(ranksByHolder.get(holder));
+    return RowSelection.isNewest(row, observations)
+        && observations.stream()
+            .noneMatch(
+                other ->
+                    other.hasRow(row) && requireNonNull(ranksByHolder.get(other.holder())) < rank);
+  }
+
+  /** These ids are few, and every cell may have a row that decides about them. */
+  private CompletableFuture<?> mergeOpenWrites(List<Long> pageIds) {
+    long[] ids = pageIds.stream().mapToLong(Long::longValue).toArray();
+    var observationsById = new HashMap<Long, List<Observation>>();
+    List<RowHolder> holders =
+        ranksByHolder.keySet().stream()
+            .filter(holder -> !requireNonNull(holder.source.halted()).survivor().hasAllRows())
+            .toList();
+    List<Long> availableLabels =
+        ownership.getLeafIdsByLabel().entrySet().stream()
+            .filter(entry -> entry.getValue().length > 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    return caller
+        .forEach(holders, holder -> observeHolder(holder, ids, observationsById))
+        .thenCompose(
+            _ ->
+                caller.forEach(availableLabels, label -> observeCell(label, ids, observationsById)))
+        .thenCompose(
+            _ ->
+                onRows.apply(
+                    pageIds.stream()
+                        .map(
+                            id ->
+                                RowSelection.selectRow(
+                                    requireNonNull(openWritesById.get(id)),
+                                    requireNonNull(shardWatermarks.get(findShardIndex(id))),
+                                    observationsById.getOrDefault(id, List.of())))
+                        .filter(Objects::nonNull)
+                        .filter(this::isOrphan)
+                        .toList()));
+  }
+
+  private CompletableFuture<?> observeHolder(
+      RowHolder holder, long[] ids, Map<Long, List<Observation>> observationsById) {
+    return RowReader.findRows(caller, holder.source, ids)
+        .thenAccept(found -> addObservations(holder, ids, found, observationsById));
+  }
+
+  private CompletableFuture<?> observeCell(
+      long label, long[] ids, Map<Long, List<Observation>> observationsById) {
+    RowSource source = RowSource.createAvailable(label);
+    return RowReader.findRows(caller, source, ids)
+        .thenAccept(
+            found -> {
+              var region =
+                  new Region(
+                      vector -> ownership.getTree().findLeaf(vector).owner() == label,
+                      found.watermarks());
+              var holder =
+                  new RowHolder(source, Kind.AVAILABLE, shardCount, List.of(region), NO_CHANGES);
+              addObservations(holder, ids, found, observationsById);
+            });
+  }
+
+  private static void addObservations(
+      RowHolder holder,
+      long[] ids,
+      FoundRows found,
+      Map<Long, List<Observation>> observationsById) {
+    Map<Long, List<Row>> rowsById = found.rows().stream().collect(Collectors.groupingBy(Row::id));
+    for (long id : ids) {
+      addObservation(
+          observationsById, id, holder.createObservation(id, rowsById.getOrDefault(id, List.of())));
+    }
+  }
+
+  private static void addObservation(
+      Map<Long, List<Observation>> observationsById, long id, Observation observation) {
+    observationsById.computeIfAbsent(id, _ -> new ArrayList<>()).add(observation);
+  }
+
+  private List<Watermark> mergeWatermarks() {
+    var watermarks = new TreeMap<Integer, Watermark>();
+    ranksByHolder.keySet().stream()
+        .flatMap(holder -> holder.getWatermarks().stream())
+        .filter(mark -> isLost(mark.shardIndex()))
+        .forEach(mark -> watermarks.merge(mark.shardIndex(), mark, Watermark::merge));
+    return List.copyOf(watermarks.values());
+  }
+
+  private <T> CompletableFuture<Void> forEachPage(
+      List<T> items, Function<List<T>, CompletableFuture<?>> task) {
+    List<List<T>> pages =
+        items.stream().gather(Gatherers.<T>windowFixed(RowReader.getMaxIdCount(caller))).toList();
+    return Futures.forEach(caller.scheduler, pages, 1, task);
+  }
+
+  private boolean isOrphan(Row row) {
+    return orphanTree.findLeaf(row.vector()).owner() != TreeNode.NO_OWNER;
+  }
+
+  private boolean isLost(int shardIndex) {
+    return Arrays.binarySearch(shardIndexes, shardIndex) >= 0;
+  }
+
+  private int findShardIndex(long id) {
+    return Ids.findShardIndex(id, shardCount);
+  }
+
+  private static int getShardIndex(RowSource.Halted survivor) {
+    return Ids.getShardIndex(survivor.getGroupId());
+  }
+}

@@ -1,0 +1,46 @@
+package dev.coppice.repair;
+
+import static dev.coppice.repair.RecoveryVersions.createFirst;
+import static dev.coppice.repair.RecoveryVersions.isSuperseded;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class RecoveryVersionsTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void runSupersedesTheOneThatItsPlanKnew() {
+    long first = createFirst(0, random);
+    long second = createFirst(first + 2, random);
+
+    assertThat(second).isGreaterThan(first + 3);
+    assertThat(isSuperseded(first + 3, second)).isTrue();
+    assertThat(isSuperseded(second, first + 3)).isFalse();
+    assertThat(isSuperseded(first, first + 3)).isFalse();
+  }
+
+  @Test
+  void markerChangesOnlyTheRandomBits() {
+    long maxRandomBits = 0xFFFF_FFFF_00L;
+    for (long known : new long[] {0, createFirst(0, random) + 130, maxRandomBits - 256}) {
+      long marker = RecoveryVersions.createMarker(known, random);
+
+      assertThat(marker).isGreaterThan(known).isLessThan(createFirst(known, random));
+      assertThat(marker & ~maxRandomBits).isEqualTo(known & ~maxRandomBits);
+    }
+    assertThat(RecoveryVersions.createMarker(0, random))
+        .isNotEqualTo(RecoveryVersions.createMarker(0, random));
+    assertThat(RecoveryVersions.createMarker(maxRandomBits, random)).isEqualTo(maxRandomBits);
+  }
+
+  @Test
+  void concurrentRunsRefuseEachOther() {
+    long first = createFirst(0, random);
+    long second = createFirst(0, random);
+
+    assertThat(isSuperseded(first, second)).isTrue();
+    assertThat(isSuperseded(second, first)).isTrue();
+  }
+}

@@ -1,5 +1,0 @@
-/** The planner: decides every split, merge, move and read replica from the nodes' reports. */
-@NullMarked
-package dev.coppice.server.balancer;
-
-import org.jspecify.annotations.NullMarked;

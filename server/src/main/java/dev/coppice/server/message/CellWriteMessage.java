@@ -1,0 +1,44 @@
+package dev.coppice.server.message;
+
+
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.codec.Added;
+import java.util.List;
+
+/** Writes that an ID shard's leader sends to a cell's leader. */
+public sealed interface CellWriteMessage extends NodeMessage {
+  /**
+   * Succeeds if the group has a leader with a majority.
+   *
+   * @param acceptsCellWriteReply a cell may answer with its read-only leaves
+   */
+  record QuorumProbe(long groupId, @Added boolean acceptsCellWriteReply)
+      implements CellWriteMessage, LeaderRequest {
+    public QuorumProbe(long groupId) {
+      this(groupId, false);
+    }
+  }
+
+  /**
+   * Applies the changes whose leaves the cell owns. It is safe to repeat.
+   *
+   * @param recoveryVersion that of the sender's {@link Fact.Recovery}
+   */
+  record CellWrite(
+      long groupId, List<Watermark> watermarks, PointChanges changes, long recoveryVersion)
+      implements CellWriteMessage, LeaderRequest {}
+
+  /**
+   * The changes of all leaves except {@code unownedLeafIds} are durable and visible.
+   *
+   * @param fencedIds the insertions that were ignored, because a watermark has them as completed
+   * @param readOnlyLeafIds all leaves to which a handoff of the cell forbids writes, sorted
+   * @param refusesUpserts no majority of the cell has the disk space for new upserts
+   */
+  record CellWriteReply(
+      long[] unownedLeafIds,
+      @Added long[] fencedIds,
+      @Added long[] readOnlyLeafIds,
+      @Added boolean refusesUpserts)
+      implements CellWriteMessage {}
+}

@@ -1,0 +1,74 @@
+package dev.coppice.server.message;
+
+
+import dev.coppice.geometry.partition.BallOverlap;
+import dev.coppice.geometry.partition.QueryBall;
+import dev.coppice.geometry.partition.SubtreeSample;
+import java.util.List;
+
+/** The transfer of leaves between cells, and the samples from which it is planned. */
+public sealed interface HandoffMessage extends NodeMessage {
+  /** Starts one attempt to copy a handoff's points, and discards those of earlier attempts. */
+  record HandoffStage(long groupId, HandoffAttempt attempt)
+      implements HandoffMessage, LeaderRequest {}
+
+  /** Adds chunk number {@code chunkIndex} to the staged points. */
+  record HandoffChunk(long groupId, HandoffAttempt attempt, int chunkIndex, PointChanges changes)
+      implements HandoffMessage, LeaderRequest {}
+
+  /** Makes the recipient the owner, provided that it has staged {@code chunkCount} chunks. */
+  record HandoffActivate(
+      long groupId,
+      HandoffAttempt attempt,
+      int chunkCount,
+      LeafTransfer transfer,
+      DepartureHistory departures,
+      boolean isReadOnly)
+      implements HandoffMessage, LeaderRequest {}
+
+  /** Tells the recipient that no replica of the donor serves the leaves, so it may take writes. */
+  record HandoffRelease(long groupId, HandoffAttempt attempt)
+      implements HandoffMessage, LeaderRequest {}
+
+  /** Asks the donor whether a handoff is still open; the answer is accepted or refused. */
+  record HandoffInquiry(long groupId, long handoffId) implements HandoffMessage, LeaderRequest {}
+
+  /**
+   * Asks any replica of a donor or recipient whether it is ready for the seal.
+   *
+   * @param minChunkCount the chunks that a recipient must have staged
+   */
+  record HandoffReadiness(long label, int minChunkCount) implements HandoffMessage {}
+
+  /** The reply to each handoff request. */
+  record HandoffReply(HandoffStatus status) implements HandoffMessage {}
+
+  /** The state of a handoff after a request. */
+  enum HandoffStatus {
+    ACCEPTED,
+    REFUSED,
+    ACTIVATED
+  }
+
+  /** Asks a cell for its share of the sample on which a subtree rebuild is decided. */
+  record SubtreeSampleRequest(long groupId, long subtreeId)
+      implements HandoffMessage, LeaderRequest {}
+
+  /** The reply to a {@link SubtreeSampleRequest}. */
+  record SubtreeSampleReply(SubtreeSample sample) implements HandoffMessage {}
+
+  /**
+   * Asks a cell to hand its leaves below {@code subtreeId} to the collector of a rebuild. A busy
+   * cell ignores it; the reply is the same.
+   */
+  record SubtreeTransferRequest(long groupId, long subtreeId, long collectorLabel)
+      implements HandoffMessage, LeaderRequest {}
+
+  /** The same for the parts of the cell's leaves that the collector needs to drop unused balls. */
+  record OverlapTransferRequest(long groupId, List<BallOverlap> overlaps, long collectorLabel)
+      implements HandoffMessage, LeaderRequest {}
+
+  /** Gives a cell's leader the sampled queries of a replica where many scans find no neighbor. */
+  record QuerySampleUpdate(long groupId, List<QueryBall> queries)
+      implements HandoffMessage, LeaderRequest {}
+}

@@ -1,0 +1,21 @@
+package dev.coppice.server.message;
+
+/** A request that the leader of a group handles. */
+public sealed interface LeaderRequest extends NodeMessage
+    permits CellWriteMessage.QuorumProbe,
+        CellWriteMessage.CellWrite,
+        HandoffMessage.HandoffStage,
+        HandoffMessage.HandoffChunk,
+        HandoffMessage.HandoffActivate,
+        HandoffMessage.HandoffRelease,
+        HandoffMessage.HandoffInquiry,
+        HandoffMessage.SubtreeSampleRequest,
+        HandoffMessage.SubtreeTransferRequest,
+        HandoffMessage.OverlapTransferRequest,
+        HandoffMessage.QuerySampleUpdate,
+        MembershipMessage.OperationOrder,
+        MembershipMessage.NodeReport,
+        RepairMessage.RecoveryRequest,
+        MembershipMessage.DirectoryRequest {
+  long groupId();
+}

@@ -1,0 +1,105 @@
+package dev.coppice.server.message;
+
+import dev.coppice.planner.message.Operation;
+import dev.coppice.planner.message.ReplicaReport;
+import dev.coppice.protocol.cluster.Fact;
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.message.ClientMessage;
+import dev.coppice.protocol.message.MapMessage.MapDelta;
+import dev.coppice.protocol.status.ClusterHealth;
+import dev.coppice.protocol.status.NodeHealth;
+import dev.coppice.protocol.status.NodeLoad;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Joining a cluster, and the reports and orders between the nodes and the directory. */
+public sealed interface MembershipMessage extends NodeMessage {
+  /**
+   * Asks a seed for its cluster.
+   *
+   * @param isProbe the sender needs only the identity, so the reply does not wait for the seed's
+   *     eviction check
+   * @param acceptsSummary a large map may come without its routing tree; false from 0.5.0
+   */
+  record JoinRequest(@Added boolean isProbe, @Added boolean acceptsSummary)
+      implements MembershipMessage {
+    public JoinRequest(boolean isProbe) {
+      this(isProbe, true);
+    }
+  }
+
+  /** A member's current record, and the seeds with which it was started. It has no reply. */
+  record Announcement(NodeRecord node, List<String> seeds) implements MembershipMessage {}
+
+  /**
+   * The evicted nodes and the other nodes of the sender's map. It has no reply.
+   *
+   * @param recovery evicts the nodes that the sender has never known; null from 0.5.0
+   */
+  record EvictionNotice(
+      long senderNodeId,
+      long[] evictedNodeIds,
+      long[] memberNodeIds,
+      @Added Fact.@Nullable Recovery recovery)
+      implements MembershipMessage {}
+
+  /** The seed's identity, and its map unless it has no cluster yet. */
+  record JoinReply(NodeRecord node, @Nullable MapDelta map) implements MembershipMessage {}
+
+  /** Delivers a decision of the planner. It has no reply. */
+  record OperationOrder(Operation operation) implements MembershipMessage, LeaderRequest {
+    @Override
+    public long groupId() {
+      return operation.groupId();
+    }
+  }
+
+  /**
+   * A node's periodic report to the directory, whose reply is a map delta.
+   *
+   * @param isComplete whether {@code replicas} lists every replica, or only those that changed
+   * @param facts what the node knows and the directory has not published
+   * @param recoveryVersion that of the node's map
+   * @param durableFeatureLevel the committed level that the node has synced to its disk, or 0
+   */
+  record NodeReport(
+      NodeRecord node,
+      NodeLoad load,
+      NodeHealth health,
+      List<ReplicaReport> replicas,
+      boolean isComplete,
+      long mapVersion,
+      List<Fact> facts,
+      @Added long recoveryVersion,
+      @Added int durableFeatureLevel)
+      implements MembershipMessage, LeaderRequest {
+    @Override
+    public long groupId() {
+      return Ids.DIRECTORY;
+    }
+  }
+
+  /**
+   * The map delta that the reporting node lacks.
+   *
+   * @param delta null if it is large. The node then fetches it from any node that has it.
+   * @param orders urgent orders that the node has not carried out. An overloaded node may be slow
+   *     to accept the directory's connection, whereas the report's connection is known to work.
+   */
+  record ReportReply(
+      @Nullable MapDelta delta,
+      boolean needsCompleteReport,
+      List<Operation> orders,
+      @Nullable ClusterHealth health)
+      implements MembershipMessage {}
+
+  /** Forwards an operator's request to the directory. */
+  record DirectoryRequest(ClientMessage request) implements MembershipMessage, LeaderRequest {
+    @Override
+    public long groupId() {
+      return Ids.DIRECTORY;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.coppice.server.message;
+
+
+import dev.coppice.protocol.cluster.Fact.NodeRecord;
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.codec.Added;
+import dev.coppice.raft.RaftMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Raft traffic, notices about voters, and the creation of groups. */
+public sealed interface ReplicationMessage extends NodeMessage {
+  /**
+   * Tells a node that its Raft messages for another have reached {@code successor}.
+   *
+   * @param socketId as in {@link RaftBatch}
+   */
+  record ReplacementNotice(NodeRecord successor, @Added long socketId)
+      implements ReplicationMessage {}
+
+  /** Tells a group that {@code node} is a member that recovers, and finds no leader. */
+  record RecoveryNotice(long groupId, NodeRecord node) implements ReplicationMessage {}
+
+  /** Tells a voter of the sender's groups, at each tick, which writes its disk cannot take. */
+  @Added
+  record DiskStallNotice(long nodeId, WriteRestriction restriction) implements ReplicationMessage {}
+
+  /** One Raft message between two members. */
+  record RaftPacket(long groupId, long fromMemberId, long toMemberId, RaftMessage message) {}
+
+  /**
+   * The Raft messages of one turn, for all groups.
+   *
+   * @param socketId identifies the sender's listening socket; 0 if it is unknown
+   * @param stamp null from release 0.5.0
+   */
+  record RaftBatch(
+      List<RaftPacket> packets, @Added long socketId, @Added @Nullable BatchStamp stamp)
+      implements ReplicationMessage {
+    public RaftBatch(List<RaftPacket> packets, long socketId) {
+      this(packets, socketId, null);
+    }
+  }
+
+  /**
+   * The number of a batch among those of the sender's run.
+   *
+   * @param recipientSequence the highest that the sender has received from {@code recipientRunId}
+   */
+  record BatchStamp(long runId, long sequence, long recipientRunId, long recipientSequence) {}
+
+  /** Asks a voter of a group that does not exist yet to send each voter a {@link GroupInquiry}. */
+  @Added
+  record PrepareGroup(Placement placement) implements ReplicationMessage {}
+
+  /** Succeeds if the node has no trace of the group whose first placement has {@code version}. */
+  @Added
+  record GroupInquiry(long groupId, long version) implements ReplicationMessage {}
+
+  /** The reply to a {@link PrepareGroup} or {@link GroupInquiry} that succeeds. */
+  @Added
+  record FounderReply(long nodeId) implements ReplicationMessage {}
+
+  /** Creates the first replica of a new cell. */
+  record CreateGroup(Placement placement) implements ReplicationMessage {}
+}

@@ -1,0 +1,77 @@
+package dev.coppice.server.message;
+
+
+import dev.coppice.protocol.codec.Added;
+import dev.coppice.protocol.message.ClientMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Scans that a query's coordinator sends to other nodes. */
+public sealed interface ScanMessage extends NodeMessage {
+  /**
+   * Asks a node for the nearest points of some of its cells within a closed ball.
+   *
+   * @param lowerBounds for each cell, the radius below which the sender does not need it
+   * @param lookbackNanos how far before its arrival the request needs departure records
+   * @param timeoutNanos how long after its arrival a scan is still worth starting
+   * @param costClass selects the queue; 0 is that of the cheapest queries
+   * @param demandCount the queries that this one represents, including those waiting at its client
+   * @param isRetry the sender has no better replica, so a scan waits for one that lags
+   * @param isLeaseForbidden each cell must be read by ReadIndex
+   */
+  record ScanRequest(
+      long[] labels,
+      double[] lowerBounds,
+      float[] query,
+      int k,
+      double squaredRadius,
+      long lookbackNanos,
+      long timeoutNanos,
+      int costClass,
+      int demandCount,
+      boolean isRetry,
+      @Added boolean isLeaseForbidden)
+      implements ScanMessage {
+    public ScanRequest withoutLeases() {
+      return new ScanRequest(
+          labels,
+          lowerBounds,
+          query,
+          k,
+          squaredRadius,
+          lookbackNanos,
+          timeoutNanos,
+          costClass,
+          demandCount,
+          isRetry,
+          true);
+    }
+  }
+
+  /**
+   * The linearizable read of one whole cell, or the redirect or error that prevented it.
+   *
+   * @param leafIds the leaves that the cell owned in the state that was read, sorted
+   */
+  record CellOutcome(long label, long[] leafIds, @Nullable ClientMessage failure) {}
+
+  /**
+   * The merged result of a {@link ScanRequest}.
+   *
+   * @param cells omits the cells that the other cells' neighbors have excluded
+   * @param departures the recent departures whose two vectors both lie in the ball
+   * @param coveredNanos {@code departures} is complete for this long before the reply
+   * @param scanNanos the request's share of the time of its passes
+   * @param delayNanos the node's queueing delay for the request's cost class
+   */
+  record ScanReply(
+      List<CellOutcome> cells,
+      long[] ids,
+      double[] squaredDistances,
+      List<Departure> departures,
+      long coveredNanos,
+      long vectorsScanned,
+      long scanNanos,
+      long delayNanos)
+      implements ScanMessage {}
+}

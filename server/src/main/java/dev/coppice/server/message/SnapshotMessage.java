@@ -1,0 +1,41 @@
+package dev.coppice.server.message;
+
+
+import dev.coppice.protocol.codec.Added;
+import dev.coppice.raft.SnapshotMetadata;
+
+/** The transfer of a replica's checkpoint and segment files. */
+public sealed interface SnapshotMessage extends NodeMessage {
+  /** Asks a group's leader where the replica on {@code nodeId} should copy a snapshot from. */
+  record SnapshotSourceRequest(long groupId, long nodeId) implements SnapshotMessage {}
+
+  /**
+   * The reply to a {@link SnapshotSourceRequest}.
+   *
+   * @param isPaced the copy is for a new voter and yields to queries, unlike that of a read replica
+   */
+  record SnapshotSourceReply(long nodeId, @Added boolean isPaced) implements SnapshotMessage {}
+
+  /**
+   * Asks a replica to pin a snapshot whose index is at least {@code minIndex}.
+   *
+   * @param allowsRelay whether a replica that is still copying may offer what it receives
+   * @param nodeId the receiver; 0 from release 0.5.0
+   */
+  record SnapshotRequest(long groupId, long minIndex, boolean allowsRelay, @Added long nodeId)
+      implements SnapshotMessage {}
+
+  /** A pinned snapshot. {@code fileSizes} follows the order of {@code image.getFileIds()}. */
+  record SnapshotOffer(
+      long sessionId, SnapshotMetadata metadata, MachineImage image, long[] fileSizes)
+      implements SnapshotMessage {}
+
+  /** Reads a pinned file from {@code offset}. */
+  record ChunkRequest(long sessionId, long fileId, long offset) implements SnapshotMessage {}
+
+  /** The next bytes of a file. */
+  record ChunkReply(byte[] bytes) implements SnapshotMessage {}
+
+  /** Ends a snapshot session. {@code isCorrupt} asks the source to verify its files. */
+  record SnapshotRelease(long sessionId, boolean isCorrupt) implements SnapshotMessage {}
+}

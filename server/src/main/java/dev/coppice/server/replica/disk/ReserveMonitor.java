@@ -1,0 +1,71 @@
+package dev.coppice.server.replica.disk;
+
+import dev.coppice.server.message.WriteRestriction;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.replica.MemoryUsage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Divides the reserve of a full disk: upserts stop first, then insertions, then deletes, and the
+ * rest is for elections. Leaders apply the restriction before they append, because an entry that a
+ * majority cannot store blocks all later ones. See journal/full-disks-refuse-deletes.md.
+ */
+public final class ReserveMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReserveMonitor.class);
+
+  // Each kind of write needs more than this fraction of the reserve.
+  private static final double UPSERT_FRACTION = 3.0 / 8;
+  private static final double INSERTION_FRACTION = 2.0 / 8;
+  private static final double PROPOSED_INSERTION_FRACTION = 1.0 / 8;
+  private static final double DELETE_FRACTION = 1.0 / 16;
+  private static final double BLOCKING_INSERTION_FRACTION = 1.0 / 32;
+
+  private final NodeStore store;
+  private final MemoryUsage memory;
+  private WriteRestriction restriction = WriteRestriction.NONE;
+
+  public ReserveMonitor(NodeStore store, MemoryUsage memory) {
+    this.store = store;
+    this.memory = memory;
+  }
+
+  public WriteRestriction getRestriction() {
+    return restriction;
+  }
+
+  /** Measures the reserve and the write buffers, and returns whether the restriction has risen. */
+  public boolean updateRestriction() {
+    WriteRestriction previous = restriction;
+    restriction = store.isDiskFull() ? computeRestriction() : WriteRestriction.NONE;
+    memory.setRefusesUpserts(store.isDiskFull());
+    if (restriction != previous) {
+      LOGGER.warn("The writes that the node refuses for lack of space are now: {}", restriction);
+    }
+    return !previous.includes(restriction);
+  }
+
+  /**
+   * Returns whether insertions fit that a leader proposed before it knew the restriction.
+   *
+   * @param isNeededForQuorum the group commits nothing until a full disk has stored them
+   */
+  public boolean canAppendInsertions(boolean isNeededForQuorum) {
+    return store.getUsableReserveFraction()
+            > (isNeededForQuorum ? BLOCKING_INSERTION_FRACTION : PROPOSED_INSERTION_FRACTION)
+        && memory.hasBufferHeadroom();
+  }
+
+  private WriteRestriction computeRestriction() {
+    double usableFraction = store.getUsableReserveFraction();
+    if (usableFraction <= DELETE_FRACTION) {
+      return WriteRestriction.ALL_WRITES;
+    }
+    if (usableFraction <= INSERTION_FRACTION || memory.areAllBuffersFull()) {
+      return WriteRestriction.INSERTIONS;
+    }
+    return usableFraction <= UPSERT_FRACTION || memory.isAnyBufferFull()
+        ? WriteRestriction.UPSERTS
+        : WriteRestriction.NONE;
+  }
+}

@@ -1,0 +1,156 @@
+package dev.coppice.server.replica.restart;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.cluster.Fact.Placement;
+import dev.coppice.protocol.cluster.FeatureLevel;
+import dev.coppice.protocol.cluster.Ids;
+import dev.coppice.protocol.message.AdminMessage.StatsReply;
+import dev.coppice.protocol.message.AdminMessage.StatsRequest;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.Message;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.server.message.ReplicationMessage.FounderReply;
+import dev.coppice.server.message.ReplicationMessage.GroupInquiry;
+import dev.coppice.server.message.ReplicationMessage.PrepareGroup;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.runtime.NodeContext;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.function.Consumer;
+
+/**
+ * Proves that the first voters of a group have lost no state in it, so that they start as recovered
+ * and the group tolerates a fault from its creation on. See journal/restart-rule.md.
+ *
+ * <p>A node that finds no trace of a group may have been restored to a time before it. A vote or
+ * acknowledgment that it has forgotten went to another voter, which then knows the group. So the
+ * node has lost nothing if, after its start, no other voter knows the group. The proof is kept in
+ * memory, and so ends with the process.
+ */
+public final class GroupFounder {
+  private static final int MIN_FEATURE_LEVEL = 2;
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** Bounds the proofs of groups that were never created. The oldest one is dropped. */
+  private static final int MAX_PREPARED_COUNT = 4096;
+
+  private final NodeContext context;
+  private final ReplicaSet replicas;
+  private final Long2LongLinkedOpenHashMap memberIdsByGroupId = new Long2LongLinkedOpenHashMap();
+
+  public GroupFounder(ReplicaSet replicas) {
+    this.replicas = replicas;
+    context = replicas.context;
+  }
+
+  /**
+   * Passes true to {@code onDone} if all voters have the proof. No node may learn {@code placement}
+   * before that. During an upgrade from 0.4.0 it only checks that they are running, and the group's
+   * first election needs them all.
+   */
+  public static void prepareVoters(
+      NodeContext context, Placement placement, Consumer<Boolean> onDone) {
+    boolean isSupported =
+        FeatureLevel.getClusterLevel(context.map().getNodes()) >= MIN_FEATURE_LEVEL;
+    Message request = isSupported ? new PrepareGroup(placement) : new StatsRequest();
+    callNodes(context, placement.voterNodeIds(), request, onDone);
+  }
+
+  /** Returns the member id of a voter in the first placement of a Raft group. */
+  public static long createMemberId(long nodeId, long placementVersion) {
+    return Ids.createMemberId(nodeId, placementVersion == 1 ? 0 : placementVersion);
+  }
+
+  public void prepareGroup(PrepareGroup message, Request request) {
+    Placement placement = message.placement();
+    callNodes(
+        context,
+        placement.voterNodeIds(),
+        new GroupInquiry(placement.groupId(), placement.version()),
+        isUnknown -> {
+          if (isUnknown) {
+            memberIdsByGroupId.putAndMoveToLast(
+                placement.groupId(), createMemberId(context.nodeId(), placement.version()));
+            if (memberIdsByGroupId.size() > MAX_PREPARED_COUNT) {
+              memberIdsByGroupId.removeFirstLong();
+            }
+          }
+          sendReply(request, placement.groupId(), isUnknown);
+        });
+  }
+
+  /** An empty replica can vote before the map has its placement. */
+  public void answerInquiry(GroupInquiry inquiry, Request request) {
+    long groupId = inquiry.groupId();
+    long memberId = createMemberId(context.nodeId(), inquiry.version());
+    Placement placement = context.map().getPlacement(groupId);
+    Replica replica = replicas.find(groupId);
+    boolean isKnown =
+        (placement != null && placement.version() >= inquiry.version())
+            || (replica != null && replica.getRaft().getMemberId() >= memberId)
+            || replicas.store.isRemoved(groupId, memberId);
+    sendReply(request, groupId, !isKnown);
+  }
+
+  /**
+   * Returns whether no earlier run of this node has acted as {@code memberId}. Call it only for the
+   * member's first replica in this run. The groups of a new cluster need no inquiry in the run that
+   * has generated the node id.
+   */
+  public boolean takeProof(long groupId, long memberId) {
+    return memberIdsByGroupId.remove(groupId, memberId)
+        || (replicas.store.isFirstRun()
+            && groupId <= Ids.FIRST_LABEL
+            && Ids.getIncarnation(memberId) == 0);
+  }
+
+  private void sendReply(Request request, long groupId, boolean isUnknown) {
+    if (isUnknown) {
+      request.reply(new FounderReply(context.nodeId()));
+    } else {
+      request.replyError(
+          ErrorCode.UNAVAILABLE, Ids.formatGroup(groupId) + " may have been created already");
+    }
+  }
+
+  /** Passes true to {@code onDone} if each node, and no successor at its address, has agreed. */
+  private static void callNodes(
+      NodeContext context, long[] nodeIds, Message request, Consumer<Boolean> onDone) {
+    var replies =
+        new Consumer<Boolean>() {
+          int pendingCount = nodeIds.length;
+          boolean isUnanimous = true;
+
+          @Override
+          public void accept(Boolean hasAgreed) {
+            isUnanimous &= hasAgreed;
+            if (--pendingCount == 0) {
+              onDone.accept(isUnanimous);
+            }
+          }
+        };
+    for (long nodeId : nodeIds) {
+      String address = context.map().getAddress(nodeId);
+      if (address == null) {
+        replies.accept(false);
+      } else {
+        context
+            .rpc()
+            .call(
+                address,
+                request,
+                TIMEOUT_NANOS,
+                reply -> replies.accept(getAgreeingNodeId(reply) == nodeId));
+      }
+    }
+  }
+
+  private static long getAgreeingNodeId(Message reply) {
+    return switch (reply) {
+      case FounderReply founder -> founder.nodeId();
+      case StatsReply stats -> stats.stats().nodeId();
+      default -> 0;
+    };
+  }
+}

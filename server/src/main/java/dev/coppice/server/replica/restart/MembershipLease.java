@@ -1,0 +1,88 @@
+package dev.coppice.server.replica.restart;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.raft.ClockDrift;
+import dev.coppice.server.persistence.NodeStore;
+import dev.coppice.server.storage.CommitPositions;
+
+/**
+ * Proves that no recovery has evicted a node while it was stopped. A recovery evicts only nodes
+ * that have been silent for {@link #EVICTION_DELAY_NANOS}, which exceeds any stop that the lease
+ * outlasts. See journal/evicted-nodes-acknowledge-lost-writes.md.
+ */
+public final class MembershipLease {
+  private static final long DURATION_NANOS = SECONDS.toNanos(20);
+
+  /** The probes of a recovery may miss a shorter run, so that does not renew the lease. */
+  public static final long MIN_UPTIME_NANOS = SECONDS.toNanos(3);
+
+  /** Covers the lease, and the uptime before and after it that the probes may miss. */
+  public static final long EVICTION_DELAY_NANOS =
+      ClockDrift.computeMaxNanos(DURATION_NANOS) + 2 * MIN_UPTIME_NANOS;
+
+  private final Scheduler scheduler;
+  private final CommitPositions positions;
+  private final long minUptimeNanos;
+  private long firstRenewalNanos = Long.MAX_VALUE;
+  private long pauseEndNanos = Long.MIN_VALUE;
+  private long lastTickNanos;
+  private boolean isHeld;
+
+  public MembershipLease(Scheduler scheduler, NodeStore store) {
+    this.scheduler = scheduler;
+    positions = store.getCommitPositions();
+    // No recovery has probed a node before its first run.
+    minUptimeNanos = store.isFirstRun() ? 0 : MIN_UPTIME_NANOS;
+  }
+
+  /** Takes over the lease of the previous run. Call it once the node answers a recovery. */
+  public void start() {
+    resumeLease(minUptimeNanos);
+  }
+
+  private void resumeLease(long renewalDelayNanos) {
+    long startNanos = scheduler.getMachineNanos();
+    lastTickNanos = startNanos;
+    firstRenewalNanos = startNanos + renewalDelayNanos;
+    isHeld = startNanos < positions.getLeaseExpiryNanos();
+  }
+
+  /**
+   * Renews the lease. A node without one acquires it once {@code isNodeRecovered}, and the
+   * directory has had a quorum and answered a report after the node's last pause.
+   *
+   * @param lastReportNanos a time on the machine's clock that precedes both
+   */
+  public void tick(boolean isNodeRecovered, long lastReportNanos) {
+    long nowNanos = scheduler.getMachineNanos();
+    checkPause(nowNanos);
+    lastTickNanos = nowNanos;
+    isHeld |= isNodeRecovered && lastReportNanos >= pauseEndNanos;
+    if (isHeld && nowNanos >= firstRenewalNanos) {
+      positions.storeLeaseExpiry(nowNanos + DURATION_NANOS);
+    }
+  }
+
+  /** Returns the end of the last pause on the machine's clock, or {@code Long.MIN_VALUE}. */
+  public long getPauseEndNanos() {
+    return pauseEndNanos;
+  }
+
+  /** Returns whether the node's map has the evictions of every recovery that could reach it. */
+  public boolean isHeld() {
+    if (isHeld) {
+      checkPause(scheduler.getMachineNanos());
+    }
+    return isHeld;
+  }
+
+  /** A recovery cannot distinguish a pause from a stop, so its end counts as a restart. */
+  private void checkPause(long nowNanos) {
+    if (nowNanos - lastTickNanos > MIN_UPTIME_NANOS) {
+      pauseEndNanos = nowNanos;
+      resumeLease(MIN_UPTIME_NANOS);
+    }
+  }
+}

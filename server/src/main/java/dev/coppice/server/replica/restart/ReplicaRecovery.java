@@ -1,0 +1,98 @@
+package dev.coppice.server.replica.restart;
+
+import dev.coppice.index.PointStore;
+import dev.coppice.raft.Configuration;
+import dev.coppice.raft.Entry;
+import dev.coppice.server.persistence.WalRecord.ReplicaCheckpoint;
+import dev.coppice.server.replica.ReplicaSet;
+import dev.coppice.server.replica.maintenance.Scrubber;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Starts the replicas that the WAL held. Their files are verified in parallel, and no replica
+ * starts before all are known to be intact or have been dropped.
+ */
+public final class ReplicaRecovery {
+  private final ReplicaSet replicas;
+  private final List<ReplicaCheckpoint> checkpoints;
+  private final Runnable onDone;
+  private final Map<Long, List<PointStore>> storesByGroupId = new HashMap<>();
+  private int completedCount;
+
+  public ReplicaRecovery(
+      ReplicaSet replicas, List<ReplicaCheckpoint> checkpoints, Runnable onDone) {
+    this.replicas = replicas;
+    this.checkpoints = checkpoints;
+    this.onDone = onDone;
+  }
+
+  public void start() {
+    for (ReplicaCheckpoint checkpoint : checkpoints) {
+      replicas.openStores(
+          checkpoint.groupId(),
+          checkpoint.image(),
+          stores -> {
+            storesByGroupId.put(checkpoint.groupId(), stores);
+            completeOne();
+          },
+          () -> {
+            dropReplica(checkpoint);
+            completeOne();
+          });
+    }
+    if (checkpoints.isEmpty()) {
+      onDone.run();
+    }
+  }
+
+  private void dropReplica(ReplicaCheckpoint checkpoint) {
+    replicas
+        .getScrubber()
+        .reportCorruption(
+            checkpoint.groupId(),
+            isSoleCopy(checkpoint) || checkpoint.raft().hardState().isHalted(),
+            checkpoint.image().getFileIds());
+    Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::releaseFile);
+    if (isSoleCopy(checkpoint)) {
+      replicas.store.removeReplica(checkpoint.groupId(), checkpoint.memberId());
+    }
+  }
+
+  private static boolean isSoleCopy(ReplicaCheckpoint checkpoint) {
+    Configuration configuration =
+        checkpoint.raft().entries().reversed().stream()
+            .map(Entry::configuration)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(checkpoint.raft().snapshot().configuration());
+    return Scrubber.isSoleVoter(configuration, checkpoint.memberId());
+  }
+
+  private void completeOne() {
+    if (++completedCount < checkpoints.size()) {
+      return;
+    }
+    for (ReplicaCheckpoint checkpoint : checkpoints) {
+      List<PointStore> stores = storesByGroupId.get(checkpoint.groupId());
+      if (stores != null) {
+        // After a split, a dropped replica may have released files that this one shares.
+        Arrays.stream(checkpoint.image().getFileIds()).forEach(replicas.store::retainFile);
+        replicas
+            .startReplica(
+                checkpoint.groupId(),
+                checkpoint.memberId(),
+                checkpoint.raft(),
+                checkpoint.image().metadata(),
+                stores)
+            .probeLeader();
+      } else if (!isSoleCopy(checkpoint)) {
+        replicas.startEmptyReplica(checkpoint.groupId(), checkpoint.memberId());
+      }
+    }
+    onDone.run();
+  }
+}

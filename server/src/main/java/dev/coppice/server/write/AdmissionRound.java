@@ -1,0 +1,283 @@
+package dev.coppice.server.write;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.Row;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.server.idshard.ShardBatch;
+import dev.coppice.server.idshard.WriteOrder;
+import dev.coppice.server.message.PointChanges;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.runtime.PipelinedWrites;
+import dev.coppice.server.write.intent.CellMonitor;
+import dev.coppice.server.write.intent.CellMonitor.Health;
+import dev.coppice.server.write.intent.IntentTask;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, from the applied state of a shard, which waiting rows go into the next batch. */
+final class AdmissionRound {
+  /**
+   * The rows of one request in the batch.
+   *
+   * @param isLast no other row of the request waits for admission
+   * @param startNanos the request, and each earlier write of these rows' ids, had started by then
+   * @param pipelined null if the request has no position on a connection
+   */
+  record AdmittedRows(
+      PendingWrite write,
+      IntList rows,
+      boolean isLast,
+      long startNanos,
+      PipelinedWrites.@Nullable Admission pipelined) {}
+
+  private record RequestKey(String clientId, long sequence) {}
+
+  /** The least that a round takes of a request, however small the chunks are. */
+  private static final int MIN_SLICE_ROW_COUNT = 64;
+
+  /** In a wide tree the first vector of a cluster can take milliseconds to route. */
+  private static final long MAX_DURATION_NANOS = MILLISECONDS.toNanos(20);
+
+  final List<ShardBatch.Admission> admissions = new ArrayList<>();
+  final List<AdmittedRows> admittedRows = new ArrayList<>();
+
+  /** The leaf of each admitted vector, which saves routing it again. */
+  final Long2ObjectMap<TreeNode> newLeaves = new Long2ObjectOpenHashMap<>();
+
+  private final NodeContext context;
+  private final ShardView view;
+
+  private int maxRowCount;
+
+  private final long deadlineNanos;
+
+  /** The ids of this batch and of the requests that wait, so that each id is served in order. */
+  private final LongSet reservedIds = new LongOpenHashSet();
+
+  private final Set<RequestKey> requestKeys = new HashSet<>();
+  private int rowCount;
+
+  AdmissionRound(NodeContext context, ShardView view) {
+    this.context = context;
+    this.view = view;
+    deadlineNanos = context.nanoTime() + MAX_DURATION_NANOS;
+    maxRowCount = getMaxRowCount(context);
+  }
+
+  /** Routing and applying half a chunk stalls the event loops for a few milliseconds. */
+  static int getMaxRowCount(NodeContext context) {
+    return Math.max(
+        MIN_SLICE_ROW_COUNT,
+        PointChanges.getMaxCount(
+            context.tuning().chunkBytes() / 2, context.getSettings().dimension()));
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  boolean isFull() {
+    return rowCount >= maxRowCount;
+  }
+
+  /** Returns the ids that the batch admits for any attempt of {@code message}. */
+  long[] getAdmittedIds(WriteRequest message) {
+    return admissions.stream()
+        .filter(
+            admission ->
+                admission.sequence() == message.sequence()
+                    && admission.clientId().equals(message.clientId()))
+        .flatMapToLong(admission -> Arrays.stream(admission.ids()))
+        .toArray();
+  }
+
+  /** Admits or refuses rows of {@code write}. Returns false if some must wait for a later round. */
+  boolean offerWrite(PendingWrite write) {
+    boolean isWaiting = write.pollProbes() || write.pollBacklog();
+    boolean isPartialAdmissionDue = write.pollPartialAdmission();
+    WriteRequest message = write.message;
+    if ((isWaiting && !isPartialAdmissionDue)
+        || !requestKeys.add(new RequestKey(message.clientId(), message.sequence()))) {
+      return false;
+    }
+    return write.resolveEarlierAttempts()
+        || write.refuseUnknownClient()
+        || write.refuseSessionGrowth()
+        || admitRows(write, isPartialAdmissionDue);
+  }
+
+  /** Ends the wait of a write for which the round has no room, if it is overdue. */
+  boolean refuseIfOverdue(PendingWrite write) {
+    return write.isOverdue()
+        && requestKeys.add(new RequestKey(write.message.clientId(), write.message.sequence()))
+        && (write.resolveEarlierAttempts() || write.refuseIfOverdue());
+  }
+
+  private boolean admitRows(PendingWrite write, boolean isPartialAdmissionDue) {
+    long[] ids = write.message.ids();
+    var rows = new IntArrayList(ids.length);
+    var remainingRows = new BitSet();
+    boolean mustWait = false;
+    boolean areAllWaitsBlocked = true;
+    boolean mayAdmitPart = isPartialAdmissionDue;
+    for (int row = 0; row < ids.length; row++) {
+      if (!write.isAdmitted(row)) {
+        Health health;
+        boolean isContended = true;
+        if (write.checkStale(row)) {
+          health = Health.UNAVAILABLE;
+        } else if (!view.getReservations().claimTurn(ids[row], write)) {
+          health = Health.UNDECIDED;
+          // The write whose turn it is may in turn wait for an id that this one holds.
+          mayAdmitPart = true;
+        } else if (!reservedIds.add(ids[row])) {
+          health = Health.UNDECIDED;
+        } else {
+          health = rows.size() < maxRowCount ? checkRow(write, row) : Health.UNDECIDED;
+          isContended = false;
+        }
+        boolean isRowBlocked = write.pollRowBlocked() || isContended;
+        areAllWaitsBlocked &= health != Health.UNDECIDED || isRowBlocked;
+        if (health == Health.AVAILABLE) {
+          rows.add(row);
+        } else {
+          remainingRows.set(row);
+          mustWait |= health == Health.UNDECIDED;
+        }
+        if ((mustWait || !rows.isEmpty()) && context.nanoTime() > deadlineNanos) {
+          maxRowCount = rows.size();
+        }
+      }
+    }
+    // The rows that would wait come again with the stale ones.
+    mustWait &= !write.needsNewToken();
+    if (mustWait) {
+      boolean isSliceFull = !rows.isEmpty() && rows.size() >= maxRowCount;
+      if (!isSliceFull && write.refuseIfOverdue()) {
+        return true;
+      }
+      if (rows.isEmpty() || (!mayAdmitPart && rows.size() < maxRowCount)) {
+        return rows.isEmpty() && areAllWaitsBlocked && write.refuseIfBlocking();
+      }
+      write.startPartialAdmission();
+    } else if (!write.needsNewToken()) {
+      context.counters().add(Counter.POINTS_REFUSED, remainingRows.cardinality());
+    }
+    if (rows.isEmpty()) {
+      write.finishAdmission();
+    } else {
+      admissions.add(createAdmission(write, rows, remainingRows));
+      PipelinedWrites.Admission pipelined =
+          view.getShard()
+              .getOrder()
+              .createPipelinedAdmission(
+                  write.message.fence(), rows.intStream().mapToLong(row -> ids[row]));
+      admittedRows.add(
+          new AdmittedRows(write, rows, !mustWait, findLatestStartNanos(write, rows), pipelined));
+      rowCount += rows.size();
+    }
+    return !mustWait;
+  }
+
+  private long findLatestStartNanos(PendingWrite write, IntList rows) {
+    WriteOrder order = view.getShard().getOrder();
+    return rows.intStream()
+        .mapToLong(row -> order.getLastStartNanos(write.message.ids()[row]))
+        .reduce(write.startNanos, Math::max);
+  }
+
+  /**
+   * Checks that the id has no open intent, and that the cells of its two vectors have a majority.
+   */
+  private Health checkRow(PendingWrite write, int row) {
+    WriteRequest message = write.message;
+    long id = message.ids()[row];
+    IntentTask openTask = view.getOpenTask(id);
+    if (openTask != null) {
+      return checkOpenTask(write, openTask);
+    }
+    if (message.vectors().length > 0) {
+      TreeNode leaf = write.findNewLeaf(row);
+      newLeaves.put(id, leaf);
+      Health health = write.requireLeaf(leaf);
+      if (health != Health.AVAILABLE) {
+        return health;
+      }
+      if (write.checkFullDisks(leaf)) {
+        return Health.UNAVAILABLE;
+      }
+      if (write.checkBacklog(leaf)) {
+        return Health.UNDECIDED;
+      }
+    }
+    Row old = view.getShard().getRows().find(id);
+    if (write.checkDroppedWrite(row, old)) {
+      return Health.UNAVAILABLE;
+    }
+    if (old == null) {
+      return Health.AVAILABLE;
+    }
+    if (write.checkConflict(row, old.vector())) {
+      return Health.UNAVAILABLE;
+    }
+    TreeNode oldLeaf = context.map().getTree().findLeaf(old.vector());
+    Health health = write.requireLeaf(oldLeaf);
+    return health == Health.AVAILABLE && write.checkBacklog(oldLeaf) ? Health.UNDECIDED : health;
+  }
+
+  /** A row waits for the id's open intent, however slow, unless that one needs a lost cell. */
+  private Health checkOpenTask(PendingWrite write, IntentTask task) {
+    write.markRowBlocked();
+    boolean isDelayed = context.nanoTime() - task.startNanos > CellMonitor.AVAILABLE_NANOS;
+    return isDelayed
+            && (write.checkCell(task.getLastLeaf().owner()) == Health.UNAVAILABLE
+                || write.checkLeaf(task.getLastLeaf()) == Health.UNAVAILABLE)
+        ? Health.UNAVAILABLE
+        : Health.UNDECIDED;
+  }
+
+  private ShardBatch.Admission createAdmission(
+      PendingWrite write, IntList rows, BitSet remainingRows) {
+    WriteRequest message = write.message;
+    long[] ids = message.ids();
+    float[] vectors = message.vectors();
+    if (rows.size() < ids.length) {
+      int rowLength = vectors.length / ids.length;
+      ids = new long[rows.size()];
+      vectors = new float[rows.size() * rowLength];
+      for (int index = 0; index < ids.length; index++) {
+        ids[index] = message.ids()[rows.getInt(index)];
+        System.arraycopy(
+            message.vectors(),
+            rows.getInt(index) * rowLength,
+            vectors,
+            index * rowLength,
+            rowLength);
+      }
+    }
+    long contentHash = view.canExtendAdmissions() ? write.contentHash : 0;
+    return new ShardBatch.Admission(
+        message.clientId(),
+        message.sequence(),
+        message.minOpenSequence(),
+        ids,
+        vectors,
+        RefusedRows.encode(remainingRows, message.ids(), contentHash),
+        contentHash,
+        view.canExtendAdmissions() && write.reliesOnSequence());
+  }
+}

@@ -1,0 +1,386 @@
+package dev.coppice.server.write;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.index.CorruptSegmentException;
+import dev.coppice.protocol.message.ClientMessage.ErrorReply;
+import dev.coppice.protocol.message.ClientMessage.RedirectReply;
+import dev.coppice.protocol.message.ErrorCode;
+import dev.coppice.protocol.message.WriteMessage.WriteRequest;
+import dev.coppice.protocol.rpc.Request;
+import dev.coppice.protocol.runtime.Scheduler;
+import dev.coppice.server.idshard.IdShard;
+import dev.coppice.server.idshard.Intent;
+import dev.coppice.server.idshard.SessionTable;
+import dev.coppice.server.idshard.ShardBatch;
+import dev.coppice.server.message.Watermark;
+import dev.coppice.server.message.WriteRestriction;
+import dev.coppice.server.replica.GroupReplacer;
+import dev.coppice.server.replica.LeaderRole;
+import dev.coppice.server.replica.Replica;
+import dev.coppice.server.runtime.Counters.Counter;
+import dev.coppice.server.runtime.NodeContext;
+import dev.coppice.server.write.intent.CellMonitor.Health;
+import dev.coppice.server.write.intent.CellWindows;
+import dev.coppice.server.write.intent.IntentTask;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader role of an ID shard. It commits a batch of intents, has the cells apply them, and then
+ * acknowledges. A new leader first resumes the intents that are open.
+ */
+public final class ShardLeader implements LeaderRole, ShardView, IntentTask.Owner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardLeader.class);
+
+  /** Completions wait this long for a batch that would be proposed anyway. */
+  private static final long COMPLETION_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** After its own outage, a node needs this long to reach the cells that were up all along. */
+  private static final long RECONNECT_NANOS = MILLISECONDS.toNanos(300);
+
+  /** The period of empty batches while the age of the sessions decides on refusals. */
+  private static final long SESSION_CLOCK_PERIOD_NANOS = MINUTES.toNanos(1);
+
+  private static final int EXTENDED_ADMISSION_LEVEL = 3;
+
+  private final NodeContext context;
+  private final Replica replica;
+  private final IdShard shard;
+  private final CellWriter cellWriter;
+  private final ShardMemory memory;
+  private final IdReservations reservations;
+  private final Deque<PendingWrite> waitingWrites = new ArrayDeque<>();
+
+  /** The requests that left the queue and may not have been answered. */
+  private final List<PendingWrite> admittedWrites = new ArrayList<>();
+
+  private final Long2ObjectMap<IntentTask> openTasks = new Long2ObjectOpenHashMap<>();
+  private final LongArrayList completedVersions = new LongArrayList();
+
+  /** One instance, so that a probe has this leader as a listener only once. */
+  private final Runnable admissionTrigger = this::scheduleAdmission;
+
+  private @Nullable AdmissionRound roundInFlight;
+  private Scheduler.@Nullable Timer completionTimer;
+  private long lastBatchNanos;
+  private boolean isAdmissionScheduled;
+  private boolean isCompletionDue;
+  private boolean canExtendAdmissions;
+  private boolean refusesUpserts;
+  private boolean isClosed;
+
+  public ShardLeader(
+      NodeContext context, Replica replica, CellWriter cellWriter, ShardMemory memory) {
+    this.memory = memory;
+    this.context = context;
+    this.replica = replica;
+    this.shard = (IdShard) replica.getMachine();
+    this.cellWriter = cellWriter;
+    reservations = new IdReservations(context.scheduler(), admissionTrigger);
+    lastBatchNanos = context.nanoTime();
+    if (GroupReplacer.isReplacement(replica)) {
+      shard.getSessions().recordRebuild();
+    }
+    context.counters().add(Counter.INTENTS_RESUMED, shard.getOpenIntents().size());
+    shard.getOpenIntents().forEach(this::startTask);
+    shard.setIntentListener(this::startTask);
+  }
+
+  @Override
+  public void handleRequest(Request request) {
+    if (!(request.getMessage() instanceof WriteRequest message)) {
+      request.replyError(
+          ErrorCode.INVALID_ARGUMENT,
+          "an ID shard does not handle " + request.getMessage().getClass().getSimpleName());
+      return;
+    }
+    waitingWrites.add(new PendingWrite(context, this, message, request, this::getProposedIds));
+    scheduleAdmission();
+  }
+
+  @Override
+  public void tick() {
+    admittedWrites.removeIf(PendingWrite::isAnswered);
+    canExtendAdmissions =
+        canExtendAdmissions || context.map().getFeatureLevel() >= EXTENDED_ADMISSION_LEVEL;
+    SessionTable sessions = shard.getSessions();
+    if (context.nanoTime() - lastBatchNanos > SESSION_CLOCK_PERIOD_NANOS
+        // A batch proves to a later recovery that the refill has ended.
+        && !context.map().getRecovery().isRebuilding(replica.getGroupId())
+        && (sessions.mayRefuseClients() || sessions.getHeapBytes() >= getSessionLimitBytes())) {
+      isCompletionDue = true;
+      scheduleAdmission();
+    }
+    if (!waitingWrites.isEmpty()) {
+      // A leader that is cut off steps down only if it has something to confirm.
+      replica.read(_ -> {});
+      scheduleAdmission();
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    shard.setIntentListener(_ -> {});
+    openTasks.values().forEach(cellWriter.getBacklog()::removeTask);
+    openTasks.values().forEach(cellWriter.getWindows()::removeStep);
+    var unknown = new ErrorReply(ErrorCode.OUTCOME_UNKNOWN, "the ID shard's leader changed");
+    admittedWrites.forEach(write -> write.sendReply(unknown));
+    for (PendingWrite write : waitingWrites) {
+      boolean mayHaveEffect = write.hasAdmittedRows() || getProposedIds(write.message).length > 0;
+      write.sendReply(mayHaveEffect ? unknown : new RedirectReply(0, null));
+    }
+  }
+
+  @Override
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  @Override
+  public Watermark createWatermark(long version) {
+    return shard.createWatermark(version);
+  }
+
+  @Override
+  public IdShard getShard() {
+    return shard;
+  }
+
+  @Override
+  public IdReservations getReservations() {
+    return reservations;
+  }
+
+  @Override
+  public long getSessionLimitBytes() {
+    return memory.getSessionLimitBytes(shard.getSessions().getHeapBytes());
+  }
+
+  @Override
+  public boolean canExtendAdmissions() {
+    return canExtendAdmissions;
+  }
+
+  @Override
+  public @Nullable IntentTask getOpenTask(long id) {
+    return openTasks.get(id);
+  }
+
+  @Override
+  public Health checkCellHealth(long label, long arrivalNanos) {
+    return cellWriter.getMonitor().checkHealth(label, arrivalNanos, admissionTrigger);
+  }
+
+  @Override
+  public boolean refusesUpserts(long label) {
+    return refusesUpserts || cellWriter.getMonitor().refusesUpserts(label);
+  }
+
+  @Override
+  public boolean checkCellBacklog(long label, double maxUtilization, long maxDelayNanos) {
+    CellWindows windows = cellWriter.getWindows();
+    boolean hasBacklog =
+        (windows.getUtilization(label) > maxUtilization
+                || windows.getDelayNanos(label) > maxDelayNanos)
+            // Deletes bypass the insertions that wait for disk space.
+            && !cellWriter.getMonitor().refusesUpserts(label);
+    if (hasBacklog) {
+      windows.addListener(label, admissionTrigger);
+    }
+    return hasBacklog;
+  }
+
+  @Override
+  public boolean isCellStalled(long label) {
+    return cellWriter.getMonitor().isStalled(label);
+  }
+
+  @Override
+  public Health checkLeafHealth(TreeNode leaf) {
+    Health health = cellWriter.checkLeafHealth(leaf, admissionTrigger);
+    return health == Health.AVAILABLE && !memory.hasRoom(leaf) ? Health.UNDECIDED : health;
+  }
+
+  @Override
+  public void confirmQuorum(Consumer<Boolean> onDone) {
+    replica.read(
+        hasQuorum ->
+            context
+                .scheduler()
+                .schedule(
+                    RECONNECT_NANOS,
+                    () -> {
+                      onDone.accept(hasQuorum);
+                      scheduleAdmission();
+                    }));
+  }
+
+  private void scheduleAdmission() {
+    if (!isAdmissionScheduled) {
+      isAdmissionScheduled = true;
+      context.scheduler().defer(this::admitWrites);
+    }
+  }
+
+  @Override
+  public void onTaskDone(IntentTask task) {
+    openTasks.remove(task.intent.id());
+    cellWriter.getBacklog().removeTask(task);
+    context.counters().increment(Counter.POINTS_WRITTEN);
+    if (completedVersions.isEmpty()) {
+      completionTimer =
+          context
+              .scheduler()
+              .schedule(
+                  COMPLETION_DELAY_NANOS,
+                  () -> {
+                    isCompletionDue = true;
+                    scheduleAdmission();
+                  });
+    }
+    completedVersions.add(task.intent.version());
+    // The completions of a large batch do not wait, because every replica holds their vectors.
+    isCompletionDue |=
+        openTasks.isEmpty()
+            && (memory.hasWaitingShards()
+                || 2 * completedVersions.size() >= AdmissionRound.getMaxRowCount(context));
+    if (isCompletionDue || !waitingWrites.isEmpty()) {
+      scheduleAdmission();
+    }
+  }
+
+  /**
+   * Either a successor has completed the intent, or the shard has lost the log in which its version
+   * completed. A read tells which, because it reflects every completion that a cell can know.
+   */
+  @Override
+  public void onInsertionFenced(IntentTask task) {
+    if (isClosed) {
+      return;
+    }
+    replica.read(
+        isCurrent -> {
+          // After the term, a snapshot may have replaced the state machine that this role knows.
+          if (isCurrent && !isClosed && shard.isOpen(task.intent)) {
+            context.scheduler().defer(() -> haltAfterRollback(task.intent));
+          } else {
+            cellWriter.submitTask(task);
+          }
+        });
+  }
+
+  private void haltAfterRollback(Intent intent) {
+    if (!replica.isHalted()) {
+      LOGGER.error(
+          "ID shard {} has been rolled back: a cell knows version={} as completed, but the shard"
+              + " has assigned it again.",
+          shard.getShardIndex(),
+          intent.version());
+      replica.halt();
+    }
+  }
+
+  private long[] getProposedIds(WriteRequest message) {
+    return roundInFlight == null ? new long[0] : roundInFlight.getAdmittedIds(message);
+  }
+
+  private void startTask(Intent intent) {
+    var task = new IntentTask(this, intent, context.nanoTime());
+    if (roundInFlight != null && task.isInsertionDue) {
+      task.leaf = roundInFlight.newLeaves.get(intent.id());
+    }
+    openTasks.put(intent.id(), task);
+    cellWriter.submitTask(task);
+  }
+
+  private void admitWrites() {
+    isAdmissionScheduled = false;
+    if (isClosed || roundInFlight != null) {
+      return;
+    }
+    var round = new AdmissionRound(context, this);
+    try {
+      if (waitingWrites.isEmpty() || memory.checkRoom(admissionTrigger)) {
+        offerWaitingWrites(round);
+      } else {
+        waitingWrites.removeIf(PendingWrite::isAnswered);
+        waitingWrites.forEach(PendingWrite::markBlocked);
+        isCompletionDue |= openTasks.isEmpty() && !completedVersions.isEmpty();
+      }
+    } catch (CorruptSegmentException corruption) {
+      replica.dropAsCorrupt(corruption);
+      return;
+    }
+    if (!round.admissions.isEmpty() || isCompletionDue) {
+      proposeBatch(round);
+    }
+  }
+
+  private void offerWaitingWrites(AdmissionRound round) {
+    refusesUpserts = replica.isRestricted(WriteRestriction.UPSERTS);
+    for (int count = waitingWrites.size(); count > 0; count--) {
+      // The write stays queued during the offer, so that close() answers it after an exception.
+      PendingWrite write = waitingWrites.element();
+      if (write.isAnswered()
+          || (round.isFull() ? round.refuseIfOverdue(write) : round.offerWrite(write))) {
+        admittedWrites.add(waitingWrites.remove());
+      } else {
+        waitingWrites.add(waitingWrites.remove());
+      }
+    }
+  }
+
+  private void proposeBatch(AdmissionRound round) {
+    long elapsedMillis = NANOSECONDS.toMillis(context.nanoTime() - lastBatchNanos);
+    lastBatchNanos += MILLISECONDS.toNanos(elapsedMillis);
+    byte[] command =
+        ShardBatch.CODEC.encode(
+            new ShardBatch(elapsedMillis, completedVersions.toLongArray(), round.admissions));
+    completedVersions.clear();
+    isCompletionDue = false;
+    if (completionTimer != null) {
+      completionTimer.cancel();
+    }
+    roundInFlight = round;
+    memory.chargeProposal(round.getRowCount());
+    replica.propose(
+        command,
+        _ -> {
+          roundInFlight = null;
+          memory.releaseProposal(round.getRowCount());
+          if (!isClosed) {
+            for (int index = 0; index < round.admittedRows.size(); index++) {
+              AdmissionRound.AdmittedRows admitted = round.admittedRows.get(index);
+              shard.getOrder().setStartNanos(index, admitted.startNanos());
+              if (admitted.pipelined() != null) {
+                shard.getOrder().recordPipelinedAdmission(index, admitted.pipelined());
+              }
+              onCommitted(admitted);
+            }
+            admittedWrites.removeIf(PendingWrite::isAnswered);
+            scheduleAdmission();
+          }
+        });
+  }
+
+  private void onCommitted(AdmissionRound.AdmittedRows admitted) {
+    admitted.rows().forEach((int row) -> admitted.write().markAdmitted(row));
+    if (admitted.isLast()) {
+      admitted.write().finishAdmission();
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.coppice.server.write.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.protocol.runtime.ManualScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class WritePacerTest {
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private double scanNanos;
+  private final WritePacer pacer = new WritePacer(scheduler, () -> (long) scanNanos);
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.5, 7, 10000, true",
+    "0.01, 7, 10000, false",
+    "0.5, 100, 10000, false",
+    "0.5, 7, 50, false"
+  })
+  void delaysOnlyFrequentWritesWithLongTimeoutsBesideScans(
+      double scanCores, int intervalMillis, int timeoutMillis, boolean isWaitExpected) {
+    sendWrites(scanCores, intervalMillis, timeoutMillis);
+    assertThat(sendWrites(scanCores, intervalMillis, timeoutMillis)).containsOnly(isWaitExpected);
+  }
+
+  @Test
+  void commitsOnTheSyncTickOnlyBesideScans() {
+    sendWrites(0.5, 7, 10_000);
+    scheduler.advanceMillis(3 - scheduler.currentTimeMillis() % 2);
+    List<Long> delays = new ArrayList<>();
+    pacer.scheduleCommit(recordDelay(delays));
+    scheduler.advanceMillis(60_000);
+    pacer.scheduleCommit(recordDelay(delays));
+    scheduler.advanceMillis(0);
+    assertThat(delays).containsExactly(1L, 0L);
+  }
+
+  /** Returns for each of 100 writes whether it waits for the tick. */
+  private List<Boolean> sendWrites(double scanCores, int intervalMillis, int timeoutMillis) {
+    List<Boolean> decisions = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      decisions.add(pacer.shouldWaitForTick(timeoutMillis));
+      scheduler.advanceMillis(intervalMillis);
+      scanNanos += scanCores * intervalMillis * 1e6;
+    }
+    return decisions;
+  }
+
+  private Runnable recordDelay(List<Long> delays) {
+    long startMillis = scheduler.currentTimeMillis();
+    return () -> delays.add(scheduler.currentTimeMillis() - startMillis);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.coppice.server.write.intent;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.coppice.geometry.TreeNode;
+import dev.coppice.protocol.runtime.ManualScheduler;
+import dev.coppice.server.write.intent.CellMonitor.Health;
+import org.junit.jupiter.api.Test;
+
+/** A leader of release 0.5.0 lists no read-only leaves, so only its rejections reveal them. */
+final class RejectedLeavesTest {
+  private static final TreeNode LEAF = TreeNode.createLeaf(TreeNode.ROOT_ID, 1);
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final RejectedLeaves leaves = new RejectedLeaves(scheduler);
+
+  @Test
+  void writesWaitAndAreThenRefusedUntilTheLeafAcceptsOne() {
+    rejectRetries(300);
+    assertThat(leaves.checkHealth(LEAF)).isEqualTo(Health.AVAILABLE);
+    rejectRetries(300);
+    assertThat(leaves.checkHealth(LEAF)).isEqualTo(Health.UNDECIDED);
+    rejectRetries(11_000);
+    assertThat(leaves.checkHealth(LEAF)).isEqualTo(Health.UNAVAILABLE);
+    leaves.recordAcceptance(LEAF);
+    assertThat(leaves.checkHealth(LEAF)).isEqualTo(Health.AVAILABLE);
+  }
+
+  @Test
+  void retriesBackOff() {
+    rejectRetries(10_000);
+    assertThat(rejectRetries(2000)).isBetween(2, 4);
+  }
+
+  /** Rejects each retry for {@code durationMillis}, and returns their count. */
+  private int rejectRetries(long durationMillis) {
+    int retryCount = 0;
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; retryCount++) {
+      long delayMillis = NANOSECONDS.toMillis(leaves.recordRejection(LEAF));
+      scheduler.advanceMillis(delayMillis);
+      elapsedMillis += delayMillis;
+    }
+    return retryCount;
+  }
+}
