@@ -17,12 +17,6 @@ from local_cluster import LocalCluster
 TOKEN_HEADER = "Coppice-Write-Token"
 POINT_ID = 9001
 DIMENSION = 8
-WITHOUT_TOKEN = pytest.param(
-    False,
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="no node can date it; see journal/delayed-plain-write.md"
-    ),
-)
 
 
 @dataclass(frozen=True)
@@ -103,7 +97,7 @@ def test_delayed_upsert_of_the_client_does_not_undo_a_delete(
     assert not is_stored(cluster)
 
 
-@pytest.mark.parametrize("has_token", [True, WITHOUT_TOKEN])
+@pytest.mark.parametrize("has_token", [True, False])
 @pytest.mark.parametrize("has_client_id", [False, True])
 def test_delayed_http_upsert_does_not_undo_a_delete(
     cluster: LocalCluster, client: coppice.Client, has_token: bool, has_client_id: bool
@@ -115,6 +109,20 @@ def test_delayed_http_upsert_does_not_undo_a_delete(
 
     send_request(cluster.get_url(), "PUT", "/v1/points", Message({TOKEN_HEADER: token} if has_token else {}, body))
 
+    assert not is_stored(cluster)
+
+
+@pytest.mark.parametrize("node_index", [0, 2])
+def test_delayed_request_after_a_redirect_does_not_undo_a_delete(
+    cluster: LocalCluster, client: coppice.Client, node_index: int
+) -> None:
+    request = Message({}, json.dumps({"points": [{"id": POINT_ID, "vector": [1] * DIMENSION}]}).encode())
+    location = send_request(cluster.get_url(), "POST", "/v1/points/upsert", request)[1].headers["location"]
+    client.delete([POINT_ID])
+
+    status, _ = send_request(cluster.get_url(node_index), "POST", "/v1/points/upsert" + location, request)
+
+    assert status == 307
     assert not is_stored(cluster)
 
 

@@ -76,7 +76,7 @@ def test_connection_follows_a_name_that_led_to_another_node(nodes: Nodes) -> Non
     nodes.wait_for_log("second", "The cluster has id")
 
 
-def test_write_that_waited_on_a_paused_node_is_refused(cluster: LocalCluster) -> None:
+def test_write_that_waited_on_a_paused_node_stores_nothing(cluster: LocalCluster) -> None:
     paused = cluster.get_nodes()[0]
     client = coppice.Client(cluster.get_url(1), discover=False)
     with closing(HTTPConnection(paused["http_url"].removeprefix("http://"))) as connection:
@@ -87,7 +87,7 @@ def test_write_that_waited_on_a_paused_node_is_refused(cluster: LocalCluster) ->
             client.upsert(1, [2] * 8)
         finally:
             os.kill(paused["pid"], signal.SIGCONT)
-        assert connection.getresponse().status == 503
+        assert connection.getresponse().status in (307, 504)
     vector = client.get(1)
     assert vector is not None
     assert vector.tolist() == [2] * 8

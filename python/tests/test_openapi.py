@@ -18,6 +18,7 @@ REQUESTS: list[tuple[str, str, str, Any, int]] = [
     ("put", "/v1/points", "", {"points": [{"id": ID, "vector": VECTOR}]}, 200),
     ("put", "/v1/points", "", {"points": [{"id": 1, "vector": [0.5]}]}, 400),
     ("post", "/v1/points/upsert", "", {"points": [{"id": ID, "vector": VECTOR}]}, 200),
+    ("post", "/v1/points/upsert", "", {"points": [{"id": ID, "vector": VECTOR}]}, 307),
     ("get", "/v1/points/{id}", ID, None, 200),
     ("post", "/v1/search", "", {"id": int(ID), "allow_partial": True, "timeout_ms": 9000}, 200),
     ("post", "/v1/search/batch", "", {"searches": [{"vector": VECTOR, "k": 1}, {"id": 1}]}, 200),
@@ -57,7 +58,7 @@ def test_responses_match_description(cluster: LocalCluster, description: Any) ->
         if body is not None:
             create_validator(description, operation["requestBody"]["content"]).validate(body)
         url = cluster.get_url() + template.format(id=parameter, name=parameter)
-        response = urllib3.request(method, url, json=body, timeout=30)
+        response = urllib3.request(method, url, json=body, timeout=30, redirect=expected_status != 307)
         assert response.status == expected_status, response.data
 
         responses = operation["responses"]

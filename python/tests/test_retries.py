@@ -39,7 +39,6 @@ class ScriptedServer(ThreadingHTTPServer):
         self.replies: list[Reply] = [OK]
         self.replies_by_sequence: dict[int, list[Reply]] = {}
         self.bodies: list[bytes] = []
-        self.has_write_tokens = True
         self.received_tokens: list[str] = []
         self.delay_s = 0.0
 
@@ -71,7 +70,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 
     def send_reply(self, status: int, body: bytes) -> None:
         self.send_response(status)
-        if self.server.has_write_tokens and ISOLATED_MESSAGE.encode() not in body:
+        if ISOLATED_MESSAGE.encode() not in body:
             self.send_header("Coppice-Write-Token", format_token(len(self.server.bodies)))
         self.end_headers()
         self.wfile.write(body)
@@ -211,19 +210,6 @@ def test_stuck_write_does_not_block_another_thread(server: ScriptedServer) -> No
     assert len({request["client_id"] for request in requests}) == 2
 
 
-def test_threads_share_one_client_id_while_the_nodes_issue_no_token(server: ScriptedServer) -> None:
-    server.has_write_tokens = False
-    server.replies = [*[create_write_error([], [1])] * 4, OK]
-    client = server.connect_client()
-    with ThreadPoolExecutor(1) as executor:
-        slow_write = executor.submit(client.delete, 1)
-        while not server.bodies:
-            time.sleep(0.001)
-        client.delete(2)
-        slow_write.result()
-    assert len({request["client_id"] for request in server.get_requests()}) == 1
-
-
 def test_stale_token_is_renewed_without_a_backoff(server: ScriptedServer) -> None:
     error = {"code": "STALE_WRITE_TOKEN", "message": "scripted", "refused_ids": ["1"], "unknown_ids": []}
     server.replies = [*[(409, json.dumps({"error": error}).encode())] * 15, OK]
@@ -344,7 +330,7 @@ def test_only_failed_queries_are_repeated(server: ScriptedServer) -> None:
     partial = {"index": 0, "missing_cells": ["7"], "exact_within_distance": 0.5}
     server.replies = [create_results([[1, 2], []], [failure]), create_results([[3]], [partial])]
     result = server.connect_client().search([[10.0], [20.0]], k=2, allow_partial=True)
-    assert server.bodies[1][28:] == struct.pack("<f", 20.0)
+    assert server.bodies[1][36:] == struct.pack("<f", 20.0)
     assert result.distances.tolist() == [[1, 2], [3, np.inf]]
     assert result.partial == {1: coppice.PartialInfo((7,), 0.5)}
 
@@ -421,13 +407,6 @@ client.delete([1])
 assert set(sys.modules) == modules, set(sys.modules) - modules
 """
     run_program(server, source)
-
-
-def test_upsert_is_repeated_after_a_removed_old_node_has_rejected_its_method(server: ScriptedServer) -> None:
-    error = {"error": {"code": "METHOD_NOT_ALLOWED", "message": "/v1/points/upsert takes GET, not POST"}}
-    server.replies = [(405, json.dumps(error).encode()), OK]
-    server.connect_client().upsert(1, [0.0])
-    assert len(server.bodies) == 2
 
 
 def test_timeout_restarts_when_a_batch_makes_progress(server: ScriptedServer) -> None:

@@ -1,6 +1,7 @@
 """The binary bodies of the HTTP API. docs/http-api.md gives their layout."""
 
 import json
+import math
 import struct
 from typing import Any
 
@@ -13,8 +14,9 @@ from coppice._results import QueryResult, parse_partial_info
 MEDIA_TYPE = "application/vnd.coppice.binary"
 
 _VERSION = 1
+_QUERIES_VERSION = 2
 _UPSERT_HEADER = struct.Struct("<4sIIIqI")
-_QUERIES_HEADER = struct.Struct("<4sIIIIII")
+_QUERIES_HEADER = struct.Struct("<4sIIIIIId")
 _RESULTS_HEADER = struct.Struct("<4sIII")
 
 
@@ -27,10 +29,11 @@ def encode_upsert(ids: NDArray[np.uint64], vectors: NDArray[Any], client_id: str
 def encode_queries(
     queries: NDArray[Any], k: int, allow_partial: bool, timeout_ms: int, max_distance: float | None = None
 ) -> bytes:
-    # Version 1 keeps searches without max_distance working on nodes of earlier releases.
-    version, extension = (1, b"") if max_distance is None else (2, struct.pack("<d", max_distance))
-    header = _QUERIES_HEADER.pack(b"CPQU", version, *queries.shape, k, allow_partial, timeout_ms)
-    return header + extension + _encode_vectors(queries)
+    distance_limit = math.inf if max_distance is None else max_distance
+    header = _QUERIES_HEADER.pack(
+        b"CPQU", _QUERIES_VERSION, *queries.shape, k, allow_partial, timeout_ms, distance_limit
+    )
+    return header + _encode_vectors(queries)
 
 
 def decode_results(body: bytes) -> list[QueryResult | CoppiceError]:

@@ -93,8 +93,6 @@ class Client:
             self._transport.cluster_id = find_cluster_id(self._transport, self._seed_urls)
         self._dimension: int = self.get_cluster()["settings"]["dimension"]
         self._cluster_id = self._transport.cluster_id
-        # A forked process starts without a token.
-        self._is_cluster_upgraded = self._transport.has_write_token()
 
     def __enter__(self) -> "Client":
         return self
@@ -137,10 +135,7 @@ class Client:
             return _binary.encode_upsert(id_array[rows], matrix[rows], client_id, sequence)
 
         batch_size = min(_MAX_POINTS_PER_BATCH, _MAX_COMPONENTS_PER_BATCH // self._dimension)
-        # A proxy may repeat a PUT unseen, which turns a stored id into a refused one. Nodes of 0.5.0 take only PUT.
-        self._is_cluster_upgraded |= self._transport.has_write_token()
-        method, path = ("POST", "/v1/points/upsert") if self._is_cluster_upgraded else ("PUT", "/v1/points")
-        self._writer.write(Write(method, path, _binary.MEDIA_TYPE, id_array, batch_size, encode_batch))
+        self._writer.write(Write("/v1/points/upsert", _binary.MEDIA_TYPE, id_array, batch_size, encode_batch))
 
     def delete(self, ids: ArrayLike | Set[int]) -> None:
         """Deletes one id, or a sequence or set of ids. Deleting an absent id succeeds.
@@ -154,8 +149,7 @@ class Client:
             fields = {"ids": id_array[rows].tolist(), "client_id": client_id, "sequence": sequence}
             return json.dumps(fields).encode()
 
-        path = "/v1/points/delete"
-        self._writer.write(Write("POST", path, JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch))
+        self._writer.write(Write("/v1/points/delete", JSON_MEDIA_TYPE, id_array, _MAX_POINTS_PER_BATCH, encode_batch))
 
     def get(self, point_id: int | np.integer[Any]) -> NDArray[np.float32] | None:
         """Returns the vector of a point, or None if the id is absent."""

@@ -14,7 +14,6 @@ from typing import Any
 
 import urllib3
 
-from coppice._clock import SendClock
 from coppice._connections import LIVENESS_CHECK, LivenessCheck, create_pools, split_body
 from coppice._errors import STALE_TOKEN_CODE, TRANSIENT_CODES, CoppiceError, InvalidArgumentError, create_error
 from coppice._tasks import StopFlag, run_tasks
@@ -114,7 +113,6 @@ class Transport:
         self._random.shuffle(self._urls)
         self._failure_times: dict[str, float] = {}
         self._rejection_times: dict[str, float] = {}
-        self._clock = SendClock()
         self._request_count = 0
         self._write_token = _INITIAL_WRITE_TOKEN
 
@@ -133,10 +131,6 @@ class Transport:
 
     def get_write_token(self) -> str:
         return self._write_token
-
-    def has_write_token(self) -> bool:
-        """Returns False until a node has issued one, which none does while the cluster has a node of 0.5.0."""
-        return self._write_token != _INITIAL_WRITE_TOKEN
 
     def generate_attempts(
         self, needs_backoff: Callable[[], bool] = lambda: True, count_completed: Callable[[], int] = lambda: 0
@@ -250,9 +244,9 @@ class Transport:
             **self._headers,
             "Content-Type": media_type,
             "Content-Length": str(len(body)),
-            **self._clock.create_headers(),
-            _WRITE_TOKEN_HEADER: write_token or self._write_token,
         }
+        if write_token:
+            headers[_WRITE_TOKEN_HEADER] = write_token
         if self.cluster_id is not None:
             headers[_CLUSTER_ID_HEADER] = self.cluster_id
         context = contextvars.copy_context()
@@ -277,8 +271,10 @@ class Transport:
             is_transient = not 400 <= response.status < 500 or self.find_other_url(url) is not None
             return Failure(CoppiceError(message, "UNAVAILABLE"), is_transient, is_unanswered=True, fields={})
         new_token = response.headers.get(_WRITE_TOKEN_HEADER)
-        # After a server error, the next node may be unable to ask this one for the token's age.
-        if new_token and response.status != _WRONG_CLUSTER_STATUS and response.status < 500:
+        # The token of a read's response may not cover this client's writes through other nodes.
+        is_useful = bool(write_token) or self._write_token == _INITIAL_WRITE_TOKEN
+        # After a server error, the next node may be unable to reach this one to check its token.
+        if new_token and is_useful and response.status != _WRONG_CLUSTER_STATUS and response.status < 500:
             self._write_token = new_token
         if response.status == 200:
             self.cluster_id = self.cluster_id or _get_cluster_id(response)
@@ -288,7 +284,7 @@ class Transport:
             return replace(failure, renewal=TokenRenewal(url, new_token))
         if failure.is_transient:
             self.record_failure(url)
-        return replace(failure, is_isolated=self.has_write_token() and not new_token, write_token=new_token or "")
+        return replace(failure, is_isolated=not new_token, write_token=new_token or "")
 
     def _is_foreign(self, url: str) -> bool:
         return time.monotonic() - self._rejection_times.get(url, -math.inf) < _FOREIGN_NODE_PENALTY_S
@@ -345,8 +341,8 @@ def _parse_failure(url: str, response: urllib3.BaseHTTPResponse) -> Failure:
         # A proxy has answered, so the node's own answer is unknown.
         error = CoppiceError(f"{url} returned status={response.status} without a Coppice error", "UNAVAILABLE")
         return Failure(error, is_transient=response.status >= 500, is_unanswered=True, fields={})
-    if error.code in ("WRONG_CLUSTER", "METHOD_NOT_ALLOWED"):
-        # The node may also be one that has not joined its cluster yet, or a removed one of 0.5.0.
+    if error.code == "WRONG_CLUSTER":
+        # The node may also be one that has not joined its cluster yet.
         error = CoppiceError(f"{url}: {error.message}", "UNAVAILABLE")
         return Failure(error, is_transient=True, is_unanswered=False, fields={}, is_foreign=True)
     is_transient = error.code in TRANSIENT_CODES or "Retry-After" in response.headers

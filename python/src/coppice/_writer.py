@@ -1,8 +1,8 @@
 """Writes in batches, with retries that cannot overwrite a later write."""
 
-import queue
 import time
 import uuid
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -20,7 +20,6 @@ _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 # A node that needs this long to acknowledge no id has reached no ID shard.
 _TIMED_OUT_S = 0.8 * NODE_TIMEOUT_S
 _NO_IDS = np.empty(0, dtype=np.uint64)
-_TOKEN_POLL_INTERVAL_S = 0.1
 # An ID shard first reserves a stale id for this long, and only for a retry with the same sequence.
 _RESERVATION_S = 0.3
 
@@ -33,7 +32,6 @@ class Write:
         encode_batch: Returns the body for the given row indexes, client id and sequence.
     """
 
-    method: str
     path: str
     media_type: str
     ids: NDArray[np.uint64]
@@ -68,37 +66,21 @@ class _Stream:
 
 
 class _StreamPool:
-    """The idle streams of one share of the ids.
+    """The idle streams of one share of the ids. A batch never waits for one, so a stuck call blocks no other."""
 
-    With a write token a batch never waits for one, so a stuck call blocks no other. Without a
-    token only the sequences of a single stream order the writes of an id.
-    """
-
-    def __init__(self, transport: Transport) -> None:
-        self._transport = transport
-        self._idle_streams: queue.SimpleQueue[_Stream] = queue.SimpleQueue()
-        self._idle_streams.put(_Stream())
+    def __init__(self) -> None:
+        self._idle_streams: deque[_Stream] = deque()
 
     @contextmanager
-    def acquire_stream(self) -> Iterator[_Stream | None]:
-        """Yields None if the only stream stays busy for the whole timeout."""
-        stream = self._take_stream()
+    def acquire_stream(self) -> Iterator[_Stream]:
+        try:
+            stream = self._idle_streams.pop()
+        except IndexError:
+            stream = _Stream()
         try:
             yield stream
         finally:
-            if stream:
-                self._idle_streams.put(stream)
-
-    def _take_stream(self) -> _Stream | None:
-        deadline = time.monotonic() + self._transport.timeout_s
-        while time.monotonic() < deadline:
-            has_token = self._transport.has_write_token()
-            try:
-                return self._idle_streams.get(block=not has_token, timeout=_TOKEN_POLL_INTERVAL_S)
-            except queue.Empty:
-                if has_token:
-                    return _Stream()
-        return None
+            self._idle_streams.append(stream)
 
 
 class Writer:
@@ -110,7 +92,7 @@ class Writer:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._pools = [_StreamPool(transport) for _ in range(transport.concurrency)]
+        self._pools = [_StreamPool() for _ in range(transport.concurrency)]
 
     def write(self, write: Write) -> None:
         hashes = (write.ids * _HASH_MULTIPLIER) >> np.uint64(32)
@@ -142,16 +124,9 @@ class Writer:
                 outcomes.append(_Incomplete(None, write.ids[rows[start:]], _NO_IDS))
                 return
             batch_rows = rows[start : start + write.batch_size]
-            ids = write.ids[batch_rows]
             with pool.acquire_stream() as stream:
-                if stream is None:
-                    error = CoppiceError("another write of this client has taken the whole timeout", "UNAVAILABLE")
-                    outcome: _Incomplete | None = _Incomplete(error, ids, _NO_IDS)
-                else:
-                    outcome = self._send_batch(
-                        write, batch_rows, stream, waiters, stop, has_earlier_failure=bool(outcomes)
-                    )
-                    waiters.remove_client(stream.client_id)
+                outcome = self._send_batch(write, batch_rows, stream, waiters, stop, has_earlier_failure=bool(outcomes))
+                waiters.remove_client(stream.client_id)
             if outcome:
                 outcomes.append(outcome)
                 if not outcome.allows_further_batches:
@@ -239,7 +214,7 @@ class Writer:
         self, write: Write, body: bytes, renewal: TokenRenewal | None, write_token: str
     ) -> Response | Failure:
         # A shorter timeout would turn a late refusal into an unknown outcome.
-        request = (write.method, write.path, body, write.media_type, NODE_TIMEOUT_S)
+        request = ("POST", write.path, body, write.media_type, NODE_TIMEOUT_S)
         if renewal is None:
             return self._transport.send(*request, write_token)
         return self._transport.send_to_node(renewal.url, *request, renewal.write_token)

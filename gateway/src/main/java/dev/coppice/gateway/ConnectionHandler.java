@@ -6,10 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.coppice.protocol.cluster.Ids;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.PipelinePosition;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.net.MemoryBudget;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -22,20 +19,14 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,29 +38,13 @@ import org.slf4j.LoggerFactory;
  * The state of one HTTP/1.1 connection, owned by its I/O thread.
  *
  * <p>Requests run one at a time, so pipelined requests take effect and are answered in order. While
- * one runs, the messages of later ones wait in a queue, and the socket is read further only to
- * detect that the caller of a delayed write has closed it.
+ * one runs, the messages of later ones wait in a queue, and the socket is not read further.
  */
 final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   /** The user event that closes the connection once its current request is answered. */
   static final Object SHUTDOWN_EVENT = new Object();
 
-  /** The sender's wall-clock time, in milliseconds since the epoch. */
-  private static final String SEND_TIME_HEADER = "Coppice-Time";
-
-  /** Identifies the sender's wall clock, and changes whenever that is set back. */
-  private static final String CLOCK_ID_HEADER = "Coppice-Clock-Id";
-
-  /** A write waits this long for an end of input that the network has delayed together with it. */
-  private static final long CLOSE_DETECTION_NANOS = Duration.ofMillis(2).toNanos();
-
-  /** The search for that end of input stops after this many bytes of pipelined requests. */
-  private static final long MAX_READ_AHEAD_BYTES = 32 << 10;
-
-  private static final Pattern SEND_TIME = Pattern.compile("[0-9]{1,15}");
-  private static final Pattern CLOCK_ID = Pattern.compile("[0-9a-fA-F]{1,16}");
   private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([^/?#]*)/?(.*)");
-  private static final SecureRandom RANDOM = new SecureRandom();
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
 
   private enum State {
@@ -86,34 +61,19 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     CLOSED
   }
 
-  /**
-   * A decoded message, with the {@link System#nanoTime} at which its last bytes were read.
-   *
-   * @param stallTimes those of the request, if {@code message} ends it
-   */
-  private record QueuedMessage(HttpObject message, long readNanos, InputStalls.Times stallTimes) {}
-
   private final NodeAccess node;
   private final RequestFilter filter;
   private final Endpoints endpoints;
+  private final WriteTokens tokens;
   private final MemoryBudget budget;
   private final Metrics metrics;
   private final HttpLimits limits;
-  private final ArrayDeque<QueuedMessage> queuedMessages = new ArrayDeque<>();
+  private final ArrayDeque<HttpObject> queuedMessages = new ArrayDeque<>();
 
-  private final InputStalls stalls = new InputStalls();
   private volatile State state = State.IDLE;
   private volatile long stateStartNanos = System.nanoTime();
   private long deadlineNanos;
   private long bodyDeadlineNanos;
-  private long lastReadNanos;
-  private final long connectionId = RANDOM.nextLong();
-  private long requestCount;
-  private long closeDetectionStartNanos = System.nanoTime();
-
-  /** The input since {@link #queuedMessages} was last empty. */
-  private long readAheadBytes;
-
   private @Nullable Future<?> deadlineTimer;
   private @Nullable HttpRequest head;
   private @Nullable Route route;
@@ -125,12 +85,14 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       NodeAccess node,
       RequestFilter filter,
       Endpoints endpoints,
+      WriteTokens tokens,
       MemoryBudget budget,
       Metrics metrics,
       HttpLimits limits) {
     this.node = node;
     this.filter = filter;
     this.endpoints = endpoints;
+    this.tokens = tokens;
     this.budget = budget;
     this.metrics = metrics;
     this.limits = limits;
@@ -141,32 +103,11 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     return state == State.IDLE ? Math.max(0, nowNanos - stateStartNanos) : -1;
   }
 
-  SocketInputObserver createSocketObserver(boolean usesTls) {
-    return new SocketInputObserver(stalls, usesTls);
-  }
-
-  /** Returns a decoder that also reports the bytes of a request whose headers are incomplete. */
-  HttpRequestDecoder createDecoder() {
-    return new HttpRequestDecoder() {
-      @Override
-      protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> messages)
-          throws Exception {
-        // A call decodes at most one request, whose end reaches channelRead before the next call.
-        if (bytes.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0) {
-          stalls.recordRequestBytes();
-        }
-        super.decode(context, bytes, messages);
-      }
-    };
-  }
-
   /** Returns the handler that precedes the HTTP decoder and reports the start of a request. */
   ChannelInboundHandlerAdapter createInputObserver() {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
-        lastReadNanos = System.nanoTime();
-        readAheadBytes += ((ByteBuf) bytes).readableBytes();
         if (state == State.IDLE) {
           setState(State.READING_HEADERS, limits.progressTimeout());
         }
@@ -189,9 +130,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    InputStalls.Times stallTimes =
-        message instanceof LastHttpContent ? stalls.finishRequest() : InputStalls.Times.NONE;
-    queuedMessages.add(new QueuedMessage((HttpObject) message, lastReadNanos, stallTimes));
+    queuedMessages.add((HttpObject) message);
     handleQueuedMessages(context);
   }
 
@@ -234,54 +173,18 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
 
   private void handleQueuedMessages(ChannelHandlerContext context) {
     while (state != State.PROCESSING && state != State.WRITING && !queuedMessages.isEmpty()) {
-      QueuedMessage queued = queuedMessages.remove();
-      if (request != null) {
-        request.setReadNanos(queued.readNanos());
-        request.setStallTimes(queued.stallTimes());
-      }
+      HttpObject message = queuedMessages.remove();
       try {
-        handleMessage(context, queued.message());
+        handleMessage(context, message);
       } finally {
-        ReferenceCountUtil.release(queued.message());
+        ReferenceCountUtil.release(message);
       }
     }
-    if (isInputClosed && request != null) {
-      request.markInputClosed();
-    }
-    updateAutoRead(context);
+    context.channel().config().setAutoRead(queuedMessages.isEmpty());
     // After a half-close, the requests that arrived completely are still answered.
     if (isInputClosed && state != State.PROCESSING && state != State.WRITING) {
       close(context);
     }
-  }
-
-  private void updateAutoRead(ChannelHandlerContext context) {
-    boolean isReading = queuedMessages.isEmpty();
-    if (isReading) {
-      readAheadBytes = 0;
-    } else if (state == State.PROCESSING && request != null && needsCloseDetection(request)) {
-      isReading = readAheadBytes < MAX_READ_AHEAD_BYTES;
-      if (!isReading) {
-        request.markCloseUndetectable();
-      }
-    }
-    context.channel().config().setAutoRead(isReading);
-  }
-
-  private static boolean needsCloseDetection(Request request) {
-    return request.getRoute().isWrite()
-        && request.getWriteToken() == null
-        && request.getStallTimes().idleNanos().isPresent();
-  }
-
-  /** Returns how long {@code write} must wait. Writes that were read together share one wait. */
-  private long startCloseDetection(Request write) {
-    if (write.getReadNanos() - closeDetectionStartNanos < 0
-        && readAheadBytes < MAX_READ_AHEAD_BYTES) {
-      return 0;
-    }
-    closeDetectionStartNanos = System.nanoTime();
-    return CLOSE_DETECTION_NANOS;
   }
 
   private void handleMessage(ChannelHandlerContext context, HttpObject message) {
@@ -304,9 +207,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
   private void admitRequest(ChannelHandlerContext context, HttpRequest newHead) {
     head = newHead;
     convertToOriginForm(newHead);
-    String path = new QueryStringDecoder(newHead.uri()).rawPath();
-    route = Route.findRoute(path);
-    Response refusal = filter.findRefusal(newHead, path, route);
+    RequestTarget target = RequestTarget.parse(newHead.uri());
+    route = target.route();
+    Response refusal = filter.findRefusal(newHead, target);
     if (refusal != null) {
       if (HttpUtil.getContentLength(newHead, 0L) > 0
           || HttpUtil.isTransferEncodingChunked(newHead)) {
@@ -316,30 +219,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       }
       return;
     }
-    String sendTime = newHead.headers().get(SEND_TIME_HEADER);
-    String clockId = newHead.headers().get(CLOCK_ID_HEADER);
-    boolean mayUseLease =
-        sendTime != null
-            && clockId != null
-            && requireNonNull(route).getRequiredRole() != null
-            && SEND_TIME.matcher(sendTime).matches()
-            && CLOCK_ID.matcher(clockId).matches()
-            && context.channel().remoteAddress() instanceof InetSocketAddress sender
-            && node.recordSendTime(
-                sender.getAddress(), Long.parseUnsignedLong(clockId, 16), Long.parseLong(sendTime));
-    request =
-        new Request(
-            requireNonNull(route),
-            route.getParameter(path),
-            newHead,
-            context.alloc(),
-            new MemoryReservation(budget, limits));
-    request.setMayUseLease(mayUseLease);
-    request.setPipelinePosition(new PipelinePosition(connectionId, requestCount++));
-    request.setProxiedPut(
-        route == Route.UPSERT
-            && context.channel().localAddress() instanceof InetSocketAddress localAddress
-            && ProxyDetector.isProxied(newHead.headers(), localAddress, node.getAdvertisedHost()));
+    request = new Request(target, newHead, context.alloc(), new MemoryReservation(budget, limits));
     setState(State.READING_BODY, limits.progressTimeout());
     bodyDeadlineNanos = System.nanoTime() + limits.transferTimeout().toNanos();
     if (HttpUtil.is100ContinueExpected(newHead)) {
@@ -376,17 +256,7 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     }
     if (content instanceof LastHttpContent) {
       state = State.PROCESSING;
-      if (needsCloseDetection(currentRequest)) {
-        var _ =
-            context
-                .executor()
-                .schedule(
-                    () -> processRequest(context, currentRequest),
-                    startCloseDetection(currentRequest),
-                    NANOSECONDS);
-      } else {
-        processRequest(context, currentRequest);
-      }
+      processRequest(context, currentRequest);
     } else if (bodyBytes / HttpLimits.PROGRESS_BYTES > previousBytes / HttpLimits.PROGRESS_BYTES) {
       setState(State.READING_BODY, limits.progressTimeout());
     }
@@ -404,17 +274,24 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
       releaseRequest();
       return;
     }
-    boolean isKeepAlive = !isShuttingDown && HttpUtil.isKeepAlive(requireNonNull(head));
+    boolean isTruncated =
+        response.status() == WriteRedirect.STATUS
+            && WriteRedirect.needsTruncatedBody(requireNonNull(head));
+    boolean isKeepAlive =
+        !isShuttingDown && !isTruncated && HttpUtil.isKeepAlive(requireNonNull(head));
+    FullHttpResponse message = createMessage(response, isKeepAlive);
+    if (isTruncated) {
+      HttpUtil.setContentLength(message, response.body().readableBytes() + 1L);
+    }
     setState(State.WRITING, limits.transferTimeout());
     var _ =
         context
-            .writeAndFlush(createMessage(response, isKeepAlive))
+            .writeAndFlush(message)
             .addListener(write -> finishResponse(context, write.isSuccess() && isKeepAlive));
   }
 
   private void finishResponse(ChannelHandlerContext context, boolean isKeepAlive) {
     releaseRequest();
-    stalls.recordResponse(/* hasPipelinedRequest= */ !queuedMessages.isEmpty());
     head = null;
     route = null;
     if (!isKeepAlive || isShuttingDown) {
@@ -445,9 +322,9 @@ final class ConnectionHandler extends ChannelInboundHandlerAdapter {
           .headers()
           .set(RequestFilter.CLUSTER_ID_HEADER, Ids.formatClusterId(node.getClusterId()));
     }
-    ClockReply reading = node.readClock();
-    if (reading != null && node.canIssueWriteTokens()) {
-      message.headers().set(WriteTokens.HEADER, WriteTokens.formatToken(reading));
+    String token = tokens.getToken();
+    if (token != null) {
+      message.headers().set(WriteTokens.HEADER, token);
     }
     return message;
   }

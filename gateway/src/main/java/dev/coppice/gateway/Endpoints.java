@@ -2,23 +2,17 @@ package dev.coppice.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.coppice.client.WriteException;
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.ClusterHealth.Kind;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** What each route does. Nothing here blocks, and nothing heavy runs on the I/O thread. */
 final class Endpoints {
@@ -27,12 +21,6 @@ final class Endpoints {
 
   /** A growing list of float32 values exists twice while it is resized, and is then copied. */
   private static final int BYTES_PER_PARSED_COMPONENT = 3 * Float.BYTES;
-
-  /** Until its acknowledgment, a vector is copied into requests, log entries and cell writes. */
-  private static final int BYTES_PER_WRITTEN_COMPONENT = 8 * Float.BYTES;
-
-  /** The intent of a write in its ID shard. */
-  private static final int BYTES_PER_WRITTEN_ID = 256;
 
   private static final int STATS_TIMEOUT_SECONDS = 5;
 
@@ -46,19 +34,25 @@ final class Endpoints {
 
   private final NodeAccess node;
   private final ClusterConnector connector;
+  private final WriteEndpoint writes;
   private final Metrics metrics;
   private final Executor workers;
 
-  Endpoints(NodeAccess node, ClusterConnector connector, Metrics metrics, Executor workers) {
+  Endpoints(
+      NodeAccess node,
+      ClusterConnector connector,
+      WriteEndpoint writes,
+      Metrics metrics,
+      Executor workers) {
     this.node = node;
     this.connector = connector;
+    this.writes = writes;
     this.metrics = metrics;
     this.workers = workers;
   }
 
   /** Returns the response, in a future that never fails. Call it on {@code ioThread}. */
   CompletableFuture<Response> handleRequest(Request request, Executor ioThread) {
-    request.setDelayed(node.mayHaveDelayedInput());
     CompletableFuture<Request> start = completedFuture(request);
     CompletableFuture<Response> response =
         request.getBody().readableBytes() > HttpLimits.SMALL_REQUEST_BYTES
@@ -76,12 +70,13 @@ final class Endpoints {
               request,
               decodeBody(
                   request, JsonRequests::decodeSearchBatch, BinaryFormat::decodeSearchBatch));
-      case UPSERT, UPSERT_BY_POST ->
-          write(
+      case UPSERT, UPSERT_BY_PUT ->
+          writes.handleWrite(
               request,
               decodeBody(request, JsonRequests::decodeUpsert, BinaryFormat::decodeUpsert),
               executor);
-      case DELETE -> write(request, decodeJson(request, JsonRequests::decodeDelete), executor);
+      case DELETE ->
+          writes.handleWrite(request, decodeJson(request, JsonRequests::decodeDelete), executor);
       case GET_POINT -> getPoint(JsonReader.parseId("id", request.getParameter()), executor);
       case CLUSTER -> getStatus(request, false);
       case CLUSTER_SUMMARY -> getStatus(request, true);
@@ -90,7 +85,7 @@ final class Endpoints {
               .copy()
               .orTimeout(STATS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
               .thenApplyAsync(metrics::createResponse, workers);
-      case HEALTH -> completedFuture(createOkResponse());
+      case HEALTH -> completedFuture(Response.createOk());
       case READINESS -> checkReadiness(false);
       case CLUSTER_READINESS -> checkReadiness(true);
       case OPENAPI -> loadAsset("openapi.json");
@@ -134,7 +129,7 @@ final class Endpoints {
         throw new CoppiceException(ErrorCode.UNAVAILABLE, "the cluster has the problem " + kind);
       }
     }
-    return completedFuture(createOkResponse());
+    return completedFuture(Response.createOk());
   }
 
   private CompletableFuture<Response> search(Request request, Search search, Executor executor) {
@@ -144,7 +139,7 @@ final class Endpoints {
         .thenCompose(
             cluster -> {
               search.checkArguments(cluster.getDimension());
-              return cluster.search(search.restrictLeases(request));
+              return cluster.search(search);
             })
         .thenApplyAsync(
             result -> Response.createJson(JsonResponses.encodeResult(result)), executor);
@@ -158,10 +153,7 @@ final class Endpoints {
             cluster -> {
               checkSearches(searches, cluster.getDimension());
               return SearchBatch.runSearches(
-                  cluster,
-                  searches.stream().map(search -> search.restrictLeases(request)).toList(),
-                  request::isCancelled,
-                  System::nanoTime);
+                  cluster, searches, request::isCancelled, System::nanoTime);
             })
         .thenApplyAsync(
             outcomes ->
@@ -199,112 +191,6 @@ final class Endpoints {
     }
   }
 
-  private CompletableFuture<Response> write(Request request, Write write, Executor executor) {
-    long componentCount = write instanceof Write.Upsert upsert ? upsert.vectors().length : 0;
-    request.reserveMemory(
-        componentCount * BYTES_PER_WRITTEN_COMPONENT
-            + (long) write.ids().length * BYTES_PER_WRITTEN_ID);
-    return connector
-        .getCluster()
-        .thenCompose(
-            cluster -> {
-              if (write instanceof Write.Upsert upsert) {
-                upsert.checkPoints(cluster.getDimension());
-              }
-              String token = request.getWriteToken();
-              // Another node may have issued a token before this one learns of the feature level.
-              return token == null
-                      || (token.equals(WriteTokens.INITIAL_TOKEN) && !node.areFencesChecked())
-                  ? writeWithoutToken(request, write, cluster)
-                  : writeWithToken(request, write, cluster, WriteTokens.parseToken(token));
-            })
-        .handleAsync(
-            (_, failure) ->
-                failure == null ? createOkResponse() : createWriteError(request, write, failure),
-            executor);
-  }
-
-  private CompletableFuture<@Nullable Void> writeWithoutToken(
-      Request request, Write write, Cluster cluster) {
-    // Its sender may have timed out, and had a later write of these ids acknowledged.
-    if (write.identity() == null && (request.isDelayed() || node.mayHaveDelayedInput())) {
-      throw new CoppiceException(
-          ErrorCode.UNAVAILABLE,
-          "the node was paused, and the write has no client_id; send it again");
-    }
-    return cluster.write(write, new HttpWriteCaller(request, OptionalLong.empty()));
-  }
-
-  private CompletableFuture<@Nullable Void> writeWithToken(
-      Request request, Write write, Cluster cluster, ClockReply token) {
-    return WriteTokens.findIssueNanos(token, node, cluster)
-        .<@Nullable Void>thenCompose(
-            issueNanos -> {
-              if (issueNanos.isEmpty()) {
-                throw new WriteException(
-                    ErrorCode.UNAVAILABLE,
-                    "the node that issued the write token has restarted, was paused or does not"
-                        + " answer",
-                    Arrays.stream(write.ids()).distinct().toArray(),
-                    new long[0],
-                    /* isStale= */ true);
-              }
-              return cluster.write(write, new HttpWriteCaller(request, issueNanos));
-            });
-  }
-
-  /** Lists every id that is not acknowledged, because a caller takes all others as acknowledged. */
-  private Response createWriteError(Request request, Write write, Throwable failure) {
-    ApiError error = ApiError.fromFailure(failure);
-    long[] refusedIds = {};
-    long[] unknownIds = {};
-    boolean mayBeRepeated = request.isProxiedPut();
-    if (CoppiceException.unwrapFailure(failure) instanceof WriteException exception) {
-      refusedIds = exception.getRefusedIds();
-      unknownIds = exception.getUnknownIds();
-      // An earlier copy makes the token stale, and so does the loss of the node that stored it.
-      mayBeRepeated |=
-          request.getRoute() == Route.UPSERT
-              && exception.isStale()
-              && request.getWriteToken() != null;
-      if (exception.isStale()
-          && request.getWriteToken() != null
-          && node.canIssueWriteTokens()
-          && unknownIds.length == 0) {
-        error = new ApiError(409, "STALE_WRITE_TOKEN", error.message());
-      } else if (exception.getCode() == ErrorCode.TOO_LARGE
-          && refusedIds.length < Arrays.stream(write.ids()).distinct().count()) {
-        // Other ID shards have stored their rows, which 413 would deny.
-        error = ApiError.create(ErrorCode.UNAVAILABLE, error.message());
-      }
-    } else if (error.status() == 429 || error.status() == 503) {
-      refusedIds = Arrays.stream(write.ids()).distinct().toArray();
-    } else if (error.status() >= 500) {
-      unknownIds = Arrays.stream(write.ids()).distinct().toArray();
-    } else {
-      return Response.createError(error);
-    }
-    if (mayBeRepeated && refusedIds.length > 0) {
-      unknownIds =
-          LongStream.concat(Arrays.stream(refusedIds), Arrays.stream(unknownIds)).toArray();
-      refusedIds = new long[0];
-      error = convertToUnknownOutcome(error);
-    }
-    return Response.createError(
-        error, JsonResponses.encodeWriteError(error, refusedIds, unknownIds));
-  }
-
-  /** Keeps a status that tells the caller to change the request or its token. */
-  private static ApiError convertToUnknownOutcome(ApiError refusal) {
-    String message =
-        "the outcome is unknown, because a proxy may have sent this PUT before (POST"
-            + " /v1/points/upsert avoids that); the result of this copy: "
-            + refusal.message();
-    return refusal.status() == 429 || refusal.status() == 503
-        ? ApiError.create(ErrorCode.OUTCOME_UNKNOWN, message)
-        : new ApiError(refusal.status(), refusal.code(), message);
-  }
-
   private CompletableFuture<Response> getPoint(long id, Executor executor) {
     return connector
         .getCluster()
@@ -321,10 +207,6 @@ final class Endpoints {
 
   private CompletableFuture<Response> loadAsset(String name) {
     return CompletableFuture.supplyAsync(() -> StaticAssets.loadAsset(name), workers);
-  }
-
-  private static Response createOkResponse() {
-    return Response.createJson(JsonResponses.encodeStatus("ok"));
   }
 
   private static <T> T decodeJson(Request request, Function<JsonReader, T> jsonDecoder) {

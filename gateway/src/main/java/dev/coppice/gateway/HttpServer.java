@@ -16,6 +16,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -61,6 +62,7 @@ public final class HttpServer implements AutoCloseable {
   private final MemoryBudget budget;
   private final Metrics metrics;
   private final ClusterConnector connector;
+  private final WriteTokens tokens;
   private final Endpoints endpoints;
   private final Channel listener;
 
@@ -78,7 +80,9 @@ public final class HttpServer implements AutoCloseable {
     budget = new MemoryBudget(limits.memoryBudgetBytes());
     metrics = new Metrics(budget, node);
     connector = new ClusterConnector(node, connectBlocking);
-    endpoints = new Endpoints(node, connector, metrics, workers);
+    tokens = new WriteTokens(node);
+    endpoints =
+        new Endpoints(node, connector, new WriteEndpoint(connector, tokens), metrics, workers);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(ioThreads)
@@ -190,13 +194,12 @@ public final class HttpServer implements AutoCloseable {
   private final class ConnectionInitializer extends ChannelInitializer<Channel> {
     @Override
     protected void initChannel(Channel channel) {
-      var handler = new ConnectionHandler(node, filter, endpoints, budget, metrics, limits);
+      var handler = new ConnectionHandler(node, filter, endpoints, tokens, budget, metrics, limits);
       if (!connectionTable.tryAdd(channel, handler)) {
         var _ = channel.close();
         return;
       }
       connections.add(channel);
-      channel.pipeline().addLast(handler.createSocketObserver(!security.isPlaintext()));
       security
           .getHttpServerContext()
           .ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
@@ -204,7 +207,7 @@ public final class HttpServer implements AutoCloseable {
           .pipeline()
           .addLast(
               handler.createInputObserver(),
-              handler.createDecoder(),
+              new HttpRequestDecoder(),
               new HttpResponseEncoder(),
               handler);
     }

@@ -2,7 +2,6 @@ package dev.coppice.gateway;
 
 import dev.coppice.client.ClientOptions;
 import dev.coppice.protocol.message.WriteMessage.ClockReply;
-import dev.coppice.protocol.rpc.PauseDetector;
 import dev.coppice.protocol.status.ClusterHealth;
 import dev.coppice.protocol.status.NodeStats;
 import java.util.concurrent.CompletableFuture;
@@ -27,25 +26,6 @@ public interface NodeAccess {
 
   /** Returns the id of the node's cluster, or 0 if it has not joined one. */
   long getClusterId();
-
-  /** Returns the host by which other nodes and clients address this node. */
-  String getAdvertisedHost();
-
-  /** See {@link PauseDetector#mayHaveDelayedInput}. */
-  boolean mayHaveDelayedInput();
-
-  /** See {@link PauseDetector#recordSendTime}. */
-  boolean recordSendTime(Object origin, long clockId, long sendMillis);
-
-  /**
-   * Returns false while the cluster has a node of 0.5.0, with which a write token has no effect.
-   */
-  boolean areFencesChecked();
-
-  /** An isolated node issues no write token, because no other node could learn its age. */
-  default boolean canIssueWriteTokens() {
-    return areFencesChecked() && !isIsolated();
-  }
 
   /** Returns the time on the node's monotonic clock, or null if the node is not ready. */
   @Nullable ClockReply readClock();

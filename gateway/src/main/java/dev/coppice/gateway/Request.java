@@ -1,8 +1,9 @@
 package dev.coppice.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.coppice.protocol.message.CoppiceException;
 import dev.coppice.protocol.message.ErrorCode;
-import dev.coppice.protocol.message.PipelinePosition;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.CompositeByteBuf;
@@ -25,33 +26,27 @@ final class Request {
   private final String parameter;
   private final boolean isBinary;
   private final long maxBodyBytes;
-  private final @Nullable String writeToken;
+  private final @Nullable String headerToken;
+  private final @Nullable WriteRedirect redirect;
   private final MemoryReservation reservation;
   private final CompositeByteBuf body;
   private final AtomicBoolean isBodyReleased = new AtomicBoolean();
   private volatile boolean isCancelled;
-  private volatile boolean mayUseLease;
-  private volatile boolean isProxiedPut;
-  private volatile boolean isDelayed;
-  private volatile boolean isInputClosed;
-  private volatile boolean isCloseUndetectable;
-  private volatile long readNanos;
-  private volatile PipelinePosition pipelinePosition = PipelinePosition.NONE;
-  private volatile InputStalls.Times stallTimes = InputStalls.Times.NONE;
 
+  /** {@code target} must have a route. */
   Request(
-      Route route,
-      String parameter,
+      RequestTarget target,
       HttpRequest head,
       ByteBufAllocator allocator,
       MemoryReservation reservation) {
-    this.route = route;
-    this.parameter = parameter;
+    route = requireNonNull(target.route());
+    parameter = route.getParameter(target.path());
     this.reservation = reservation;
     isBinary =
         AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(head), BinaryFormat.MEDIA_TYPE);
     maxBodyBytes = HttpUtil.getContentLength(head, Long.MAX_VALUE);
-    writeToken = head.headers().get(WriteTokens.HEADER);
+    headerToken = head.headers().get(WriteTokens.HEADER);
+    redirect = headerToken == null ? target.redirect() : null;
     body = allocator.compositeDirectBuffer(Integer.MAX_VALUE);
   }
 
@@ -61,24 +56,6 @@ final class Request {
 
   String getParameter() {
     return parameter;
-  }
-
-  /** Returns whether the request has a send time that rules out a hidden pause of the node. */
-  boolean mayUseLease() {
-    return mayUseLease;
-  }
-
-  void setMayUseLease(boolean mayUseLease) {
-    this.mayUseLease = mayUseLease;
-  }
-
-  /** Returns whether a proxy may have sent an earlier copy, of which the caller knows nothing. */
-  boolean isProxiedPut() {
-    return isProxiedPut;
-  }
-
-  void setProxiedPut(boolean isProxiedPut) {
-    this.isProxiedPut = isProxiedPut;
   }
 
   boolean isBinary() {
@@ -118,60 +95,14 @@ final class Request {
     isCancelled = true;
   }
 
-  /** Returns whether the client has closed its side of the connection, or the whole of it. */
-  boolean isInputClosed() {
-    return isInputClosed;
-  }
-
-  void markInputClosed() {
-    isInputClosed = true;
-  }
-
+  /** Returns the token of the header, or else that of the URL. */
   @Nullable String getWriteToken() {
-    return writeToken;
+    return redirect == null ? headerToken : redirect.token();
   }
 
-  /** Returns the {@link System#nanoTime} at which the end of the request left the socket. */
-  long getReadNanos() {
-    return readNanos;
-  }
-
-  PipelinePosition getPipelinePosition() {
-    return pipelinePosition;
-  }
-
-  void setPipelinePosition(PipelinePosition pipelinePosition) {
-    this.pipelinePosition = pipelinePosition;
-  }
-
-  boolean isCloseUndetectable() {
-    return isCloseUndetectable;
-  }
-
-  /** Records that unread input may hide the end of the input. */
-  void markCloseUndetectable() {
-    isCloseUndetectable = true;
-  }
-
-  InputStalls.Times getStallTimes() {
-    return stallTimes;
-  }
-
-  void setStallTimes(InputStalls.Times stallTimes) {
-    this.stallTimes = stallTimes;
-  }
-
-  void setReadNanos(long readNanos) {
-    this.readNanos = readNanos;
-  }
-
-  /** Returns whether the request may have waited in a socket while the node was paused. */
-  boolean isDelayed() {
-    return isDelayed;
-  }
-
-  void setDelayed(boolean isDelayed) {
-    this.isDelayed = isDelayed;
+  /** Returns the redirect that has supplied the write token, if one has. */
+  @Nullable WriteRedirect getRedirect() {
+    return redirect;
   }
 
   /** Copies {@code content} to the body. Throws like {@link #reserveMemory}. */

@@ -31,7 +31,9 @@ final class RequestFilter {
   }
 
   /** Returns the response that refuses the request, or null if it is admitted. */
-  @Nullable Response findRefusal(HttpRequest head, String path, @Nullable Route route) {
+  @Nullable Response findRefusal(HttpRequest head, RequestTarget target) {
+    String path = target.path();
+    Route route = target.route();
     ApiError clusterError = findClusterError(head);
     if (clusterError != null) {
       return Response.createError(clusterError);
@@ -53,7 +55,7 @@ final class RequestFilter {
           .withHeader(HttpHeaderNames.ALLOW, route.getMethodName());
     }
     // A GET request may carry a parameter that only defeats a cache.
-    if (route.hasBody() && head.uri().length() > path.length() + 1) {
+    if (route.hasBody() && target.hasUnknownQuery()) {
       return Response.createError(
           ApiError.create(
               ErrorCode.INVALID_ARGUMENT,

@@ -34,6 +34,10 @@ record Response(int status, String contentType, ByteBuf body, Map<AsciiString, S
     return new Response(200, JSON_MEDIA_TYPE, body, Map.of());
   }
 
+  static Response createOk() {
+    return createJson(JsonResponses.encodeStatus("ok"));
+  }
+
   static Response createError(ApiError error) {
     return createError(error, JsonResponses.encodeError(error));
   }

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 enum Route {
   SEARCH(POST, "/v1/search", Role.READ_ONLY),
   SEARCH_BATCH(POST, "/v1/search/batch", Role.READ_ONLY),
-  UPSERT(PUT, "/v1/points", Role.READ_WRITE),
+  UPSERT(POST, "/v1/points/upsert", Role.READ_WRITE),
   /** Proxies repeat a {@code PUT} after a lost connection, and hide that from the caller. */
-  UPSERT_BY_POST(POST, "/v1/points/upsert", Role.READ_WRITE),
+  UPSERT_BY_PUT(PUT, "/v1/points", Role.READ_WRITE),
   DELETE(POST, "/v1/points/delete", Role.READ_WRITE),
   GET_POINT(GET, "/v1/points/{id}", Role.READ_ONLY),
   CLUSTER(GET, "/v1/cluster", Role.READ_ONLY),

@@ -12,31 +12,15 @@ record Search(
     int k,
     boolean allowPartial,
     @Nullable Duration timeout,
-    double maxDistance,
-    boolean isLeaseForbidden) {
+    double maxDistance) {
   static final int DEFAULT_K = 20;
-
-  Search(
-      float @Nullable [] vector,
-      long id,
-      int k,
-      boolean allowPartial,
-      @Nullable Duration timeout,
-      double maxDistance) {
-    this(vector, id, k, allowPartial, timeout, maxDistance, false);
-  }
-
-  /** Returns this search, without leases unless the send time of {@code request} permits them. */
-  Search restrictLeases(Request request) {
-    return new Search(vector, id, k, allowPartial, timeout, maxDistance, !request.mayUseLease());
-  }
 
   int getComponentCount() {
     return vector == null ? 0 : vector.length;
   }
 
   Query createQuery(float[] queryVector) {
-    return new Query(queryVector, k, allowPartial, timeout, maxDistance, isLeaseForbidden);
+    return new Query(queryVector, k, allowPartial, timeout, maxDistance).withoutLeases();
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless the search is valid for {@code dimension}. */

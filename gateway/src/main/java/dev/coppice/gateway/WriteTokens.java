@@ -2,14 +2,20 @@ package dev.coppice.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.coppice.client.WriteException;
+import dev.coppice.protocol.message.CoppiceException;
+import dev.coppice.protocol.message.ErrorCode;
 import dev.coppice.protocol.message.Limits;
 import dev.coppice.protocol.message.WriteMessage.ClockReply;
 import dev.coppice.raft.ClockDrift;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header with which an HTTP caller proves that it had not stopped waiting at some time. A token
@@ -18,13 +24,49 @@ import java.util.regex.Pattern;
 final class WriteTokens {
   static final String HEADER = "Coppice-Write-Token";
 
-  /** The value with which a caller that has no token asks for one. */
-  static final String INITIAL_TOKEN = "0".repeat(48);
-
   private static final Pattern TOKEN =
       Pattern.compile("([0-9a-f]{16})([0-9a-f]{16})([0-7][0-9a-f]{15})");
 
-  private WriteTokens() {}
+  private final NodeAccess node;
+
+  WriteTokens(NodeAccess node) {
+    this.node = node;
+  }
+
+  /** Returns null if the node is not ready, or is isolated, so that no other node could ask it. */
+  @Nullable String getToken() {
+    ClockReply reading = node.readClock();
+    return reading == null || node.isIsolated() ? null : formatToken(reading);
+  }
+
+  /** Returns a token that no acknowledged write of the ids of {@code write} has made stale. */
+  CompletableFuture<String> issueToken(Cluster cluster, Write write) {
+    String token = getToken();
+    return token == null
+        ? CompletableFuture.failedFuture(
+            new CoppiceException(
+                ErrorCode.UNAVAILABLE, "the node is cut off from the cluster; try another node"))
+        : completedFuture(token);
+  }
+
+  /** Runs {@code write}, without the rows whose ids may have been written since {@code token}. */
+  CompletableFuture<@Nullable Void> write(
+      Cluster cluster, Write write, String token, BooleanSupplier isAbandoned) {
+    return findIssueNanos(parseToken(token), cluster)
+        .<@Nullable Void>thenCompose(
+            issueNanos -> {
+              if (issueNanos.isEmpty()) {
+                throw new WriteException(
+                    ErrorCode.UNAVAILABLE,
+                    "the node that issued the write token has restarted, was paused or does not"
+                        + " answer",
+                    Arrays.stream(write.ids()).distinct().toArray(),
+                    new long[0],
+                    /* isStale= */ true);
+              }
+              return cluster.write(write, new HttpWriteCaller(issueNanos.getAsLong(), isAbandoned));
+            });
+  }
 
   static String formatToken(ClockReply reading) {
     HexFormat hex = HexFormat.of();
@@ -34,7 +76,7 @@ final class WriteTokens {
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless {@code text} is a result of {@link #formatToken}. */
-  static ClockReply parseToken(String text) {
+  private static ClockReply parseToken(String text) {
     Matcher matcher = TOKEN.matcher(text);
     if (!matcher.matches()) {
       throw Limits.createInvalidArgument(
@@ -50,8 +92,7 @@ final class WriteTokens {
    * Returns a {@link System#nanoTime} at or after which {@code token} was issued. It is empty if
    * the issuing node has restarted or does not answer.
    */
-  static CompletableFuture<OptionalLong> findIssueNanos(
-      ClockReply token, NodeAccess node, Cluster cluster) {
+  private CompletableFuture<OptionalLong> findIssueNanos(ClockReply token, Cluster cluster) {
     long startNanos = System.nanoTime();
     ClockReply localReading = node.readClock();
     boolean isLocal = localReading != null && localReading.nodeId() == token.nodeId();

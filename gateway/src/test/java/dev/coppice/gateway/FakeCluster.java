@@ -47,10 +47,6 @@ final class FakeCluster implements Cluster, NodeAccess {
   volatile ClusterHealth health = new ClusterHealth(List.of(), true);
   volatile boolean isIsolated;
   volatile boolean isReady = true;
-  volatile boolean areFencesChecked = true;
-  volatile boolean mayHaveDelayedInput;
-  volatile long lastClockId;
-  volatile long lastSendMillis;
   volatile Write lastWrite;
   volatile WriteCaller lastCaller;
   volatile long clockNanos = 1;
@@ -85,28 +81,6 @@ final class FakeCluster implements Cluster, NodeAccess {
   @Override
   public long getClusterId() {
     return 0xabc;
-  }
-
-  @Override
-  public String getAdvertisedHost() {
-    return "node.invalid";
-  }
-
-  @Override
-  public boolean mayHaveDelayedInput() {
-    return mayHaveDelayedInput;
-  }
-
-  @Override
-  public boolean recordSendTime(Object origin, long clockId, long sendMillis) {
-    lastClockId = clockId;
-    lastSendMillis = sendMillis;
-    return true;
-  }
-
-  @Override
-  public boolean areFencesChecked() {
-    return areFencesChecked;
   }
 
   @Override

@@ -229,7 +229,7 @@ class HttpApiTest {
   @Test
   void refusesEveryIdUntilNodeIsReady() throws IOException {
     cluster.isReady = false;
-    Reply reply = call("PUT /v1/points", "{'points':[{'id':1,'vector':[1,2,3]}]}");
+    Reply reply = call("POST /v1/points/upsert", "{'points':[{'id':1,'vector':[1,2,3]}]}");
     assertThat(reply.status()).isEqualTo(503);
     assertThat(reply.getText()).contains("\"refused_ids\":[\"1\"],\"unknown_ids\":[]");
     assertThat(call("GET /readyz", "").status()).isEqualTo(503);
@@ -252,17 +252,14 @@ class HttpApiTest {
         .contains("\"partial\":true,\"missing_cells\":[\"12\"],\"exact_within_distance\":0.5");
     call("POST /v1/search", "{'id':2,'k':5,'timeout_ms':null}");
     call("POST /v1/search/batch", "{'searches':[{'id':3}]}");
+    // The Python client of 0.6.0 sends these headers.
     call("POST /v1/search", "{'id':4}", "Coppice-Time: 1234", "Coppice-Clock-Id: a1");
-    call("POST /v1/search", "{'id':5}", "Coppice-Time: 1234");
-    call("POST /v1/search", "{'id':6}", "Coppice-Time: 1234", "Coppice-Clock-Id: -1");
     assertThat(searches)
         .containsExactly(
-            new Search(null, 1, 20, true, Duration.ofMillis(70), Double.POSITIVE_INFINITY, true),
-            new Search(null, 2, 5, false, null, Double.POSITIVE_INFINITY, true),
-            new Search(null, 3, 20, false, null, Double.POSITIVE_INFINITY, true),
-            new Search(null, 4, 20, false, null, Double.POSITIVE_INFINITY, false),
-            new Search(null, 5, 20, false, null, Double.POSITIVE_INFINITY, true),
-            new Search(null, 6, 20, false, null, Double.POSITIVE_INFINITY, true));
+            new Search(null, 1, 20, true, Duration.ofMillis(70), Double.POSITIVE_INFINITY),
+            new Search(null, 2, 5, false, null, Double.POSITIVE_INFINITY),
+            new Search(null, 3, 20, false, null, Double.POSITIVE_INFINITY),
+            new Search(null, 4, 20, false, null, Double.POSITIVE_INFINITY));
   }
 
   @Test

@@ -46,7 +46,7 @@ class HttpConnectionTest {
     try (var server = startServer(LONG_TIMEOUT);
         var connection = new TestConnection(server)) {
       String pair = formatRequest("GET /absent", "") + formatRequest("GET /healthz", "");
-      connection.send(formatRequest(DELETE, IDS) + pair.repeat(300));
+      connection.send(formatRequest(DELETE, IDS, connection.fetchTokenHeader()) + pair.repeat(300));
       writeStart.join();
       writeCompletion.complete(null);
       assertThat(connection.readReply().status()).isEqualTo(200);
@@ -64,14 +64,17 @@ class HttpConnectionTest {
       connection.send(formatRequest("HEAD /healthz?probe=1", ""));
       assertThat(connection.readHead().status()).isEqualTo(200);
 
-      connection.send(formatHead(DELETE, IDS.length(), "Expect: 100-continue"));
+      String tokenHeader = connection.fetchTokenHeader();
+      connection.send(formatHead(DELETE, IDS.length(), "Expect: 100-continue", tokenHeader));
       assertThat(connection.readHead().status()).isEqualTo(100);
       connection.send(IDS);
       assertThat(connection.readReply().status()).isEqualTo(200);
 
       connection.send(
           DELETE
-              + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n"
+              + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n"
+              + tokenHeader
+              + "\r\n\r\n"
               + "7\r\n{\"ids\":\r\n4\r\n[2]}\r\n0\r\n\r\n");
       assertThat(connection.readReply().status()).isEqualTo(200);
       assertThat(cluster.lastWrite.ids()).containsExactly(2);
@@ -127,7 +130,7 @@ class HttpConnectionTest {
         var first = new TestConnection(server);
         var second = new TestConnection(server);
         var small = new TestConnection(server)) {
-      first.send(formatRequest(DELETE, LARGEST_BODY));
+      first.send(formatRequest(DELETE, LARGEST_BODY, first.fetchTokenHeader()));
       writeStart.join();
       Reply refusal = second.call(DELETE, LARGEST_BODY);
       assertThat(refusal.status()).isEqualTo(413);
@@ -147,7 +150,7 @@ class HttpConnectionTest {
         var first = new TestConnection(server);
         var second = new TestConnection(server)) {
       // The bodies are far below the budget; the points, while they are written, are not.
-      first.send(formatRequest("PUT /v1/points", createPoints(2000)));
+      first.send(formatRequest("PUT /v1/points", createPoints(2000), first.fetchTokenHeader()));
       writeStart.join();
       Reply temporaryRefusal = second.call("PUT /v1/points", createPoints(2000));
       assertThat(temporaryRefusal.status()).isEqualTo(413);
@@ -183,7 +186,7 @@ class HttpConnectionTest {
     try (var busy = new TestConnection(server);
         var idle = new TestConnection(server)) {
       idle.call("GET /healthz", "");
-      busy.send(formatRequest(DELETE, IDS));
+      busy.send(formatRequest(DELETE, IDS, busy.fetchTokenHeader()));
       writeStart.join();
       var closing = CompletableFuture.runAsync(server::close, Thread::startVirtualThread);
       assertThat(idle.isClosedByServer()).isTrue();
@@ -232,7 +235,7 @@ class HttpConnectionTest {
 
       List<TestConnection> busy = List.copyOf(connections.subList(1, connections.size()));
       for (TestConnection connection : busy) {
-        connection.send(formatRequest(DELETE, IDS));
+        connection.send(formatRequest(DELETE, IDS, connection.fetchTokenHeader()));
       }
       startedWrites.acquire(MAX_CONNECTION_COUNT);
       connections.add(new TestConnection(server));
@@ -255,7 +258,8 @@ class HttpConnectionTest {
         _ -> new CompletableFuture<Void>().completeOnTimeout(null, 50, TimeUnit.MILLISECONDS);
     try (var server = startServer(LONG_TIMEOUT);
         var connection = new TestConnection(server)) {
-      connection.send(formatRequest(DELETE, IDS).repeat(requestCount));
+      connection.send(
+          formatRequest(DELETE, IDS, connection.fetchTokenHeader()).repeat(requestCount));
       connection.closeOutput();
       for (int index = 0; index < requestCount; index++) {
         assertThat(connection.readReply().status()).isEqualTo(200);
@@ -287,26 +291,6 @@ class HttpConnectionTest {
       assertThat(refusal.status()).isEqualTo(421);
       assertThat(refusal.getErrorMessage()).contains("0000000000000abc");
       assertThat(cluster.lastWrite).isNull();
-    }
-  }
-
-  @Test
-  void refusesWriteWithoutClientIdAfterPause() throws IOException {
-    cluster.mayHaveDelayedInput = true;
-    try (var server = startServer(LONG_TIMEOUT);
-        var connection = new TestConnection(server)) {
-      Reply refusal = connection.call(DELETE, IDS);
-      assertThat(refusal.status()).isEqualTo(503);
-      assertThat(refusal.getJson().at("/error/refused_ids/0").asString()).isEqualTo("1");
-      assertThat(cluster.lastWrite).isNull();
-
-      String identified = "{\"ids\":[1],\"client_id\":\"a\",\"sequence\":1}";
-      Reply reply =
-          connection.call(
-              DELETE, identified, "Coppice-Time: 1234", "Coppice-Clock-Id: fffffffffffffffe");
-      assertThat(reply.status()).isEqualTo(200);
-      assertThat(cluster.lastClockId).isEqualTo(-2);
-      assertThat(cluster.lastSendMillis).isEqualTo(1234);
     }
   }
 

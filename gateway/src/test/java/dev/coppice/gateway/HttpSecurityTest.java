@@ -10,15 +10,10 @@ import dev.coppice.server.security.Credentials;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.ByteArrayOutputStream;
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
-import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,92 +88,6 @@ class HttpSecurityTest {
           .isEqualTo(200);
       assertThat(writer.call(DELETE, IDS).status()).isEqualTo(401);
       assertThatThrownBy(() -> plaintext.call("GET /healthz", "")).isInstanceOf(IOException.class);
-    }
-  }
-
-  /** With {@code prefixLength} 0, the connection is idle after its handshake, as in a pool. */
-  @ParameterizedTest
-  @CsvSource({"true, 0", "true, 3", "true, 30", "false, 0", "false, 5"})
-  void delayWithinATlsRecordIsAStall(boolean isFirstRequest, int prefixLength) throws Exception {
-    Credentials.create(directory, List.of());
-    String authorization = createAuthorization(Role.READ_WRITE);
-    try (var server = startServer(TransportSecurity.forNode(directory));
-        var socket = new BufferingSocket(server.getPort());
-        var tlsSocket =
-            (SSLSocket)
-                createTlsFactory().createSocket(socket, "localhost", server.getPort(), true);
-        var connection = new TestConnection(tlsSocket)) {
-      tlsSocket.startHandshake();
-      if (!isFirstRequest) {
-        connection.call(DELETE, IDS, authorization);
-      }
-      var buffer = new ByteArrayOutputStream();
-      socket.buffer = buffer;
-      connection.send(TestConnection.formatRequest(DELETE, IDS, authorization));
-      socket.buffer = null;
-
-      socket.getOutputStream().write(buffer.toByteArray(), 0, prefixLength);
-      Thread.sleep(3000);
-      socket
-          .getOutputStream()
-          .write(buffer.toByteArray(), prefixLength, buffer.size() - prefixLength);
-
-      assertThat(connection.readReply().status()).isEqualTo(200);
-      InputStalls.Times times = ((HttpWriteCaller) cluster.lastCaller).request().getStallTimes();
-      assertThat(times.stallNanos().isPresent()).isEqualTo(prefixLength > 0);
-    }
-  }
-
-  @Test
-  void stallOfATlsRecordAppliesToEachOfItsRequests() throws Exception {
-    Credentials.create(directory, List.of());
-    String authorization = createAuthorization(Role.READ_WRITE);
-    try (var server = startServer(TransportSecurity.forNode(directory));
-        var socket = new BufferingSocket(server.getPort());
-        var tlsSocket =
-            (SSLSocket)
-                createTlsFactory().createSocket(socket, "localhost", server.getPort(), true);
-        var connection = new TestConnection(tlsSocket)) {
-      connection.call(DELETE, IDS, authorization);
-      String request = TestConnection.formatRequest(DELETE, IDS, authorization);
-      var buffer = new ByteArrayOutputStream();
-      socket.buffer = buffer;
-      connection.send(request + request);
-      socket.buffer = null;
-
-      socket.getOutputStream().write(buffer.toByteArray(), 0, buffer.size() - 1);
-      Thread.sleep(3000);
-      socket.getOutputStream().write(buffer.toByteArray(), buffer.size() - 1, 1);
-
-      assertThat(connection.readReply().status()).isEqualTo(200);
-      assertThat(connection.readReply().status()).isEqualTo(200);
-      assertThat(getLastStallTimes().stallNanos()).isPresent();
-
-      connection.call(DELETE, IDS, authorization);
-      assertThat(getLastStallTimes().stallNanos()).isEmpty();
-    }
-  }
-
-  private InputStalls.Times getLastStallTimes() {
-    return ((HttpWriteCaller) cluster.lastCaller).request().getStallTimes();
-  }
-
-  /** Writes to {@code buffer} instead of the network while that is not null. */
-  private static final class BufferingSocket extends Socket {
-    OutputStream buffer;
-
-    BufferingSocket(int port) throws IOException {
-      super(InetAddress.getLoopbackAddress(), port);
-    }
-
-    @Override
-    public OutputStream getOutputStream() throws IOException {
-      return new FilterOutputStream(super.getOutputStream()) {
-        @Override
-        public void write(byte[] bytes, int offset, int length) throws IOException {
-          (buffer == null ? out : buffer).write(bytes, offset, length);
-        }
-      };
     }
   }
 

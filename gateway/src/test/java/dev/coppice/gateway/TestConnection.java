@@ -24,6 +24,10 @@ final class TestConnection implements AutoCloseable {
       return JsonMapper.shared().readTree(body);
     }
 
+    String getLocation() {
+      return headers.get("location");
+    }
+
     String getErrorCode() {
       return getJson().at("/error/code").asString();
     }
@@ -60,15 +64,36 @@ final class TestConnection implements AutoCloseable {
     return formatHead(target, body.getBytes(UTF_8).length, headers) + body;
   }
 
+  /** Sends a request, and follows its redirects. */
   Reply call(String target, String body, String... headers) throws IOException {
+    return followRedirects(target, body.getBytes(UTF_8), headers);
+  }
+
+  Reply callBinary(String target, byte[] body) throws IOException {
+    return followRedirects(target, body, "Content-Type: " + BinaryFormat.MEDIA_TYPE);
+  }
+
+  /** Sends a request, and follows no redirect. */
+  Reply callOnce(String target, String body, String... headers) throws IOException {
     send(formatRequest(target, body, headers));
     return readReply();
   }
 
-  Reply callBinary(String target, byte[] body) throws IOException {
-    send(formatHead(target, body.length, "Content-Type: " + BinaryFormat.MEDIA_TYPE));
-    socket.getOutputStream().write(body);
-    return readReply();
+  /** Returns a header with a current write token. */
+  String fetchTokenHeader() throws IOException {
+    return WriteTokens.HEADER + ": " + call("GET /healthz", "").headers().get(WriteTokens.HEADER);
+  }
+
+  private Reply followRedirects(String target, byte[] body, String... headers) throws IOException {
+    for (String query = ""; ; ) {
+      send(formatHead(target + query, body.length, headers));
+      socket.getOutputStream().write(body);
+      Reply reply = readReply();
+      if (reply.status() != 307) {
+        return reply;
+      }
+      query = reply.getLocation();
+    }
   }
 
   void send(String text) throws IOException {

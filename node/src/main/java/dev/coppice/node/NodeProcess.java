@@ -17,7 +17,6 @@ import dev.coppice.protocol.net.EventLoop;
 import dev.coppice.protocol.net.HostAndPort;
 import dev.coppice.protocol.net.NettyTransport;
 import dev.coppice.protocol.net.TransportSecurity;
-import dev.coppice.protocol.rpc.SenderLag;
 import dev.coppice.protocol.runtime.Transport;
 import dev.coppice.protocol.runtime.Workers;
 import dev.coppice.protocol.status.ClusterHealth;
@@ -274,28 +273,6 @@ public final class NodeProcess implements AutoCloseable {
     @Override
     public long getClusterId() {
       return run.node().getClusterId();
-    }
-
-    @Override
-    public String getAdvertisedHost() {
-      return HostAndPort.parse(options.advertiseAddress()).host();
-    }
-
-    @Override
-    public boolean mayHaveDelayedInput() {
-      return run.node().getPauseDetector().mayHaveDelayedInput();
-    }
-
-    @Override
-    public boolean recordSendTime(Object origin, long clockId, long sendMillis) {
-      return run.node()
-          .getPauseDetector()
-          .recordSendTime(origin, clockId, sendMillis, /* isClient= */ true, SenderLag.UNKNOWN);
-    }
-
-    @Override
-    public boolean areFencesChecked() {
-      return run.node().areFencesChecked();
     }
 
     @Override
