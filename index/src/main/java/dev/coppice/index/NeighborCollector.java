@@ -30,6 +30,14 @@ public final class NeighborCollector {
     idSet = new LongOpenHashSet(k + 1, 0.5f);
   }
 
+  /** Removes all entries and makes the radius infinite. */
+  void clear() {
+    idSet.clear();
+    size = 0;
+    isHeap = false;
+    squaredRadiusLimit = Double.POSITIVE_INFINITY;
+  }
+
   /** Returns whether an entry is within the radius and precedes the k-th one, if there is one. */
   public boolean isCandidate(long id, double squaredDistance) {
     return squaredDistance <= squaredRadiusLimit
@@ -157,6 +165,11 @@ public final class NeighborCollector {
   /** Returns whether an entry has this id. */
   public boolean contains(long id) {
     return idSet.contains(id);
+  }
+
+  /** Returns a copy of the entries. */
+  Neighbors toNeighbors() {
+    return new Neighbors(getIds(), getSquaredDistances(), getSquaredRadius());
   }
 
   /** Returns the ids, nearest first. */

@@ -4,31 +4,46 @@ package dev.coppice.index;
 final class QueryScan {
   private static final int MIN_BLOCK_LIMIT = 16;
   private static final int MAX_BLOCK_LIMIT = 1 << 20;
+  private static final int MAX_RETAINED_K = 256;
 
   private final PartQueue parts = new PartQueue();
   private final DeferredRows deferredRows = new DeferredRows();
   private final Shortlist shortlist = new Shortlist();
-  private final NeighborCollector idleCollector = new NeighborCollector(1);
   private float[] query = new float[0];
-  private NeighborCollector collector = idleCollector;
+  private NeighborCollector collector = new NeighborCollector(1);
   private boolean needsSeeding;
   private int blockLimit;
 
-  /**
-   * Starts a scan whose radius shrinks to that of the {@code rank} nearest rows, which is at least
-   * the capacity of the collector.
-   */
-  void start(float[] newQuery, NeighborCollector newCollector, int rank) {
-    query = newQuery;
-    collector = newCollector;
+  void start(ScanQuery scanQuery) {
+    query = scanQuery.vector();
+    if (collector.getCapacity() == scanQuery.k()) {
+      collector.clear();
+    } else {
+      collector = new NeighborCollector(scanQuery.k());
+    }
+    collector.limitRadius(scanQuery.squaredRadius());
+    startRound(scanQuery.k());
+  }
+
+  /** Starts again on all rows, after a round that was not {@link #isComplete complete}. */
+  void restartWithDoubleRank() {
+    startRound(2 * getRank());
+  }
+
+  /** The radius of a round shrinks to that of the {@code rank} nearest rows. */
+  private void startRound(int rank) {
     needsSeeding = collector.getSquaredRadius() == Double.POSITIVE_INFINITY;
     blockLimit = needsSeeding ? Math.max(MIN_BLOCK_LIMIT, rank / 4) : MAX_BLOCK_LIMIT;
     deferredRows.clear();
     shortlist.reset(rank, query.length);
   }
 
-  void releaseCollector() {
-    collector = idleCollector;
+  /** Drops the buffers that a large k has made large. The next use must be {@link #start}. */
+  void releaseLargeBuffers() {
+    shortlist.releaseLargeBuffers();
+    if (collector.getCapacity() > MAX_RETAINED_K) {
+      collector = new NeighborCollector(1);
+    }
   }
 
   float[] getQuery() {

@@ -12,11 +12,11 @@ import java.util.List;
 
 /**
  * Scans snapshots for exact nearest neighbors. One instance per thread. Its buffers grow to fit the
- * largest scan so far; after that a search allocates nothing, unless it has several queries with
- * hundreds of neighbors each.
+ * largest scan so far; after that a search allocates only its result, unless k changes or several
+ * queries have hundreds of neighbors each.
  */
 public final class Searcher {
-  /** The largest {@code queryCount} of one {@link #search}. */
+  /** The most queries of one {@link #search}. */
   public static final int MAX_QUERY_COUNT = 64;
 
   private static final int SEED_PART_COUNT = 2;
@@ -25,7 +25,11 @@ public final class Searcher {
   /** Rows without codes are scanned in ranges of this many components, which stay in the cache. */
   private static final int RANGE_COMPONENT_COUNT = 1 << 16;
 
+  private final QueryScan[] scansByQuery = new QueryScan[MAX_QUERY_COUNT];
+
+  /** The scans that are not complete yet. */
   private final QueryScan[] scans = new QueryScan[MAX_QUERY_COUNT];
+
   private final boolean[] startsWithBuffers = new boolean[MAX_QUERY_COUNT];
   private final QueryScan[] partScans = new QueryScan[MAX_QUERY_COUNT];
   private Reranker reranker = new Reranker(0);
@@ -34,7 +38,7 @@ public final class Searcher {
 
   /** Creates a searcher for snapshots of any dimension. */
   public Searcher() {
-    Arrays.setAll(scans, _ -> new QueryScan());
+    Arrays.setAll(scansByQuery, _ -> new QueryScan());
   }
 
   /**
@@ -56,39 +60,36 @@ public final class Searcher {
   }
 
   /**
-   * Leaves each of the first {@code queryCount} collectors as if every row of the snapshot had been
-   * offered to it with its {@link dev.coppice.geometry.Distance} to the query of the same index.
-   * Components of queries must be finite.
+   * Returns the nearest rows to each query by {@link dev.coppice.geometry.Distance}, with one row
+   * per id: the nearest.
    *
-   * @return the number of rows whose codes or vectors were read, summed over the queries
    * @throws CorruptSegmentException if any bytes that the search has read fail their checksum
    */
-  public long search(
-      Snapshot snapshot, float[][] queries, NeighborCollector[] collectors, int queryCount) {
-    checkQueries(snapshot.getDimension(), queries, queryCount);
+  public ScanResult search(Snapshot snapshot, List<ScanQuery> queries) {
+    checkQueries(snapshot.getDimension(), queries);
     if (dimension != snapshot.getDimension()) {
       allocateBuffers(snapshot.getDimension());
     }
     List<RowView> views = snapshot.getViews();
     reranker.setViews(views);
-    for (int index = 0; index < queryCount; index++) {
-      scans[index].start(queries[index], collectors[index], collectors[index].getCapacity());
-    }
+    int queryCount = queries.size();
     try {
-      return runScans(views, queryCount);
+      for (int index = 0; index < queryCount; index++) {
+        scansByQuery[index].start(queries.get(index));
+        scans[index] = scansByQuery[index];
+      }
+      long scannedCount = runScans(views, queryCount);
+      var neighbors = new Neighbors[queryCount];
+      for (int index = 0; index < queryCount; index++) {
+        neighbors[index] = scansByQuery[index].getCollector().toNeighbors();
+      }
+      return new ScanResult(Arrays.asList(neighbors), scannedCount);
     } finally {
       // An idle searcher must not keep deleted files mapped.
       reranker.setViews(List.of());
-      releaseScans(queryCount);
-    }
-  }
-
-  /** No budget covers an idle searcher, so it keeps the large buffers of only one query. */
-  private void releaseScans(int queryCount) {
-    for (int index = 0; index < queryCount; index++) {
-      scans[index].releaseCollector();
-      if (index > 0) {
-        scans[index].getShortlist().releaseLargeBuffers();
+      // No budget covers an idle searcher, so it keeps the large buffers of only one query.
+      for (int index = 1; index < queryCount; index++) {
+        scansByQuery[index].releaseLargeBuffers();
       }
     }
   }
@@ -118,24 +119,23 @@ public final class Searcher {
     for (int index = 0; index < count; index++) {
       QueryScan scan = scans[index];
       if (!scan.isComplete()) {
-        scan.start(scan.getQuery(), scan.getCollector(), 2 * scan.getRank());
-        scans[index] = scans[incompleteCount];
+        scan.restartWithDoubleRank();
         scans[incompleteCount++] = scan;
       }
     }
     return incompleteCount;
   }
 
-  private static void checkQueries(int dimension, float[][] queries, int queryCount) {
-    if (queryCount < 0 || queryCount > MAX_QUERY_COUNT) {
+  private static void checkQueries(int dimension, List<ScanQuery> queries) {
+    if (queries.size() > MAX_QUERY_COUNT) {
       throw new IllegalArgumentException(
-          "queryCount=%d must be between 0 and %d".formatted(queryCount, MAX_QUERY_COUNT));
+          "queries.size()=%d must be at most %d".formatted(queries.size(), MAX_QUERY_COUNT));
     }
-    for (int index = 0; index < queryCount; index++) {
-      if (queries[index].length != dimension) {
+    for (int index = 0; index < queries.size(); index++) {
+      if (queries.get(index).vector().length != dimension) {
         throw new IllegalArgumentException(
             "queries[%d] has dimension=%d, expected %d"
-                .formatted(index, queries[index].length, dimension));
+                .formatted(index, queries.get(index).vector().length, dimension));
       }
     }
   }

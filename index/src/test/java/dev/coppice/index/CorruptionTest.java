@@ -84,12 +84,11 @@ class CorruptionTest {
       RowCursor cursor = snapshot.openCursor();
       cursor.next();
       long id = cursor.getId();
-      float[][] queries = {store.find(id).vector()};
+      var query = new ScanQuery(store.find(id).vector(), 3);
 
       contents[offset] ^= 1;
 
-      NeighborCollector[] collectors = {new NeighborCollector(3)};
-      assertThatThrownBy(() -> new Searcher().search(snapshot, queries, collectors, 1))
+      assertThatThrownBy(() -> new Searcher().search(snapshot, List.of(query)))
           .isInstanceOf(CorruptSegmentException.class)
           .hasMessage(
               "fileId=1 is corrupt: %s fails its checksum",

@@ -26,7 +26,8 @@ class NeighborCollectorTest {
 
       // Reading the entries sorts them, so most offers must meet the heap of earlier ones.
       if (random.nextInt(8) == 0) {
-        StoreFixtures.assertMatchesLinearScan(collector, offered, new float[1], squaredRadius);
+        StoreFixtures.assertMatchesLinearScan(
+            collector.toNeighbors(), offered, new ScanQuery(new float[1], k, squaredRadius));
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.coppice.index;
 
-import static dev.coppice.index.StoreFixtures.assertMatchesLinearScan;
 import static dev.coppice.index.StoreFixtures.insertRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,13 +58,10 @@ class OpenFileDamageTest {
     checkSearch(snapshot, rows, rows.getFirst().vector());
   }
 
-  private void checkSearch(Snapshot snapshot, List<Row> rows, float[]... queries) {
-    var collectors = new NeighborCollector[queries.length];
-    Arrays.setAll(collectors, _ -> new NeighborCollector(ROW_COUNT / 10));
-    searcher.search(snapshot, queries, collectors, queries.length);
-    for (int index = 0; index < queries.length; index++) {
-      assertMatchesLinearScan(collectors[index], rows, queries[index], Double.POSITIVE_INFINITY);
-    }
+  private void checkSearch(Snapshot snapshot, List<Row> rows, float[]... vectors) {
+    var queries = new ScanQuery[vectors.length];
+    Arrays.setAll(queries, index -> new ScanQuery(vectors[index], ROW_COUNT / 10));
+    StoreFixtures.checkSearch(searcher, snapshot, rows, queries);
   }
 
   private static void checkLookups(PointStore store, List<Row> rows) {

@@ -229,10 +229,8 @@ class PointStoreModelTest {
       assertThat(actual.get(index).vector()).isEqualTo(expected.get(index).vector());
     }
 
-    float[] query = sampler.get();
-    var collector = new NeighborCollector(random.nextInt(1, 30));
-    searcher.search(snapshot, new float[][] {query}, new NeighborCollector[] {collector}, 1);
-    StoreFixtures.assertMatchesLinearScan(collector, expected, query, Double.POSITIVE_INFINITY);
+    StoreFixtures.checkSearch(
+        searcher, snapshot, expected, new ScanQuery(sampler.get(), random.nextInt(1, 30)));
     snapshot.release();
   }
 }

@@ -1,6 +1,5 @@
 package dev.coppice.index;
 
-import static dev.coppice.index.StoreFixtures.assertMatchesLinearScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.coppice.index.segment.RowChecksum;
@@ -86,10 +85,8 @@ class ReleasedFormatTest {
     var searcher = new Searcher();
     Snapshot snapshot = store.acquireSnapshot();
     for (int index = 0; index < 40; index++) {
-      float[][] queries = {List.of(sheets, blobs, duplicates).get(index % 3).get()};
-      NeighborCollector[] collectors = {new NeighborCollector(1 + index)};
-      searcher.search(snapshot, queries, collectors, 1);
-      assertMatchesLinearScan(collectors[0], rows, queries[0], Double.POSITIVE_INFINITY);
+      float[] vector = List.of(sheets, blobs, duplicates).get(index % 3).get();
+      StoreFixtures.checkSearch(searcher, snapshot, rows, new ScanQuery(vector, 1 + index));
     }
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -139,40 +140,40 @@ final class ScanBenchmark {
     long startNanos = getCpuNanos();
     for (int first = 0; first < QUERY_COUNT; first += batchSize) {
       Query[] batch = Arrays.copyOfRange(queries, first, Math.min(QUERY_COUNT, first + batchSize));
-      var collectors = new NeighborCollector[batch.length];
-      Arrays.setAll(collectors, _ -> new NeighborCollector(K));
+      double[] squaredRadii = new double[batch.length];
+      Arrays.fill(squaredRadii, Double.POSITIVE_INFINITY);
       for (boolean isHome : new boolean[] {true, false}) {
         for (int cell = 0; cell < snapshots.length; cell++) {
-          searchCell(cell, isHome, batch, collectors, run);
+          searchCell(cell, isHome, batch, squaredRadii, run);
         }
       }
-      for (NeighborCollector collector : collectors) {
-        run.radiusSum += collector.getSquaredRadius();
-      }
+      run.radiusSum += Arrays.stream(squaredRadii).sum();
     }
     run.cpuNanos = getCpuNanos() - startNanos;
     return run;
   }
 
-  private void searchCell(
-      int cell, boolean isHome, Query[] batch, NeighborCollector[] homeCollectors, Run run) {
-    float[][] vectors = new float[batch.length][];
-    var collectors = new NeighborCollector[batch.length];
-    int count = 0;
+  private void searchCell(int cell, boolean isHome, Query[] batch, double[] squaredRadii, Run run) {
+    List<ScanQuery> scans = new ArrayList<>();
+    int[] indexes = new int[batch.length];
     for (int index = 0; index < batch.length; index++) {
-      double squaredRadius = homeCollectors[index].getSquaredRadius();
       Query query = batch[index];
-      if ((query.homeCell() == cell) == isHome && query.cellBounds()[cell] <= squaredRadius) {
-        vectors[count] = query.vector();
-        collectors[count] = isHome ? homeCollectors[index] : new NeighborCollector(K);
-        collectors[count++].limitRadius(squaredRadius);
+      if ((query.homeCell() == cell) == isHome && query.cellBounds()[cell] <= squaredRadii[index]) {
+        indexes[scans.size()] = index;
+        scans.add(new ScanQuery(query.vector(), K, squaredRadii[index]));
       }
     }
-    if (count > 0) {
-      run.scanCount += count;
-      run.scannedRowCount += searcher.search(snapshots[cell], vectors, collectors, count);
-      for (int index = 0; !isHome && index < count; index++) {
-        run.radiusSum += Arrays.stream(collectors[index].getSquaredDistances()).sum();
+    if (!scans.isEmpty()) {
+      ScanResult result = searcher.search(snapshots[cell], scans);
+      run.scanCount += scans.size();
+      run.scannedRowCount += result.scannedRowCount();
+      for (int index = 0; index < scans.size(); index++) {
+        Neighbors neighbors = result.neighbors().get(index);
+        if (isHome) {
+          squaredRadii[indexes[index]] = neighbors.squaredRadius();
+        } else {
+          run.radiusSum += Arrays.stream(neighbors.squaredDistances()).sum();
+        }
       }
     }
   }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -14,12 +16,13 @@ import org.junit.jupiter.api.Test;
  */
 class SearcherAllocationTest {
   private static final int DIMENSION = 64;
+  private static final int K = 20;
 
   /** The first search grows the buffers. A third would mean that the warm-up missed a branch. */
   private static final int MAX_ROUND_COUNT = 2;
 
   @Test
-  void compiledSearchAllocatesNothing() {
+  void compiledSearchAllocatesOnlyItsResult() {
     var storage = new InMemorySegmentStorage();
     var catalog = new SegmentCatalog(storage);
     Searcher.warmUp(DIMENSION, catalog);
@@ -32,20 +35,36 @@ class SearcherAllocationTest {
     StoreFixtures.runMaintenance(store, true);
     StoreFixtures.insertRows(store, sheets, 6000, 50);
     Snapshot snapshot = store.acquireSnapshot();
-    float[][] queries = new float[Searcher.MAX_QUERY_COUNT][];
-    Arrays.setAll(queries, index -> (index % 2 == 0 ? blobs : sheets).get());
-    var collectors = new NeighborCollector[queries.length];
+    List<ScanQuery> queries =
+        IntStream.range(0, Searcher.MAX_QUERY_COUNT)
+            .mapToObj(index -> new ScanQuery((index % 2 == 0 ? blobs : sheets).get(), K))
+            .toList();
     var searcher = new Searcher();
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-    long allocatedBytes = Long.MAX_VALUE;
-    for (int round = 0; round < MAX_ROUND_COUNT && allocatedBytes > 0; round++) {
-      Arrays.setAll(collectors, _ -> new NeighborCollector(20));
+    long excessBytes = Long.MAX_VALUE;
+    for (int round = 0; round < MAX_ROUND_COUNT && excessBytes > 0; round++) {
       long bytesBefore = threads.getCurrentThreadAllocatedBytes();
-      searcher.search(snapshot, queries, collectors, queries.length);
-      allocatedBytes = threads.getCurrentThreadAllocatedBytes() - bytesBefore;
+      ScanResult result = searcher.search(snapshot, queries);
+      long bytesAfter = threads.getCurrentThreadAllocatedBytes();
+      ScanResult copy = copyResult(result);
+      long resultBytes = threads.getCurrentThreadAllocatedBytes() - bytesAfter;
+      excessBytes = bytesAfter - bytesBefore - resultBytes;
+      assertThat(copy.neighbors()).allMatch(neighbors -> neighbors.ids().length == K);
     }
+    assertThat(excessBytes).isZero();
+  }
 
-    assertThat(allocatedBytes).isZero();
+  private static ScanResult copyResult(ScanResult result) {
+    var copies = new Neighbors[result.neighbors().size()];
+    for (int index = 0; index < copies.length; index++) {
+      Neighbors neighbors = result.neighbors().get(index);
+      copies[index] =
+          new Neighbors(
+              neighbors.ids().clone(),
+              neighbors.squaredDistances().clone(),
+              neighbors.squaredRadius());
+    }
+    return new ScanResult(Arrays.asList(copies), result.scannedRowCount());
   }
 }

@@ -1,6 +1,6 @@
 package dev.coppice.index;
 
-import static dev.coppice.index.StoreFixtures.assertMatchesLinearScan;
+import static dev.coppice.index.StoreFixtures.checkSearch;
 import static dev.coppice.index.StoreFixtures.insertRows;
 import static dev.coppice.index.StoreFixtures.runMaintenance;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,13 +83,12 @@ class SearcherTest {
 
     long scannedCount = 0;
     for (int index = 0; index < 20; index++) {
-      scannedCount += search(snapshot, sampler.get(), new NeighborCollector(20));
+      scannedCount += countScannedRows(snapshot, new ScanQuery(sampler.get(), 20));
     }
-    var distant = new NeighborCollector(20);
-    distant.limitRadius(1);
+    var distant = new ScanQuery(family.createSampler(64, 1, ~SEED).get(), 20, 1);
 
     assertThat(scannedCount / 20).isLessThan(30_000 / clusterCount * 2 + 500);
-    assertThat(search(snapshot, family.createSampler(64, 1, ~SEED).get(), distant)).isLessThan(500);
+    assertThat(countScannedRows(snapshot, distant)).isLessThan(500);
   }
 
   @Test
@@ -117,11 +116,7 @@ class SearcherTest {
       rows.add(new Row(7, version, vector));
     }
     runMaintenance(store, true);
-    var collector = new NeighborCollector(5);
-
-    search(store.acquireSnapshot(), query, collector);
-
-    assertMatchesLinearScan(collector, rows, query, Double.POSITIVE_INFINITY);
+    checkSearch(searcher, store.acquireSnapshot(), rows, new ScanQuery(query, 5));
   }
 
   @Test
@@ -133,10 +128,8 @@ class SearcherTest {
     rows.addAll(insertRows(store, sampler, rows.size(), 500));
     runMaintenance(store, true);
     rows.removeIf(row -> row.id() % 7 == 0 && store.remove(row.id(), row.version()));
-    var collector = new NeighborCollector(20);
-
-    assertThat(search(store.acquireSnapshot(), duplicate, collector)).isLessThan(1000);
-    assertMatchesLinearScan(collector, rows, duplicate, Double.POSITIVE_INFINITY);
+    assertThat(checkSearch(searcher, store.acquireSnapshot(), rows, new ScanQuery(duplicate, 20)))
+        .isLessThan(1000);
   }
 
   @Test
@@ -153,22 +146,20 @@ class SearcherTest {
         };
     rows.addAll(insertRows(store, arrivals, rows.size(), 100));
     float[] query = arrivals.get();
-    var collector = new NeighborCollector(20);
-
-    assertThat(search(store.acquireSnapshot(), query, collector)).isEqualTo(100);
-    assertMatchesLinearScan(collector, rows, query, Double.POSITIVE_INFINITY);
+    assertThat(checkSearch(searcher, store.acquireSnapshot(), rows, new ScanQuery(query, 20)))
+        .isEqualTo(100);
   }
 
   @Test
   void rejectsQueryOfWrongDimension() {
     Snapshot snapshot = new PointStore(3, true, catalog).acquireSnapshot();
 
-    assertThatThrownBy(() -> search(snapshot, new float[2], new NeighborCollector(1)))
+    assertThatThrownBy(() -> countScannedRows(snapshot, new ScanQuery(new float[2], 1)))
         .hasMessage("queries[0] has dimension=2, expected 3");
   }
 
-  private long search(Snapshot snapshot, float[] query, NeighborCollector collector) {
-    return searcher.search(snapshot, new float[][] {query}, new NeighborCollector[] {collector}, 1);
+  private long countScannedRows(Snapshot snapshot, ScanQuery query) {
+    return searcher.search(snapshot, List.of(query)).scannedRowCount();
   }
 
   private void checkBufferedSearches(VectorFamily family, int dimension, int rowCount) {
@@ -203,31 +194,26 @@ class SearcherTest {
       Supplier<float[]> sampler,
       SplittableRandom random,
       int queryCount) {
-    float[][] queries = new float[queryCount][];
-    var collectors = new NeighborCollector[queryCount];
-    double[] squaredRadii = new double[queryCount];
+    var queries = new ScanQuery[queryCount];
     for (int index = 0; index < queryCount; index++) {
       float[] stored = rows.get(random.nextInt(rows.size())).vector();
       VectorFamily other = FAMILIES.get(random.nextInt(FAMILIES.size()));
-      queries[index] =
+      float[] vector =
           switch (random.nextInt(5)) {
             case 0 -> stored;
             case 1 -> other.createSampler(stored.length, 1, random.nextLong()).get();
             default -> sampler.get();
           };
       // A radius that passes exactly through a row tests that the ball is closed.
-      squaredRadii[index] =
+      double squaredRadius =
           random.nextInt(3) == 0
-              ? Distance.computeSquaredDistance(queries[index], stored)
+              ? Distance.computeSquaredDistance(vector, stored)
               : Double.POSITIVE_INFINITY;
-      collectors[index] = new NeighborCollector(K_VALUES[random.nextInt(K_VALUES.length)]);
-      collectors[index].limitRadius(squaredRadii[index]);
+      queries[index] =
+          new ScanQuery(vector, K_VALUES[random.nextInt(K_VALUES.length)], squaredRadius);
     }
     Snapshot snapshot = store.acquireSnapshot();
-    searcher.search(snapshot, queries, collectors, queryCount);
+    checkSearch(searcher, snapshot, rows, queries);
     snapshot.release();
-    for (int index = 0; index < queryCount; index++) {
-      assertMatchesLinearScan(collectors[index], rows, queries[index], squaredRadii[index]);
-    }
   }
 }

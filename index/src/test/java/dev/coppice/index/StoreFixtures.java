@@ -39,22 +39,38 @@ final class StoreFixtures {
     return rows;
   }
 
-  static void assertMatchesLinearScan(
-      NeighborCollector actual, Collection<Row> rows, float[] query, double squaredRadius) {
+  /** Searches for {@code queries} together, checks the answers, and returns the rows scanned. */
+  static long checkSearch(
+      Searcher searcher, Snapshot snapshot, Collection<Row> rows, ScanQuery... queries) {
+    ScanResult result = searcher.search(snapshot, List.of(queries));
+    for (int index = 0; index < queries.length; index++) {
+      assertMatchesLinearScan(result.neighbors().get(index), rows, queries[index]);
+    }
+    return result.scannedRowCount();
+  }
+
+  static void assertMatchesLinearScan(Neighbors actual, Collection<Row> rows, ScanQuery query) {
     Set<Long> seenIds = new HashSet<>();
     List<Neighbor> expected =
         rows.stream()
             .map(
-                row -> new Neighbor(row.id(), Distance.computeSquaredDistance(query, row.vector())))
-            .filter(neighbor -> neighbor.squaredDistance() <= squaredRadius)
+                row ->
+                    new Neighbor(
+                        row.id(), Distance.computeSquaredDistance(query.vector(), row.vector())))
+            .filter(neighbor -> neighbor.squaredDistance() <= query.squaredRadius())
             .sorted(
                 Comparator.comparingDouble(Neighbor::squaredDistance)
                     .thenComparing(Neighbor::id, Long::compareUnsigned))
             .filter(neighbor -> seenIds.add(neighbor.id()))
-            .limit(actual.getCapacity())
+            .limit(query.k())
             .toList();
-    assertThat(actual.getSquaredDistances())
+    assertThat(actual.squaredDistances())
         .isEqualTo(expected.stream().mapToDouble(Neighbor::squaredDistance).toArray());
-    assertThat(actual.getIds()).isEqualTo(expected.stream().mapToLong(Neighbor::id).toArray());
+    assertThat(actual.ids()).isEqualTo(expected.stream().mapToLong(Neighbor::id).toArray());
+    assertThat(actual.squaredRadius())
+        .isEqualTo(
+            expected.size() == query.k()
+                ? expected.getLast().squaredDistance()
+                : query.squaredRadius());
   }
 }

@@ -148,13 +148,12 @@ final class WriteBurstBenchmark {
   }
 
   private void runQueries(int count) {
-    float[][][] batches = new float[count][][];
-    Arrays.setAll(batches, _ -> new float[][] {sampleHotVector()});
+    var queries = new ScanQuery[count];
+    Arrays.setAll(queries, _ -> new ScanQuery(sampleHotVector(), K));
     long startNanos = getCpuNanos();
-    for (float[][] batch : batches) {
+    for (ScanQuery query : queries) {
       Snapshot snapshot = store.acquireSnapshot();
-      NeighborCollector[] collectors = {new NeighborCollector(K)};
-      scannedRowCount += searcher.search(snapshot, batch, collectors, 1);
+      scannedRowCount += searcher.search(snapshot, List.of(query)).scannedRowCount();
       snapshot.release();
     }
     queryNanos += getCpuNanos() - startNanos;
