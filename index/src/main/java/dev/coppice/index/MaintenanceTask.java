@@ -20,6 +20,7 @@ public final class MaintenanceTask implements Runnable {
   private final SegmentCatalog catalog;
   private final MaintenancePolicy.Plan plan;
   private final List<RowView> views;
+  private final boolean hasSectionTable;
   private volatile @Nullable Result result;
   private volatile boolean isCancelled;
 
@@ -45,6 +46,7 @@ public final class MaintenanceTask implements Runnable {
     this.catalog = catalog;
     this.plan = plan;
     this.views = views;
+    hasSectionTable = catalog.allowsSectionTable();
     catalog.retainAll(views);
   }
 
@@ -68,7 +70,7 @@ public final class MaintenanceTask implements Runnable {
     var writer = new SegmentWriter(dimension, views);
     // The automatic arena would free the memory late, and closing a shared one stops every thread.
     try (Arena arena = Arena.ofConfined()) {
-      var contents = writer.buildFile(plan.hasCodes(), arena);
+      var contents = writer.buildFile(plan.hasCodes(), hasSectionTable, arena);
       verifyInputs();
       int[][] rowMapping = writer.createRowMapping();
       Segment segment = catalog.createSegment(contents);

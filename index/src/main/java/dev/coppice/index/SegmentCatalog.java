@@ -8,6 +8,7 @@ import java.nio.BufferUnderflowException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +27,27 @@ public final class SegmentCatalog {
   }
 
   private final SegmentStorage storage;
+  private final BooleanSupplier allowsSectionTable;
   private final Map<Long, Entry> entries = new HashMap<>();
 
-  /** Creates a catalog in which no file is referenced yet. */
+  /** Creates a catalog that writes the current format. */
   public SegmentCatalog(SegmentStorage storage) {
+    this(storage, () -> true);
+  }
+
+  /**
+   * Creates a catalog in which no file is referenced yet.
+   *
+   * @param allowsSectionTable whether every process that may open a new file reads format version
+   *     5. A store's owner thread calls it when it creates a task.
+   */
+  public SegmentCatalog(SegmentStorage storage, BooleanSupplier allowsSectionTable) {
     this.storage = storage;
+    this.allowsSectionTable = allowsSectionTable;
+  }
+
+  boolean allowsSectionTable() {
+    return allowsSectionTable.getAsBoolean();
   }
 
   /**

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Reads segments that releases 0.1.0 and 0.3.0 wrote, with a rotated part and an unrotated one.
- * That of format version 3 also has a part of identical vectors, which is not ordered by id.
+ * Reads segments that releases 0.1.0, 0.3.0 and 0.6.0 wrote, with a rotated part and an unrotated one.
+ * The later two also have a part of identical vectors, which version 3 does not order by id.
  */
 class ReleasedFormatTest {
   private static final int DIMENSION = 20;
@@ -34,7 +34,7 @@ class ReleasedFormatTest {
     var source = new PointStore(DIMENSION, true, catalog);
     rows = StoreFixtures.insertRows(source, sheets, 0, 600);
     rows.addAll(StoreFixtures.insertRows(source, blobs, 600, 200));
-    if (formatVersion == 3) {
+    if (formatVersion >= 3) {
       rows.addAll(StoreFixtures.insertRows(source, duplicates, 800, 150));
     }
     try (InputStream input =
@@ -48,14 +48,14 @@ class ReleasedFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {2, 3, 4})
   void answersLookupsAndSearches(int formatVersion) throws IOException {
     openStore(formatVersion);
     assertServesRows();
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {2, 3, 4})
   void compactsIntoCurrentFormat(int formatVersion) throws IOException {
     openStore(formatVersion);
     rows.removeIf(row -> row.id() % 2 == 0 && store.remove(row.id(), row.version()));
@@ -73,7 +73,10 @@ class ReleasedFormatTest {
     assertThat(segment.isRowIntact(0, new RowChecksum())).isTrue();
 
     int firstIdOffset = 64 + rows.size() * DIMENSION * Float.BYTES;
+    long firstId = segment.getId(0);
     contents[firstIdOffset] ^= 1;
+    assertThat(segment.getId(0)).isEqualTo(firstId);
+    contents[64] ^= 1;
     assertThat(segment.isRowIntact(0, new RowChecksum())).isFalse();
   }
 

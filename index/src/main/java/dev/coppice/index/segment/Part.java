@@ -19,17 +19,21 @@ public record Part(
     boolean isSortedTie,
     CheckedChunks boxes,
     CheckedChunks[] codes) {
-  /** Creates a part from the intact {@code data}, which starts with its boxes and its codes. */
-  static Part create(PartModel model, int firstRow, boolean isSortedTie, MemorySegment data) {
-    long offset = model.getBoxBytes();
-    var boxes =
-        new CheckedChunks(data.asSlice(0, offset), model.boxGrid().getAxisCount() * WORD_BYTES);
+  /** Creates a part from intact data. */
+  static Part create(
+      PartModel model,
+      int firstRow,
+      boolean isSortedTie,
+      MemorySegment boxData,
+      MemorySegment codeData) {
+    var boxes = new CheckedChunks(boxData, model.boxGrid().getAxisCount() * WORD_BYTES);
+    long offset = 0;
     CodeStage[] stages = model.codebook().stages();
     var codes = new CheckedChunks[stages.length];
     for (int stage = 0; stage < stages.length; stage++) {
       int blockBytes = stages[stage].layout().getWordCount() * WORD_BYTES;
       long stageBytes = (long) model.getBlockCount() * blockBytes;
-      codes[stage] = new CheckedChunks(data.asSlice(offset, stageBytes), blockBytes);
+      codes[stage] = new CheckedChunks(codeData.asSlice(offset, stageBytes), blockBytes);
       offset += stageBytes;
     }
     return new Part(model, firstRow, isSortedTie, boxes, codes);

@@ -7,7 +7,6 @@ import dev.coppice.index.part.Codebook;
 import dev.coppice.index.part.FeatureMap;
 import dev.coppice.index.part.PartModel;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -74,12 +73,13 @@ final class PartModelCodec {
     FeatureMap map =
         FeatureMap.create(
             readFloats(buffer), buffer.getDouble(), readFloats(buffer), buffer.getFloat());
-    Codebook codebook = formatVersion == 2 ? readVersion2Codebook(buffer) : readCodebook(buffer);
+    Codebook codebook =
+        formatVersion == 2 ? LegacyFormat.readVersion2Codebook(buffer) : readCodebook(buffer);
     float[] minima = readFloats(buffer);
     float[] maxima = readFloats(buffer);
     int[] boxFeatures =
         formatVersion == 2
-            ? Arrays.copyOf(codebook.stages()[0].layout().features(), buffer.getInt())
+            ? LegacyFormat.readVersion2BoxFeatures(codebook, buffer)
             : readInts(buffer);
     var grid = new BoxGrid(minima, maxima, boxFeatures, buffer.getDouble());
     return new PartModel(rowCount, radius, residualVariance, map, codebook, grid);
@@ -101,29 +101,7 @@ final class PartModelCodec {
     return new Codebook(stages, buffer.getDouble(), buffer.getDouble());
   }
 
-  /** Version 2 has one stage, whose steps and zero codes are in feature order. */
-  private static Codebook readVersion2Codebook(ByteBuffer buffer) {
-    CodeLayout layout = readLayout(buffer);
-    float[] stepsByFeature = readFloats(buffer);
-    int[] zeroCodesByFeature = readInts(buffer);
-    float[] steps = new float[stepsByFeature.length];
-    int[] zeroCodes = new int[steps.length];
-    for (int field = 0; field < steps.length; field++) {
-      steps[field] = stepsByFeature[layout.features()[field]];
-      zeroCodes[field] = zeroCodesByFeature[layout.features()[field]];
-    }
-    double minSquaredNorm = buffer.getDouble();
-    double normStep = buffer.getDouble();
-    double errorStep = buffer.getDouble();
-    double maxDecodedNorm = buffer.getDouble();
-    double maxCodeNorm = buffer.getDouble();
-    double meanError = buffer.getDouble();
-    var stage =
-        new CodeStage(layout, steps, zeroCodes, minSquaredNorm, errorStep, maxCodeNorm, meanError);
-    return new Codebook(new CodeStage[] {stage}, normStep, maxDecodedNorm);
-  }
-
-  private static CodeLayout readLayout(ByteBuffer buffer) {
+  static CodeLayout readLayout(ByteBuffer buffer) {
     return new CodeLayout(readInts(buffer), buffer.getInt(), buffer.getInt(), buffer.getInt());
   }
 
@@ -137,14 +115,14 @@ final class PartModelCodec {
     return buffer.position(buffer.position() + values.length * Integer.BYTES);
   }
 
-  private static float[] readFloats(ByteBuffer buffer) {
+  static float[] readFloats(ByteBuffer buffer) {
     ByteBuffer elements = sliceArray(buffer);
     float[] values = new float[elements.remaining() / Float.BYTES];
     elements.asFloatBuffer().get(values);
     return values;
   }
 
-  private static int[] readInts(ByteBuffer buffer) {
+  static int[] readInts(ByteBuffer buffer) {
     ByteBuffer elements = sliceArray(buffer);
     int[] values = new int[elements.remaining() / Integer.BYTES];
     elements.asIntBuffer().get(values);

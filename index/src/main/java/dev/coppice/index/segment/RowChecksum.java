@@ -12,12 +12,12 @@ public final class RowChecksum {
   private byte[] bytes = ByteArrays.EMPTY_ARRAY;
 
   /** Returns the CRC32C of a row's stored vector, id and version. */
-  int computeChecksum(MemorySegment file, long vectorOffset, int vectorBytes, long keyOffset) {
-    int length = vectorBytes + SegmentLayout.ROW_CHECKSUM_OFFSET;
+  int computeChecksum(VectorSection vectors, int row, MemorySegment keys, long keyOffset) {
+    int length = vectors.getVectorBytes() + KeySection.KEY_BYTES;
     bytes = ByteArrays.grow(bytes, length);
-    MemorySegment.copy(file, JAVA_BYTE, vectorOffset, bytes, 0, vectorBytes);
+    vectors.copyBytes(row, bytes);
     MemorySegment.copy(
-        file, JAVA_BYTE, keyOffset, bytes, vectorBytes, SegmentLayout.ROW_CHECKSUM_OFFSET);
+        keys, JAVA_BYTE, keyOffset, bytes, vectors.getVectorBytes(), KeySection.KEY_BYTES);
     checksum.reset();
     checksum.update(bytes, 0, length);
     return (int) checksum.getValue();

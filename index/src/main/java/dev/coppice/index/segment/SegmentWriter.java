@@ -1,22 +1,18 @@
 package dev.coppice.index.segment;
 
-import static dev.coppice.index.segment.SegmentLayout.FLOAT;
-import static dev.coppice.index.segment.SegmentLayout.INT;
-import static dev.coppice.index.segment.SegmentLayout.LONG;
-import static dev.coppice.index.segment.SegmentLayout.SHORT;
-
 import dev.coppice.index.part.PartEncoder;
 import dev.coppice.index.part.PartEncoder.EncodedPart;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
-/** Builds one segment file (see {@link SegmentLayout}) from the live rows of some views. */
+/** Builds one segment file (see {@link SegmentHeader}) from the live rows of some views. */
 public final class SegmentWriter {
   private final List<RowView> views;
-  private final SegmentLayout layout;
+  private final int dimension;
 
   // The origin of each input row. Input rows are the live rows of all views, in order.
   private final int[] viewIndexes;
@@ -29,7 +25,7 @@ public final class SegmentWriter {
   public SegmentWriter(int dimension, List<RowView> views) {
     this.views = views;
     int rowCount = views.stream().mapToInt(RowView::getLiveRowCount).sum();
-    layout = new SegmentLayout(SegmentLayout.FORMAT_VERSION, dimension, rowCount);
+    this.dimension = dimension;
     viewIndexes = new int[rowCount];
     sourceRows = new int[rowCount];
     order = new int[rowCount];
@@ -45,25 +41,39 @@ public final class SegmentWriter {
     }
   }
 
-  /** Returns the contents of the file, allocated in {@code arena}. */
-  public MemorySegment buildFile(boolean hasCodes, Arena arena) {
+  /**
+   * Returns the contents of the file, allocated in {@code arena}.
+   *
+   * @param hasSectionTable whether to write the current format version, instead of the version that
+   *     release 0.6.0 reads
+   */
+  public MemorySegment buildFile(boolean hasCodes, boolean hasSectionTable, Arena arena) {
     List<EncodedPart> parts = hasCodes ? encodeParts() : List.of();
-    long size = layout.getPartsOffset();
-    for (EncodedPart part : parts) {
-      size += SegmentLayout.alignOffset(PartModelCodec.getByteCount(part.model()));
-      size += part.model().getBoxBytes() + part.model().getCodeBytes();
-    }
-    MemorySegment file = arena.allocate(size, SegmentLayout.ALIGNMENT_BYTES);
-    file.set(INT, SegmentLayout.MAGIC_OFFSET, SegmentLayout.MAGIC);
-    file.set(INT, SegmentLayout.VERSION_OFFSET, SegmentLayout.FORMAT_VERSION);
-    file.set(INT, SegmentLayout.DIMENSION_OFFSET, layout.dimension());
-    file.set(INT, SegmentLayout.ROW_COUNT_OFFSET, layout.rowCount());
-    file.set(INT, SegmentLayout.PART_COUNT_OFFSET, parts.size());
-    file.set(LONG, SegmentLayout.FILE_SIZE_OFFSET, size);
-    writeIdTable(file, writeRows(file));
-    writeParts(file, parts);
-    file.set(INT, SegmentLayout.CHECKSUM_OFFSET, SegmentLayout.computeChecksum(file));
+    Map<SectionType, Long> sizes = new EnumMap<>(getRowSectionSizes(dimension, order.length));
+    sizes.putAll(PartSections.getSizes(parts));
+    long fileBytes =
+        hasSectionTable ? SectionTable.getFileBytes(sizes) : SectionTable.getEndOffset(sizes);
+    MemorySegment file = arena.allocate(fileBytes, FileLayouts.LINE_BYTES);
+    int version = hasSectionTable ? SegmentHeader.CURRENT_VERSION : LegacyFormat.MAX_VERSION;
+    SectionTable table =
+        hasSectionTable
+            ? SectionTable.divideFile(file, sizes)
+            : LegacyFormat.divideFile(file, version, dimension, order.length);
+    IdIndex.Parameters ids = IdIndex.write(table, writeRows(table));
+    (hasSectionTable ? PartSections.open(table) : LegacyFormat.openParts(table)).writeParts(parts);
+    int sectionCount = hasSectionTable ? table.write() : 0;
+    new SegmentHeader(version, dimension, order.length, parts.size(), ids, sectionCount)
+        .write(file);
     return file;
+  }
+
+  /** Returns the sizes of the sections that depend only on the number of rows. */
+  static Map<SectionType, Long> getRowSectionSizes(int dimension, int rowCount) {
+    return Map.of(
+        SectionType.VECTORS, VectorSection.getByteCount(dimension, rowCount),
+        SectionType.KEYS, KeySection.getByteCount(rowCount),
+        SectionType.ID_TABLE, IdIndex.getTableBytes(rowCount),
+        SectionType.ID_FILTER, IdIndex.getFilterBytes(rowCount));
   }
 
   /** After {@link #buildFile}: for each view, the row in the file of each of its live rows. */
@@ -82,7 +92,7 @@ public final class SegmentWriter {
             this::copyVector,
             input -> getSource(input).getId(sourceRows[input]),
             order.length,
-            layout.dimension());
+            dimension);
     int firstRow = 0;
     for (EncodedPart part : parts) {
       System.arraycopy(part.rows(), 0, order, firstRow, part.rows().length);
@@ -100,69 +110,20 @@ public final class SegmentWriter {
   }
 
   /** Writes the vectors and keys, and returns the ids. */
-  private long[] writeRows(MemorySegment file) {
-    float[] vector = new float[layout.dimension()];
+  private long[] writeRows(SectionTable table) {
+    var vectors = new VectorSection(table, dimension, order.length);
+    var keys = new KeySection(table, vectors, order.length);
+    float[] vector = new float[dimension];
     long[] ids = new long[order.length];
     var checksum = new RowChecksum();
-    long keysOffset = layout.getKeysOffset();
     for (int row = 0; row < order.length; row++) {
       RowSource source = getSource(order[row]);
       int sourceRow = sourceRows[order[row]];
       source.copyVector(sourceRow, vector, 0);
-      long vectorOffset = layout.getVectorOffset(row);
-      MemorySegment.copy(vector, 0, file, FLOAT, vectorOffset, vector.length);
+      vectors.writeVector(row, vector);
       ids[row] = source.getId(sourceRow);
-      long keyOffset = keysOffset + (long) row * layout.getKeyBytes();
-      file.set(LONG, keyOffset, ids[row]);
-      file.set(LONG, keyOffset + Long.BYTES, source.getVersion(sourceRow));
-      file.set(
-          INT,
-          keyOffset + SegmentLayout.ROW_CHECKSUM_OFFSET,
-          checksum.computeChecksum(file, vectorOffset, layout.getVectorBytes(), keyOffset));
+      keys.writeKey(row, ids[row], source.getVersion(sourceRow), checksum);
     }
     return ids;
-  }
-
-  private void writeIdTable(MemorySegment file, long[] ids) {
-    // A seed that depends on all ids keeps any fixed set of ids from colliding in every segment.
-    long seed = 0;
-    long minId = Long.MAX_VALUE;
-    long maxId = Long.MIN_VALUE;
-    for (long id : ids) {
-      seed += SegmentLayout.hashId(id, ids.length);
-      minId = Math.min(minId, id);
-      maxId = Math.max(maxId, id);
-    }
-    file.set(LONG, SegmentLayout.MIN_ID_OFFSET, minId);
-    file.set(LONG, SegmentLayout.MAX_ID_OFFSET, maxId);
-    file.set(LONG, SegmentLayout.HASH_SEED_OFFSET, seed);
-    int[] slots = new int[layout.getSlotCount()];
-    long[] filter = new long[layout.getFilterWordCount()];
-    for (int row = 0; row < ids.length; row++) {
-      long hash = SegmentLayout.hashId(ids[row], seed);
-      filter[SegmentLayout.getFirstSlot(hash, filter.length)] |= SegmentLayout.getFilterBits(hash);
-      int slot = SegmentLayout.getFirstSlot(hash, slots.length);
-      while (slots[slot] != 0) {
-        slot = slot + 1 == slots.length ? 0 : slot + 1;
-      }
-      slots[slot] = SegmentLayout.getFingerprint(hash) | (row + 1);
-    }
-    MemorySegment.copy(slots, 0, file, INT, layout.getIdTableOffset(), slots.length);
-    MemorySegment.copy(filter, 0, file, LONG, layout.getFilterOffset(), filter.length);
-  }
-
-  private void writeParts(MemorySegment file, List<EncodedPart> parts) {
-    long offset = layout.getPartsOffset();
-    for (EncodedPart part : parts) {
-      int modelBytes = PartModelCodec.getByteCount(part.model());
-      PartModelCodec.writeModel(
-          part.model(),
-          file.asSlice(offset, modelBytes).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN));
-      offset += SegmentLayout.alignOffset(modelBytes);
-      MemorySegment.copy(part.boxes(), 0, file, SHORT, offset, part.boxes().length);
-      offset += part.model().getBoxBytes();
-      MemorySegment.copy(part.codes(), 0, file, SHORT, offset, part.codes().length);
-      offset += part.model().getCodeBytes();
-    }
   }
 }
