@@ -15,8 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Reads segments that releases 0.1.0, 0.3.0 and 0.6.0 wrote, with a rotated part and an unrotated one.
- * The later two also have a part of identical vectors, which version 3 does not order by id.
+ * Reads segments that releases 0.1.0, 0.3.0 and 0.6.0 wrote, with a rotated part and an unrotated
+ * one. The later two also have a part of identical vectors, which version 3 does not order by id.
  */
 class ReleasedFormatTest {
   private static final int DIMENSION = 20;

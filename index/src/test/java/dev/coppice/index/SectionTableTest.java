@@ -119,6 +119,7 @@ class SectionTableTest {
     for (Row row : expectedRows) {
       assertThat(opened.find(row.id()).vector()).isEqualTo(row.vector());
     }
-    checkSearch(new Searcher(), opened.acquireSnapshot(), expectedRows, new ScanQuery(sampler.get(), 20));
+    checkSearch(
+        new Searcher(), opened.acquireSnapshot(), expectedRows, new ScanQuery(sampler.get(), 20));
   }
 }

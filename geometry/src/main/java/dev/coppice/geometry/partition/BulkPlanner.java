@@ -16,9 +16,6 @@ public final class BulkPlanner {
   /** A cell that has collected a subtree stays whole up to this share of the maximum size. */
   private static final double MAX_UNDIVIDED_FILL = 0.9;
 
-  /** A bulk import has seen all its data, but more follows a repartition. */
-  private static final double MAX_NEW_GROUP_SHARE = 0.3;
-
   /** Estimates the size of a cell with a standard deviation of 5%. */
   private static final int SAMPLE_SIZE_PER_CELL = 400;
 
@@ -107,7 +104,7 @@ public final class BulkPlanner {
             maxCenterBytes / Float.BYTES / dimension);
     DraftTree draft = new DraftTree(dimension, List.of(), rootIds, probes);
     List<List<Region>> groups =
-        divideIntoCells(draft, probes, 1, totalCount, targetCellSize, maxCellSize, random);
+        divideIntoCells(draft, probes, totalCount, targetCellSize, maxCellSize, random);
     return groups.size() == 1 ? singleCell : draft.build(groups, TreeNode.NO_OWNER, 1);
   }
 
@@ -130,14 +127,7 @@ public final class BulkPlanner {
     DraftTree draft = new DraftTree(sample, probes);
     int targetCellSize = (int) Math.ceil(PLANNED_FILL * maxCellSize);
     return draft.build(
-        divideIntoCells(
-            draft,
-            probes,
-            MAX_NEW_GROUP_SHARE,
-            sample.pointCount(),
-            targetCellSize,
-            maxCellSize,
-            random),
+        divideIntoCells(draft, probes, sample.pointCount(), targetCellSize, maxCellSize, random),
         label,
         firstFreeNodeId);
   }
@@ -146,7 +136,6 @@ public final class BulkPlanner {
   private static List<List<Region>> divideIntoCells(
       DraftTree draft,
       List<Probe> probes,
-      double maxNewGroupShare,
       long totalCount,
       int targetCellSize,
       int maxCellSize,
@@ -156,10 +145,9 @@ public final class BulkPlanner {
     double clusterCapacity =
         Math.max(capacity, maxWeight - SIZE_MARGIN_DEVIATIONS * Math.sqrt(maxWeight));
     List<List<Region>> parts = new ArrayList<>();
-    Separator separator = Separator.createForImport(probes, capacity);
-    separator.encloseGroups(draft, maxNewGroupShare);
-    for (List<Region> unit :
-        separator.createCenterSeparator().separateCenters(draft.listLeaves())) {
+    var separator = CoverSeparator.createForImport(probes, capacity);
+    separator.encloseClusters(draft);
+    for (List<Region> unit : separator.getCenterSeparator().separateCenters(draft.listLeaves())) {
       boolean hasFewParts = Region.computeWeight(unit) <= MAX_BINARY_PART_COUNT * capacity;
       cutToCapacity(unit, hasFewParts ? clusterCapacity : capacity, true, parts, random);
     }

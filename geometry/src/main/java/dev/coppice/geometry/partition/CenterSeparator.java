@@ -21,9 +21,6 @@ final class CenterSeparator {
   /** A cluster with this share of its points in a leaf gets a center there. */
   private static final double MIN_MEMBER_SHARE = 0.1;
 
-  /** Any other cluster gets one if that ends this share of its visits to the dominant cluster. */
-  private static final double MIN_PRUNED_SHARE = 0.7;
-
   /**
    * A cluster that arrives under existing bisectors visits all their leaves. Dividing each of them
    * would double the subtree for every such cluster, so a plan divides only the most visited.
@@ -33,16 +30,8 @@ final class CenterSeparator {
   private final int[] sizes;
   private final List<Enclosure> clusterBalls;
   private final double minNestedSize;
-  private final boolean separatesVisitors;
 
-  /**
-   * Creates a separator.
-   *
-   * @param separatesVisitors whether a cluster that only visits a leaf can get a center there. The
-   *     bisectors of a cover node make that unnecessary.
-   */
-  CenterSeparator(Clusters clusters, boolean separatesVisitors) {
-    this.separatesVisitors = separatesVisitors;
+  CenterSeparator(Clusters clusters) {
     sizes = clusters.members().stream().mapToInt(List::size).toArray();
     clusterBalls = clusters.balls();
     minNestedSize = clusters.minNestedSize();
@@ -88,8 +77,8 @@ final class CenterSeparator {
 
   /**
    * Gives a center to the dominant cluster, and to each other cluster that has many points in the
-   * leaf or whose visits a bisector would end. Without this test each split would repeat the
-   * bisectors that already bound the leaf, and the tree would grow exponentially.
+   * leaf. Without this test each split would repeat the bisectors that already bound the leaf, and
+   * the tree would grow exponentially.
    */
   private void divideByCenters(Region leaf) {
     int dominant = findDominantCluster(leaf);
@@ -97,20 +86,9 @@ final class CenterSeparator {
       return;
     }
     Int2IntSortedMap memberCounts = Probe.countByCluster(leaf.members);
-    Int2IntSortedMap visitorCounts = Probe.countByCluster(leaf.visitors);
-    Int2IntSortedMap prunedCounts =
-        Probe.countByCluster(
-            leaf.visitors.stream()
-                .filter(probe -> separatesVisitors && isPruned(probe, dominant))
-                .toList());
     List<float[]> centers = new ArrayList<>();
     for (int cluster : streamVisitingClusters(leaf).toArray()) {
-      int size = sizes[cluster];
-      int prunedCount = prunedCounts.get(cluster);
-      if (cluster == dominant
-          || memberCounts.get(cluster) >= MIN_MEMBER_SHARE * size
-          || (prunedCount >= MIN_PRUNED_SHARE * visitorCounts.get(cluster)
-              && prunedCount >= MIN_VISITOR_SHARE * size)) {
+      if (cluster == dominant || memberCounts.get(cluster) >= MIN_MEMBER_SHARE * sizes[cluster]) {
         centers.add(clusterBalls.get(cluster).center());
       }
     }
@@ -124,18 +102,6 @@ final class CenterSeparator {
     Int2IntSortedMap memberCounts = Probe.countByCluster(leaf.members);
     return streamVisitingClusters(leaf)
         .noneMatch(cluster -> memberCounts.get(cluster) >= MIN_MEMBER_SHARE * sizes[cluster]);
-  }
-
-  /** Returns whether the probe is wholly on its cluster's side of the bisector with another. */
-  private boolean isPruned(Probe probe, int otherCluster) {
-    int cluster = probe.cluster();
-    if (cluster == otherCluster
-        || cluster == Probe.NO_CLUSTER
-        || otherCluster == Probe.NO_CLUSTER) {
-      return false;
-    }
-    return probe.isBeyondBisector(
-        clusterBalls.get(cluster).center(), clusterBalls.get(otherCluster).center());
   }
 
   /** Returns the clusters of which a significant share of the probes visit {@code leaf}. */
@@ -160,8 +126,7 @@ final class CenterSeparator {
   /** An unbounded leaf serves no cluster, so that it is never cut together with one. */
   private int findDominantCluster(Region leaf) {
     // The ball of a small cluster may have more visitors from a large neighbor than members.
-    boolean usesMembers =
-        !separatesVisitors && leaf.members.size() >= ClusterFinder.MIN_CLUSTER_SIZE;
+    boolean usesMembers = leaf.members.size() >= ClusterFinder.MIN_CLUSTER_SIZE;
     Int2IntSortedMap counts = Probe.countByCluster(usesMembers ? leaf.members : leaf.visitors);
     int dominant = Probe.NO_CLUSTER;
     for (int cluster : counts.keySet()) {

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * queries visit, as far as the invariants of that leaf's {@link CoverScope} allow. Many clusters
  * get a level of parents first, if they form groups that few queries cross.
  */
-final class CoverSeparator implements Separator {
+final class CoverSeparator {
   /** A split adds at most this many balls to a leaf: those of the largest clusters. */
   private static final int MAX_SPLIT_BALL_COUNT = 1024;
 
@@ -22,19 +22,22 @@ final class CoverSeparator implements Separator {
   private CoverSeparator(Clusters clusters, int maxBallCount) {
     this.clusters = clusters;
     this.maxBallCount = maxBallCount;
-    centerSeparator = new CenterSeparator(clusters, /* separatesVisitors= */ false);
+    centerSeparator = new CenterSeparator(clusters);
   }
 
-  static CoverSeparator createForSplit(Clusters clusters) {
-    return new CoverSeparator(clusters, MAX_SPLIT_BALL_COUNT);
+  /** Returns a separator for a split, whose plan every node and client must soon hold. */
+  static CoverSeparator createForSplit(List<Probe> probes) {
+    return new CoverSeparator(
+        Clusters.collectClusters(probes, probes.size()), MAX_SPLIT_BALL_COUNT);
   }
 
-  static CoverSeparator createForImport(Clusters clusters) {
-    return new CoverSeparator(clusters, Integer.MAX_VALUE);
+  /** Returns a separator that resolves every cluster, for cells of {@code capacity} probes. */
+  static CoverSeparator createForImport(List<Probe> probes, double capacity) {
+    return new CoverSeparator(Clusters.collectClusters(probes, capacity), Integer.MAX_VALUE);
   }
 
-  @Override
-  public void encloseClusters(DraftTree draft) {
+  /** Gives each cluster a ball, unless it has one. */
+  void encloseClusters(DraftTree draft) {
     for (Region leaf : draft.listLeaves()) {
       double maxRadius = Enclosure.MAX_RADIUS_RATIO * leaf.enclosingRadius;
       insertClusters(
@@ -45,8 +48,8 @@ final class CoverSeparator implements Separator {
     }
   }
 
-  @Override
-  public CenterSeparator createCenterSeparator() {
+  /** Returns the separator that divides the balls further. */
+  CenterSeparator getCenterSeparator() {
     return centerSeparator;
   }
 

@@ -15,11 +15,6 @@ import java.util.List;
 record Probe(float[] center, double radius, int cluster, boolean isCounted) {
   static final int NO_CLUSTER = -1;
 
-  /** Returns a probe for a sampled query that belongs to no cluster. */
-  static Probe fromQuery(QueryBall query, boolean isCounted) {
-    return new Probe(query.center(), query.radius(), NO_CLUSTER, isCounted);
-  }
-
   static List<float[]> listCenters(List<Probe> probes) {
     return probes.stream().map(Probe::center).toList();
   }

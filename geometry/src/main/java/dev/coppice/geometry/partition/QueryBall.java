@@ -15,4 +15,9 @@ public record QueryBall(float[] center, double radius, boolean isUseful) {
   void visitLeaves(RoutingTree tree, Consumer<TreeNode> visitor) {
     tree.findLeaves(center, radius * radius, (leaf, _) -> visitor.accept(leaf));
   }
+
+  /** Returns a probe that belongs to no cluster. */
+  Probe toProbe(boolean isCounted) {
+    return new Probe(center, radius, Probe.NO_CLUSTER, isCounted);
+  }
 }

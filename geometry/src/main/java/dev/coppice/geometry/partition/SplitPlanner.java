@@ -68,9 +68,9 @@ public final class SplitPlanner {
       double minShare,
       double maxShare,
       RandomGenerator random) {
-    Separator separator = Separator.createForSplit(probes);
+    var separator = CoverSeparator.createForSplit(probes);
     separator.encloseClusters(draft);
-    CenterSeparator centerSeparator = separator.createCenterSeparator();
+    CenterSeparator centerSeparator = separator.getCenterSeparator();
     Optional<Bipartition> undivided =
         new AffinityGraph(centerSeparator.groupLeaves(draft.listLeaves()))
             .findBipartition(minShare, maxShare);

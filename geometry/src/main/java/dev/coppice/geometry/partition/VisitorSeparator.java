@@ -49,7 +49,7 @@ final class VisitorSeparator {
     List<QueryBall> foreignQueries = new ArrayList<>();
     for (int index = 0; index < queries.size(); index++) {
       if (routes.get(index).homeLabel() == label) {
-        probes.add(Probe.fromQuery(queries.get(index), true));
+        probes.add(queries.get(index).toProbe(true));
       } else {
         foreignQueries.add(queries.get(index));
       }
@@ -110,7 +110,7 @@ final class VisitorSeparator {
         groups.add(new ArrayList<>());
         means.add(query.center());
       }
-      groups.get(nearest).add(Probe.fromQuery(query, false));
+      groups.get(nearest).add(query.toProbe(false));
       means.set(nearest, Vectors.computeMean(Probe.listCenters(groups.get(nearest))));
     }
     return groups;

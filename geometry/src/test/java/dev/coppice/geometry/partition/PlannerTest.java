@@ -109,22 +109,6 @@ class PlannerTest {
         .hasSizeGreaterThan(1900);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {6, 13, 20, 27})
-  void orderedBallsBoundCellsToo(int seed) {
-    List<float[]> points = createAwkwardPoints(seed);
-    ModelCluster cluster = new ModelCluster(points.getFirst().length, MAX_CELL_SIZE, seed);
-    System.setProperty("coppice.tree", "ordered");
-    try {
-      cluster.importPoints(points.subList(0, 2000), MAX_CELL_SIZE);
-      points.subList(2000, points.size()).forEach(cluster::insert);
-    } finally {
-      System.clearProperty("coppice.tree");
-    }
-    assertThat(cluster.getLargestCellSize()).isLessThanOrEqualTo(MAX_CELL_SIZE);
-    assertThat(CoverInvariants.checkNodes(cluster.getTree().getNodes())).isZero();
-  }
-
   @Test
   void bulkPlanOfOverlappingClustersNeedsFewCenters() {
     SplittableRandom random = new SplittableRandom(1);
