@@ -1,5 +1,9 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.clustering.DisjointSets;
+import dev.coppice.geometry.clustering.LinkageOrder;
+import dev.coppice.geometry.clustering.Probe;
+import dev.coppice.geometry.clustering.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;

@@ -1,6 +1,11 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.clustering.ClusterFinder;
+import dev.coppice.geometry.clustering.Clusters;
+import dev.coppice.geometry.clustering.NeighborGraph;
+import dev.coppice.geometry.clustering.Probe;
+import dev.coppice.geometry.clustering.Vectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -1,6 +1,11 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.Division;
+import dev.coppice.geometry.clustering.ClusterFinder;
+import dev.coppice.geometry.clustering.Clusters;
+import dev.coppice.geometry.clustering.Enclosure;
+import dev.coppice.geometry.clustering.Probe;
+import dev.coppice.geometry.clustering.Vectors;
 import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,6 +2,10 @@ package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
+import dev.coppice.geometry.clustering.Enclosure;
+import dev.coppice.geometry.clustering.KMeans;
+import dev.coppice.geometry.clustering.Probe;
+import dev.coppice.geometry.clustering.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -2,6 +2,8 @@ package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.CoverScope;
 import dev.coppice.geometry.Division;
+import dev.coppice.geometry.clustering.DistanceMatrix;
+import dev.coppice.geometry.clustering.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,6 +1,9 @@
 package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.CoverScope;
+import dev.coppice.geometry.clustering.Clusters;
+import dev.coppice.geometry.clustering.Enclosure;
+import dev.coppice.geometry.clustering.Probe;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

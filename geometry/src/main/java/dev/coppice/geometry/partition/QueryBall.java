@@ -2,6 +2,7 @@ package dev.coppice.geometry.partition;
 
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.clustering.Probe;
 import java.util.function.Consumer;
 
 /**

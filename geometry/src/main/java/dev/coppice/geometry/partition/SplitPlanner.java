@@ -1,5 +1,7 @@
 package dev.coppice.geometry.partition;
 
+import dev.coppice.geometry.clustering.ClusterFinder;
+import dev.coppice.geometry.clustering.Probe;
 import dev.coppice.geometry.partition.AffinityGraph.Bipartition;
 import java.util.ArrayList;
 import java.util.Collections;

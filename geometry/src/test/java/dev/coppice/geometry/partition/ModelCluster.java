@@ -6,6 +6,7 @@ import dev.coppice.geometry.LeafPaths;
 import dev.coppice.geometry.LeafSelector;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.clustering.Vectors;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

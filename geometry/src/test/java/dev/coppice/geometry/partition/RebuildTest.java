@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.coppice.geometry.Division;
 import dev.coppice.geometry.RoutingTree;
 import dev.coppice.geometry.TreeNode;
+import dev.coppice.geometry.clustering.Vectors;
 import dev.coppice.geometry.partition.ModelCluster.Query;
 import dev.coppice.geometry.partition.RebuildCandidates.Candidate;
 import java.util.ArrayList;

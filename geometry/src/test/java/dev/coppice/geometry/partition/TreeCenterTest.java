@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.coppice.geometry.Division;
+import dev.coppice.geometry.clustering.KMeans;
+import dev.coppice.geometry.clustering.Probe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

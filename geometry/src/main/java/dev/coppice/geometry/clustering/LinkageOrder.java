@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
@@ -13,7 +13,7 @@ import java.util.PriorityQueue;
  * scale: the leaf order of the average-linkage dendrogram. Single linkage would interleave sets
  * that one heavy edge connects.
  */
-final class LinkageOrder {
+public final class LinkageOrder {
   /** {@code density} is an upper bound, because joining sets never raises the highest density. */
   private record Link(int first, int second, double density) {}
 
@@ -30,7 +30,7 @@ final class LinkageOrder {
               .thenComparingInt(Link::first)
               .thenComparingInt(Link::second));
 
-  LinkageOrder(int vertexCount) {
+  public LinkageOrder(int vertexCount) {
     sets = new DisjointSets(vertexCount);
     sequences = new IntList[vertexCount];
     Arrays.setAll(sequences, IntArrayList::of);
@@ -38,13 +38,13 @@ final class LinkageOrder {
     Arrays.setAll(weights, _ -> new Int2DoubleOpenHashMap());
   }
 
-  void addEdge(int first, int second, double weight) {
+  public void addEdge(int first, int second, double weight) {
     weights[first].addTo(second, weight);
     weights[second].addTo(first, weight);
     links.add(new Link(first, second, weights[first].get(second)));
   }
 
-  IntList computeOrder() {
+  public IntList computeOrder() {
     while (!links.isEmpty()) {
       Link link = links.remove();
       int first = sets.findRoot(link.first());

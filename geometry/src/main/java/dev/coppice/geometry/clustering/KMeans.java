@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import dev.coppice.geometry.CenterTable;
 import dev.coppice.geometry.DistanceEstimator;
@@ -7,13 +7,14 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Lloyd's algorithm, started from random points, with a fixed number of iterations. */
-final class KMeans {
+public final class KMeans {
   private static final int ITERATION_COUNT = 10;
 
   private KMeans() {}
 
   /** Returns {@code centerCount} centers, which need not be distinct. */
-  static List<float[]> findCenters(List<float[]> points, int centerCount, RandomGenerator random) {
+  public static List<float[]> findCenters(
+      List<float[]> points, int centerCount, RandomGenerator random) {
     List<float[]> centers = new ArrayList<>();
     for (int center = 0; center < centerCount; center++) {
       centers.add(points.get(random.nextInt(points.size())));

@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import dev.coppice.geometry.Distance;
 import dev.coppice.geometry.Division;
@@ -12,14 +12,14 @@ import java.util.List;
  *
  * @param medianDistance the median distance from the center to a member
  */
-record Enclosure(float[] center, double radius, double medianDistance) {
+public record Enclosure(float[] center, double radius, double medianDistance) {
   /** A cluster's ball is under this fraction of the radius of an existing ball that it is in. */
-  static final double MAX_RADIUS_RATIO = 0.5;
+  public static final double MAX_RADIUS_RATIO = 0.5;
 
   private static final double COVERED_SHARE = 0.99;
   private static final double INFLATION = 1.03;
 
-  static Enclosure fit(List<Probe> members) {
+  public static Enclosure fit(List<Probe> members) {
     float[] center = Vectors.computeMean(Probe.listCenters(members));
     int count = members.size();
     double[] distances = new double[count];
@@ -38,7 +38,7 @@ record Enclosure(float[] center, double radius, double medianDistance) {
   }
 
   /** Small balls come first: they are the least likely to intersect the queries of later ones. */
-  static Division createBalls(List<Enclosure> enclosures) {
+  public static Division createBalls(List<Enclosure> enclosures) {
     List<Enclosure> balls =
         enclosures.stream().sorted(Comparator.comparingDouble(Enclosure::radius)).toList();
     return new Division.Balls(

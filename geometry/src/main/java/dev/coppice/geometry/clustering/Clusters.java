@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
@@ -12,7 +12,7 @@ import java.util.List;
  * @param minNestedSize a cluster with fewer probes is ignored inside a much wider one.
  *     Near-duplicates within a cluster look like hundreds of clusters, which queries span anyway.
  */
-record Clusters(List<List<Probe>> members, List<Enclosure> balls, double minNestedSize) {
+public record Clusters(List<List<Probe>> members, List<Enclosure> balls, double minNestedSize) {
   private static final double MIN_NESTED_SHARE = 0.02;
 
   /**
@@ -20,7 +20,7 @@ record Clusters(List<List<Probe>> members, List<Enclosure> balls, double minNest
    *
    * @param capacity the probes of one cell
    */
-  static Clusters collectClusters(List<Probe> probes, double capacity) {
+  public static Clusters collectClusters(List<Probe> probes, double capacity) {
     List<List<Probe>> members = new ArrayList<>();
     for (Probe probe : probes) {
       while (members.size() <= probe.cluster()) {
@@ -35,7 +35,7 @@ record Clusters(List<List<Probe>> members, List<Enclosure> balls, double minNest
   }
 
   /** Returns {@code probes} with only the {@code maxCount} largest clusters, numbered from 0. */
-  static List<Probe> keepLargest(List<Probe> probes, int maxCount) {
+  public static List<Probe> keepLargest(List<Probe> probes, int maxCount) {
     Int2IntSortedMap sizes = Probe.countByCluster(probes);
     sizes.remove(Probe.NO_CLUSTER);
     if (sizes.size() <= maxCount) {
@@ -52,7 +52,7 @@ record Clusters(List<List<Probe>> members, List<Enclosure> balls, double minNest
         .toList();
   }
 
-  int getSize(int cluster) {
+  public int getSize(int cluster) {
     return members.get(cluster).size();
   }
 }

@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import dev.coppice.geometry.Distance;
 import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
@@ -12,27 +12,27 @@ import java.util.List;
  * @param cluster an index into the list of clusters, or {@link #NO_CLUSTER}
  * @param isCounted whether the probe counts toward the quantity that the plan balances
  */
-record Probe(float[] center, double radius, int cluster, boolean isCounted) {
-  static final int NO_CLUSTER = -1;
+public record Probe(float[] center, double radius, int cluster, boolean isCounted) {
+  public static final int NO_CLUSTER = -1;
 
-  static List<float[]> listCenters(List<Probe> probes) {
+  public static List<float[]> listCenters(List<Probe> probes) {
     return probes.stream().map(Probe::center).toList();
   }
 
-  static Int2IntSortedMap countByCluster(List<Probe> probes) {
+  public static Int2IntSortedMap countByCluster(List<Probe> probes) {
     Int2IntRBTreeMap counts = new Int2IntRBTreeMap();
     probes.forEach(probe -> counts.addTo(probe.cluster(), 1));
     return counts;
   }
 
   /** Returns whether this ball is wholly on the side of {@code near} of the two centers. */
-  boolean isBeyondBisector(float[] near, float[] far) {
+  public boolean isBeyondBisector(float[] near, float[] far) {
     return Distance.computeSquaredDistance(center, far)
             - Distance.computeSquaredDistance(center, near)
         > 2 * radius * Math.sqrt(Distance.computeSquaredDistance(near, far));
   }
 
-  Probe withCluster(int newCluster) {
+  public Probe withCluster(int newCluster) {
     return new Probe(center, radius, newCluster, isCounted);
   }
 }

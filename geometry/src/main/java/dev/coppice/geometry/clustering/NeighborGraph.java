@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import dev.coppice.geometry.DistanceEstimator;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * best of the points that share a bucket with it in a few random projection trees, and of its
  * neighbors' neighbors.
  */
-final class NeighborGraph {
-  static final int NEIGHBOR_COUNT = 6;
+public final class NeighborGraph {
+  public static final int NEIGHBOR_COUNT = 6;
 
   /** A level separates two points of one cluster with a probability of up to 15%. */
   private static final int LEVELS_PER_TREE = 2;
@@ -40,7 +40,7 @@ final class NeighborGraph {
    *
    * @param isParallel whether to use the common fork-join pool, which does not change the result
    */
-  NeighborGraph(List<float[]> points, boolean isParallel) {
+  public NeighborGraph(List<float[]> points, boolean isParallel) {
     this.points = points;
     this.isParallel = isParallel;
     neighbors = new int[points.size() * NEIGHBOR_COUNT];

@@ -1,19 +1,19 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 
 /** Union-find over {@code 0..count-1}. A set is represented by its smallest element. */
-final class DisjointSets {
+public final class DisjointSets {
   private final int[] parents;
 
-  DisjointSets(int count) {
+  public DisjointSets(int count) {
     parents = new int[count];
     Arrays.setAll(parents, index -> index);
   }
 
-  int findRoot(int element) {
+  public int findRoot(int element) {
     int current = element;
     while (parents[current] != current) {
       parents[current] = parents[parents[current]];
@@ -23,7 +23,7 @@ final class DisjointSets {
   }
 
   /** Joins the sets of two elements and returns the root of the union. */
-  int unite(int first, int second) {
+  public int unite(int first, int second) {
     int firstRoot = findRoot(first);
     int secondRoot = findRoot(second);
     int root = Math.min(firstRoot, secondRoot);
@@ -32,7 +32,7 @@ final class DisjointSets {
   }
 
   /** Returns the sets, ordered by their roots. */
-  List<IntList> listSets() {
+  public List<IntList> listSets() {
     IntList[] sets = Vectors.createIndexLists(parents.length);
     for (int element = 0; element < parents.length; element++) {
       sets[findRoot(element)].add(element);

@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
  * Finds the clusters of a sample at any scale: the {@link Communities} of its neighbor graph,
  * without the edges that are long for the density at either end.
  */
-final class ClusterFinder {
-  static final int MIN_CLUSTER_SIZE = 6;
+public final class ClusterFinder {
+  public static final int MIN_CLUSTER_SIZE = 6;
 
   /** The neighbor whose distance measures the density at a point. */
   private static final int DENSITY_RANK = 3;
@@ -42,7 +42,7 @@ final class ClusterFinder {
    *
    * @param points one or more points in random order
    */
-  static List<Probe> createProbes(List<float[]> points, boolean isCounted) {
+  public static List<Probe> createProbes(List<float[]> points, boolean isCounted) {
     return createProbes(points, new NeighborGraph(points, false), isCounted, 1);
   }
 
@@ -52,7 +52,7 @@ final class ClusterFinder {
    * @param queryShare the points in a query's ball, as a share of those that one sampled point
    *     stands for; at most 1
    */
-  static List<Probe> createProbes(
+  public static List<Probe> createProbes(
       List<float[]> points, NeighborGraph graph, boolean isCounted, double queryShare) {
     List<List<Probe>> components = new ArrayList<>();
     List<Probe> unclustered = new ArrayList<>();

@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import dev.coppice.geometry.DistanceEstimator;
 import java.util.ArrayList;
@@ -8,7 +8,7 @@ import java.util.List;
  * The estimated squared distances between all pairs of some vectors, for a caller that reads the
  * rows in order. It computes them a tile at a time, which keeps the vectors in the cache.
  */
-final class DistanceMatrix {
+public final class DistanceMatrix {
   private static final int TILE_WIDTH = 512;
   private static final int TILE_HEIGHT = 32;
 
@@ -23,7 +23,7 @@ final class DistanceMatrix {
    *
    * @param isTriangular whether a row needs only the columns before its own
    */
-  DistanceMatrix(List<float[]> vectors, boolean isTriangular) {
+  public DistanceMatrix(List<float[]> vectors, boolean isTriangular) {
     this.vectors = vectors;
     this.isTriangular = isTriangular;
     rows = new double[Math.min(TILE_HEIGHT, vectors.size())][vectors.size()];
@@ -35,7 +35,7 @@ final class DistanceMatrix {
   }
 
   /** Returns one row, which is valid until the next call. */
-  double[] getRow(int index) {
+  public double[] getRow(int index) {
     if (index / TILE_HEIGHT != currentBand) {
       currentBand = index / TILE_HEIGHT;
       int firstRow = currentBand * TILE_HEIGHT;

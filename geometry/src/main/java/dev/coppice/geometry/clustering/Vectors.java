@@ -1,4 +1,4 @@
-package dev.coppice.geometry.partition;
+package dev.coppice.geometry.clustering;
 
 import dev.coppice.geometry.CenterTable;
 import dev.coppice.geometry.DistanceEstimator;
@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Operations on lists of vectors. Sums are in float64, so no finite input overflows. */
-final class Vectors {
+public final class Vectors {
   private Vectors() {}
 
   /** Returns up to {@code maxCount} of the rows, chosen uniformly, in random order. */
-  static List<float[]> sampleRows(
+  public static List<float[]> sampleRows(
       int dimension, float[] rows, int maxCount, RandomGenerator random) {
     int[] order = new int[rows.length / dimension];
     Arrays.setAll(order, index -> index);
@@ -28,7 +28,7 @@ final class Vectors {
   }
 
   /** Returns the mean of one or more vectors. */
-  static float[] computeMean(List<float[]> vectors) {
+  public static float[] computeMean(List<float[]> vectors) {
     double[] sums = new double[vectors.getFirst().length];
     for (float[] vector : vectors) {
       for (int axis = 0; axis < sums.length; axis++) {
@@ -42,12 +42,12 @@ final class Vectors {
     return mean;
   }
 
-  static float roundToFinite(double value) {
+  public static float roundToFinite(double value) {
     return (float) Math.clamp(value, -Float.MAX_VALUE, Float.MAX_VALUE);
   }
 
   /** Returns one or more vectors in row-major order. */
-  static float[] concatenate(List<float[]> vectors) {
+  public static float[] concatenate(List<float[]> vectors) {
     int dimension = vectors.getFirst().length;
     float[] rows = new float[vectors.size() * dimension];
     for (int row = 0; row < vectors.size(); row++) {
@@ -56,16 +56,16 @@ final class Vectors {
     return rows;
   }
 
-  static CenterTable createTable(List<float[]> vectors) {
+  public static CenterTable createTable(List<float[]> vectors) {
     return new CenterTable(vectors.getFirst().length, concatenate(vectors));
   }
 
-  static DistanceEstimator createEstimator(List<float[]> vectors) {
+  public static DistanceEstimator createEstimator(List<float[]> vectors) {
     return createTable(vectors).createEstimator();
   }
 
   /** Returns {@code count} empty lists. */
-  static IntList[] createIndexLists(int count) {
+  public static IntList[] createIndexLists(int count) {
     IntList[] lists = new IntList[count];
     Arrays.setAll(lists, _ -> new IntArrayList());
     return lists;
